@@ -25,6 +25,7 @@ import org.agrona.sbe.MessageEncoderFlyweight;
  */
 public final class GatewayClient implements AutoCloseable {
     private static final long MAX_BLOCK_MS = 20;
+    private static final long UNSENT_REQUEST_BLOCK_MS = 1;
 
     private record VenueRoute(int venueId, PendingRequests requests) {}
 
@@ -65,7 +66,7 @@ public final class GatewayClient implements AutoCloseable {
     }
 
     /**
-     * Queues a new order. Like every request, it leaves at the next {@link #flush} or {@link #poll}.
+     * Queues a new order. Like every request, it leaves in a {@link #flush} or a {@link #poll}.
      *
      * @throws IllegalArgumentException if the venue has no route, or a field cannot be encoded
      */
@@ -139,16 +140,20 @@ public final class GatewayClient implements AutoCloseable {
         return highestClientOrderId;
     }
 
-    /** Sends queued requests, with at most one write per connection. Returns the number of writes. */
+    /** Sends queued requests at once, with at most one write per connection. Returns the number of writes. */
     public int flush() {
+        long nowNs = context.clock().nanoTime();
         int writeCount = 0;
         for (GroupSession session : sessions) {
-            writeCount += session.flush();
+            writeCount += session.flush(nowNs);
         }
         return writeCount;
     }
 
-    /** Delivers received events, maintains the connections and flushes. Returns 0 if there was nothing to do. */
+    /**
+     * Delivers received events, maintains the connections and sends queued requests. While answers take over 2 ms, it
+     * coalesces the requests of up to 5 ms into one write. Returns 0 if there was nothing to do.
+     */
     public int poll() {
         return pollAt(context.clock().nanoTime());
     }
@@ -168,20 +173,21 @@ public final class GatewayClient implements AutoCloseable {
         if (isClosed) {
             return 0;
         }
+        // Requests leave before events are delivered. Those that the listener queues leave afterwards.
+        int workCount = hasSendableRequest() ? flushPaced(nowNs) : 0;
         if (ownsPoller) {
             context.poller().poll();
         }
-        int frameCount = 0;
         for (GroupSession session : sessions) {
-            frameCount += session.receiveFrames(nowNs);
+            workCount += session.receiveFrames(nowNs);
             ClientTerminatedException termination = session.getTermination();
             if (termination != null) {
                 close();
                 listener.onTerminated(termination);
-                return frameCount;
+                return workCount;
             }
         }
-        return frameCount + flush();
+        return workCount + flushPaced(nowNs);
     }
 
     /** Polls until {@code condition} holds, {@code timeout} passes or the client closes. Returns whether it holds. */
@@ -255,8 +261,26 @@ public final class GatewayClient implements AutoCloseable {
         if (remainingNs <= 0 || !canBlock()) {
             return false;
         }
-        context.poller().await(Math.min(MAX_BLOCK_MS, TimeUnit.NANOSECONDS.toMillis(remainingNs)));
+        long maxBlockMs = hasSendableRequest() ? UNSENT_REQUEST_BLOCK_MS : MAX_BLOCK_MS;
+        context.poller().await(Math.min(maxBlockMs, TimeUnit.NANOSECONDS.toMillis(remainingNs)));
         return true;
+    }
+
+    private int flushPaced(long nowNs) {
+        int writeCount = 0;
+        for (GroupSession session : sessions) {
+            writeCount += session.flushPaced(nowNs);
+        }
+        return writeCount;
+    }
+
+    private boolean hasSendableRequest() {
+        for (GroupSession session : sessions) {
+            if (session.isReady() && session.getPendingRequests().hasUnsentRequest()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private boolean canBlock() {

@@ -30,6 +30,7 @@ final class GroupSession implements AutoCloseable {
     private final ReplicaSet replicas;
     private final SessionIdentity identity;
     private final PendingRequests pendingRequests;
+    private final WritePacer writePacer;
     private final InboundFrame frame = new InboundFrame();
 
     private State state = State.AWAITING_PRIMARY;
@@ -47,6 +48,7 @@ final class GroupSession implements AutoCloseable {
         identity =
                 new SessionIdentity(options, route.groupId(), context.random().nextLong(1, Long.MAX_VALUE));
         pendingRequests = new PendingRequests(options.maxPendingRequests());
+        writePacer = new WritePacer(pendingRequests);
     }
 
     /** Handles inbound frames and timers, and returns the number of frames. */
@@ -60,15 +62,21 @@ final class GroupSession implements AutoCloseable {
         if (state != State.CLOSED) {
             followPrimary();
         }
+        writePacer.sampleLatency(nowNs);
         return frameCount;
     }
 
     /** Sends what the sockets accept, and returns the number of writes. */
-    int flush() {
-        if (state == State.READY && logonLink != null) {
-            pendingRequests.sendFrames(logonLink.getConnection());
+    int flush(long nowNs) {
+        if (state == State.READY && logonLink != null && pendingRequests.sendFrames(logonLink.getConnection())) {
+            writePacer.onRequestsSent(nowNs);
         }
         return replicas.flush();
+    }
+
+    /** As {@link #flush}, but leaves the requests that the {@link WritePacer} defers. */
+    int flushPaced(long nowNs) {
+        return writePacer.isWriteDeferred(nowNs) ? replicas.flush() : flush(nowNs);
     }
 
     int getGroupId() {

@@ -92,22 +92,40 @@ final class PendingRequests {
         sendPosition = oldestPosition;
     }
 
-    /** Appends unsent requests, in order, until the connection's send buffer is full. */
-    void sendFrames(Connection connection) {
-        sendPosition = skipAnswered(Math.max(sendPosition, oldestPosition));
+    boolean hasRequestInFlight() {
+        return oldestPosition < sendPosition;
+    }
+
+    boolean hasUnsentRequest() {
+        return sendPosition < endPosition;
+    }
+
+    long getLastSentPosition() {
+        return sendPosition - 1;
+    }
+
+    boolean isAnswered(long position) {
+        return position < oldestPosition || nextPositionWithSameId[getSlot(position)] == NO_POSITION;
+    }
+
+    /** Appends unsent requests, in order, until the connection's send buffer is full. Returns whether it appended any. */
+    boolean sendFrames(Connection connection) {
+        long startPosition = skipAnswered(Math.max(sendPosition, oldestPosition));
+        sendPosition = startPosition;
         while (sendPosition < endPosition) {
             int frameOffset = getSlot(sendPosition) * SLOT_LENGTH;
             if (!connection.offerFrames(frames, frameOffset, Frame.getFrameLength(frames, frameOffset))) {
-                return;
+                break;
             }
             firstNeverSentPosition = Math.max(firstNeverSentPosition, sendPosition + 1);
             sendPosition = skipAnswered(sendPosition + 1);
         }
+        return sendPosition > startPosition;
     }
 
     private long skipAnswered(long startPosition) {
         long position = startPosition;
-        while (position < endPosition && nextPositionWithSameId[getSlot(position)] == NO_POSITION) {
+        while (position < endPosition && isAnswered(position)) {
             position++;
         }
         return position;

@@ -52,9 +52,7 @@ final class StrategyReplay implements AutoCloseable {
     /** Sends what is due, receives what has arrived, and returns the amount of work. */
     int runCycle(long nowNs) {
         int workCount = queueDueRequests(nowNs);
-        if (workCount > 0) {
-            client.flush();
-        }
+
         workCount += client.pollAt(nowNs);
         if (workCount > 0) {
             control.setCounter(strategyId, Counter.SENT, sentCount);
