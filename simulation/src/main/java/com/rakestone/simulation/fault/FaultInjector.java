@@ -1,6 +1,7 @@
 package com.rakestone.simulation.fault;
 
 import com.rakestone.config.Layout;
+import com.rakestone.protocol.sbe.VenueNewOrderDecoder;
 import com.rakestone.simulation.cluster.ClusterListener;
 import com.rakestone.simulation.cluster.GatewayNode;
 import com.rakestone.simulation.cluster.Node;
@@ -34,6 +35,11 @@ public final class FaultInjector implements ClusterListener {
     private static final Logger LOG = LoggerFactory.getLogger(FaultInjector.class);
     private static final long MILLISECOND_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
+    private static final long NEVER = Long.MAX_VALUE;
+
+    /** Long enough for a successor to be elected and to log on. */
+    private static final long FENCING_ISOLATION_NS = 250 * MILLISECOND_NS;
+
     private record Repair(long timeNs, String description, Runnable action) {}
 
     private record Trigger(ProtocolPhase phase, Node source, Node destination) {}
@@ -50,6 +56,11 @@ public final class FaultInjector implements ClusterListener {
     private @Nullable Trigger trigger;
     private long nextFaultTimeNs;
     private long endTimeNs;
+
+    /** The sender of a venue request that was written in this step and has not been read. */
+    private @Nullable FaultTarget unreadRequestTarget;
+
+    private long fencingTimeNs = NEVER;
 
     /** Enables a random subset of the faults, which reaches rarer states than a uniform mix does. */
     public FaultInjector(SimulatedCluster cluster, Consumer<String> counter) {
@@ -75,6 +86,7 @@ public final class FaultInjector implements ClusterListener {
     /** Injects overlapping faults while the cluster runs. All of them are repaired after {@code duration}. */
     public void startRandomFaults(Duration duration) {
         endTimeNs = cluster.getTimeNs() + duration.toNanos();
+        fencingTimeNs = random.nextBoolean() ? cluster.getTimeNs() + random.nextLong(duration.toNanos() / 2) : NEVER;
     }
 
     /** Injects one fault during which service is promised, and repairs it after {@code duration}. */
@@ -90,6 +102,16 @@ public final class FaultInjector implements ClusterListener {
         if (phase != null && random.nextDouble() < triggerProbabilities.getOrDefault(phase, 0.0)) {
             trigger = new Trigger(phase, frame.source(), frame.destination());
         }
+        if (isVenueOrder(frame) && frame.source() instanceof GatewayNode sender) {
+            unreadRequestTarget = new FaultTarget(cluster, model, sender, frame.destination());
+        }
+    }
+
+    @Override
+    public void onFrameReceived(WireFrame frame) {
+        if (isVenueOrder(frame)) {
+            unreadRequestTarget = null;
+        }
     }
 
     @Override
@@ -104,6 +126,7 @@ public final class FaultInjector implements ClusterListener {
             counter.accept("DURING_" + trigger.phase());
         }
         trigger = null;
+        isolateSenderOfUnreadRequest(nowNs);
         if (nowNs < endTimeNs && nowNs >= nextFaultTimeNs) {
             nextFaultTimeNs = nowNs + random.nextLong(2 * meanIntervalNs);
             injectRandomFault(pickTarget());
@@ -111,6 +134,19 @@ public final class FaultInjector implements ClusterListener {
                 model.takeBackup(pickTarget().gateway());
             }
         }
+    }
+
+    /** The request then reaches its venue after the successor's logon, which faults at random times rarely cause. */
+    private void isolateSenderOfUnreadRequest(long nowNs) {
+        if (unreadRequestTarget != null && nowNs >= fencingTimeNs && nowNs + FENCING_ISOLATION_NS <= endTimeNs) {
+            fencingTimeNs = NEVER;
+            injectFault(NetworkFault.ISOLATION, unreadRequestTarget, nowNs + FENCING_ISOLATION_NS);
+        }
+        unreadRequestTarget = null;
+    }
+
+    private static boolean isVenueOrder(WireFrame frame) {
+        return frame.hasType(WireFrame.Schema.VENUE, VenueNewOrderDecoder.TEMPLATE_ID);
     }
 
     private boolean injectRandomFault(FaultTarget target) {
