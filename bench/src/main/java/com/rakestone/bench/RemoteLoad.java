@@ -7,11 +7,13 @@ import com.rakestone.bench.report.RunReport;
 import com.rakestone.bench.spool.TraceSummary;
 import com.rakestone.bench.support.Cleanup;
 import com.rakestone.bench.support.Waits;
+import com.rakestone.checker.history.History;
 import com.rakestone.checker.history.RunMetadata;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.StrategyClients;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -25,16 +27,22 @@ public final class RemoteLoad {
 
     /**
      * Runs the load, and checks what can be checked without the venues' ledgers.
-     *
+     * @param startTime the wall-clock time of time 0; if empty, the load starts when the strategies are ready
      * @param linger how long to keep recording fills after the last request is answered
      */
-    public static RunReport run(Path configurationFile, RunOptions options, Duration linger, Consumer<String> output) {
+    public static RunReport run(
+            Path configurationFile,
+            RunOptions options,
+            Optional<Instant> startTime,
+            Duration linger,
+            Consumer<String> output) {
         ClusterConfiguration configuration = ClusterConfiguration.read(configurationFile);
         try (Cleanup cleanup = new Cleanup()) {
             RunFiles files = new RunFiles(options, cleanup);
             requireRoutes(files.getTrace(), configuration);
             LoadRun load = cleanup.acquire(() -> files.startLoad(configurationFile));
             load.awaitReady();
+            startTime.ifPresent(load::awaitStartTime);
             long startTimeNs = load.startSending();
             load.followProgress(progress -> output.accept(progress.toString()));
             load.awaitAnswers();
@@ -48,11 +56,15 @@ public final class RemoteLoad {
                     .endTimeNs(System.nanoTime() - startTimeNs)
                     .partialDay(load.hasEarlierEvents())
                     .groupByVenue(RunFiles.getGroupByVenue(configuration))
-                    .build()
-                    .withoutCommonClock();
+                    .build();
             GeneratorStatistics generator = load.stop();
+            History history = files.createHistory(List.of(), metadata, -startTimeNs);
+            // This host's clock orders the firm-wide exposure only if it timed every event of the day.
+            boolean hasAllEvents = !metadata.partialDay()
+                    && files.getTrace().strategies().size()
+                            == configuration.strategies().size();
             return files.writeResults(
-                    files.createHistory(List.of(), metadata, -startTimeNs), generator, Optional.empty());
+                    hasAllEvents ? history : history.withoutCommonClock(), generator, Optional.empty());
         }
     }
 

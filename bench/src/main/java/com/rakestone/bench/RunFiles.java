@@ -97,7 +97,9 @@ final class RunFiles {
                 new Analysis(history, trace, options.workload().hasFlood(), periods), generator, observations);
         options.outputDirectory().ifPresent(directory -> {
             if (options.writesHistory()) {
-                HistoryDirectory.writeHistory(directory, history, Executors.newWorkStealingPool());
+                // Ledgers that are added later have the clocks of their own hosts.
+                History stored = history.ledgers().isEmpty() ? history.withoutCommonClock() : history;
+                HistoryDirectory.writeHistory(directory, stored, Executors.newWorkStealingPool());
             }
             report.writeFiles(directory);
         });

@@ -6,11 +6,13 @@ import com.rakestone.bench.spool.Spool;
 import com.rakestone.bench.spool.TraceSummary;
 import com.rakestone.bench.support.LatencyHistogram;
 import com.rakestone.bench.support.Waits;
+import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.TextFiles;
 import com.rakestone.supervisor.ChildProcess;
 import com.rakestone.supervisor.JavaCommand;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -73,6 +75,16 @@ public final class LoadRun implements AutoCloseable {
     public long startSending() {
         control.setStartTimeNs(System.nanoTime() + START_DELAY.toNanos());
         return control.getStartTimeNs();
+    }
+
+    /** Sleeps until {@link #startSending} would put time 0 at the wall-clock time {@code startTime}. */
+    public void awaitStartTime(Instant startTime) {
+        Duration remaining = Duration.between(Instant.now(), startTime).minus(START_DELAY);
+        if (remaining.isNegative()) {
+            throw new InvalidInputException("--start-at " + startTime + " passed "
+                    + remaining.negated().toMillis() + " ms before the strategies were ready; no request was sent");
+        }
+        Waits.sleepFor(remaining);
     }
 
     /** Calls {@code listener} after each second, and returns when the last request is due. */

@@ -11,6 +11,7 @@ import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.LimitsFile;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -56,6 +57,14 @@ public final class LoadCommand extends RunCommand {
             description = "Keep recording events after the last answer (default: 0).")
     Duration linger = Duration.ZERO;
 
+    @Option(
+            names = "--start-at",
+            paramLabel = "INSTANT",
+            description =
+                    "Start sending at this time, such as 2027-01-08T14:30:00Z, so that several hosts start together.")
+    @Nullable
+    Instant startTime;
+
     @Override
     RunOptions createRunOptions() {
         if (idOffset < 0) {
@@ -70,7 +79,7 @@ public final class LoadCommand extends RunCommand {
 
     @Override
     RunReport runWorkload(RunOptions options, Consumer<String> progressOutput) {
-        return RemoteLoad.run(configuration.getFile(), options, linger, progressOutput);
+        return RemoteLoad.run(configuration.getFile(), options, Optional.ofNullable(startTime), linger, progressOutput);
     }
 
     private Workload generateWorkload() {
