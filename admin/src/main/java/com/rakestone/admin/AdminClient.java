@@ -8,6 +8,7 @@ import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.GroupConfiguration;
 import com.rakestone.config.KeyDirectory;
 import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.ResultData;
 import com.rakestone.transport.Credential;
 import com.rakestone.transport.TransportContext;
 import java.time.Duration;
@@ -90,8 +91,35 @@ public final class AdminClient implements AutoCloseable {
                 .get(0);
     }
 
-    /** Sends each request to its group's primary, concurrently, and retries across failovers until {@code timeout}. */
+    /**
+     * Sends each request to its group's primary, concurrently, and retries across failovers until {@code timeout}. Each
+     * further page of an answer is a request with its own timeout.
+     */
     public List<GroupResult> sendToPrimaries(Map<Integer, AdminRequest> requestsByGroupId, Duration timeout) {
+        return callPrimaries(requestsByGroupId, timeout).stream()
+                .map(result -> fetchRemainingPages(
+                        result, Objects.requireNonNull(requestsByGroupId.get(result.groupId())), timeout))
+                .toList();
+    }
+
+    private GroupResult fetchRemainingPages(GroupResult first, AdminRequest request, Duration timeout) {
+        List<ResultData> pages = new ArrayList<>();
+        GroupResult result = first;
+        while (result.data() instanceof ResultData.Page page && request instanceof AdminRequest.Execute query) {
+            pages.add(page.rows());
+            Command nextPage = new Command.QueryPage(query.command(), page.nextCursor());
+            result = callPrimaries(Map.of(first.groupId(), new AdminRequest.Execute(createOrigin(), nextPage)), timeout)
+                    .get(0);
+        }
+        if (pages.isEmpty() || result.outcome() != Outcome.DONE) {
+            return result;
+        }
+        pages.add(result.data());
+        return new GroupResult(
+                first.groupId(), Outcome.DONE, "", result.journalIndex(), 0, false, ResultPages.joinPages(pages));
+    }
+
+    private List<GroupResult> callPrimaries(Map<Integer, AdminRequest> requestsByGroupId, Duration timeout) {
         Map<Integer, Call> calls = new TreeMap<>();
         requestsByGroupId.forEach((groupId, request) -> calls.put(
                 groupId,

@@ -25,6 +25,7 @@ public sealed interface AdminRequest {
                 Command.QueryHalts.class,
                 Command.QueryAllocations.class,
                 Command.QueryOpenOrders.class,
+                Command.QueryPage.class,
                 Command.QueryTopology.class);
         private static final Set<Class<?>> RISK_COMMANDS = Set.of(
                 Command.Halt.class,
@@ -45,7 +46,8 @@ public sealed interface AdminRequest {
     }
 
     /**
-     * Asks the primary to hand over. The target answers DONE if it is the primary. Any other primary starts the handover
+     * Asks the primary to hand over. Every primary journals the request. The target then answers DONE. Any other
+     * primary starts the handover
      * and answers UNKNOWN, so the client's retry ends when the target has taken over.
      */
     record TransferPrimary(CommandOrigin origin, int targetReplicaId) implements AdminRequest {}

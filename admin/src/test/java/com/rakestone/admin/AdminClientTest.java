@@ -23,11 +23,13 @@ import com.rakestone.transport.memory.MemoryNetwork;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.agrona.concurrent.CachedNanoClock;
 import org.junit.jupiter.api.Test;
 
@@ -77,6 +79,21 @@ class AdminClientTest {
     }
 
     @Test
+    void pagesOfAnAnswerAreJoined() {
+        replicas.get(1).role = ReplicaStatus.Role.PRIMARY;
+        Command query = new Command.QueryExposure("", true);
+        replicas.get(1).answerFactory = Map.of(
+                query,
+                new ResultData.Page(createExposures("X"), 7),
+                new Command.QueryPage(query, 7),
+                new ResultData.Page(createExposures("Y"), 9),
+                new Command.QueryPage(query, 9),
+                createExposures("Z"))::get;
+
+        assertThat(client.execute(1, query, TIMEOUT).data()).isEqualTo(createExposures("X", "Y", "Z"));
+    }
+
+    @Test
     void outcomeIsUnknownWithoutPrimary() {
         GroupResult result = client.execute(1, new Command.CloseDay(), TIMEOUT);
 
@@ -113,6 +130,14 @@ class AdminClientTest {
         replicas.get(2).stopListening();
 
         assertThat(client.getReplicaStatus(1, 2, TIMEOUT).detail()).startsWith("connect failed");
+    }
+
+    private static ResultData createExposures(String... symbols) {
+        List<ResultData.PositionExposure> positions = Stream.of(symbols)
+                .map(symbol -> new ResultData.PositionExposure(symbol, 1, 2, 3, 4, 5))
+                .toList();
+        return new ResultData.Exposures(
+                List.of(new ResultData.AccountExposure("MAIN", 1, 2, 3, 4, 5, false, positions)));
     }
 
     private FakeReplica startReplica(int replicaId) {

@@ -5,6 +5,7 @@ import com.rakestone.admin.status.ReplicaStatus;
 import com.rakestone.admin.status.ReplicationStatus;
 import com.rakestone.admin.status.SessionStatus;
 import com.rakestone.engine.api.AllocationSummary;
+import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.CommandResult;
 import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.ResultData;
@@ -14,12 +15,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** An admin port that reports a given role and applies every command. */
 final class FakeReplica {
     final List<AdminRequest.Execute> receivedCommands = new ArrayList<>();
     ReplicaStatus.Role role = ReplicaStatus.Role.STANDBY;
     boolean isFrozen;
+    Function<Command, ResultData> answerFactory = command -> new ResultData.Halts(List.of());
     Runnable beforeReply = () -> {};
 
     private final List<AdminChannel> channels = new ArrayList<>();
@@ -49,7 +52,7 @@ final class FakeReplica {
                             "",
                             0,
                             false,
-                            new ResultData.Halts(List.of()))));
+                            answerFactory.apply(execute.command()))));
                 }
             } else if (request != null) {
                 channel.send(AdminReply.ofStatus(getStatus()));

@@ -25,11 +25,11 @@ public final class CommandEncoder {
     private CommandEncoder() {}
 
     /**
-     * Returns the command's entry frames, headers included: one for each row, then the one that applies them. They must
+     * Returns the command's entry frames, headers included: those of its rows, then the one that applies them. They must
      * be journaled in order. Any other entry may come between them, except the rows of another command.
      *
      * @param commandId unique to the command and the same in its retries
-     * @throws IllegalArgumentException if a name, ID or text does not fit its field
+     * @throws IllegalArgumentException if a name, ID or text does not fit its field, or a row is repeated
      */
     public static List<byte[]> encodeFrames(long commandId, String author, String reason, Command command) {
         requireLength("author", author, Attribution.MAX_AUTHOR_BYTES);
@@ -42,7 +42,7 @@ public final class CommandEncoder {
                 .type(type)
                 .author(author)
                 .reason(reason);
-        return encoder.rows.completeFrames(commandId, encoder.entry);
+        return encoder.rows.completeFrames(commandId, type == CommandType.QUERY_LIMIT_CHANGES, encoder.entry);
     }
 
     private CommandType encodeArguments(Command command) {
@@ -89,31 +89,43 @@ public final class CommandEncoder {
             return CommandType.CLEAR_BREAKS;
         } else if (command instanceof Command.TakeSnapshot) {
             return CommandType.TAKE_SNAPSHOT;
+        } else if (command instanceof Command.RecordReplicaAction action) {
+            entry.targetId(action.replicaId());
+            return CommandType.valueOf(action.action().name());
         }
         return encodeQuery(command);
     }
 
     private CommandType encodeQuery(Command command) {
+        if (command instanceof Command.QueryLimitHistory query) {
+            return encodeName(CommandType.QUERY_LIMIT_HISTORY, query.account());
+        } else if (command instanceof Command.QueryOpenOrders query) {
+            return encodeTarget(CommandType.QUERY_OPEN_ORDERS, query.target());
+        } else if (command instanceof Command.QueryHalts) {
+            return CommandType.QUERY_HALTS;
+        } else if (command instanceof Command.QueryTopology) {
+            return CommandType.QUERY_TOPOLOGY;
+        } else if (command instanceof Command.QueryPage page) {
+            entry.targetId(page.cursor());
+            return encodePagedQuery(page.query());
+        }
+        return encodePagedQuery(command);
+    }
+
+    private CommandType encodePagedQuery(Command command) {
         if (command instanceof Command.QueryExposure query) {
             return encodeName(
                     query.includesPositions() ? CommandType.QUERY_POSITIONS : CommandType.QUERY_EXPOSURE,
                     query.account());
         } else if (command instanceof Command.QueryLimits query) {
             return encodeName(CommandType.QUERY_LIMITS, query.account());
-        } else if (command instanceof Command.QueryLimitHistory query) {
-            return encodeName(CommandType.QUERY_LIMIT_HISTORY, query.account());
-        } else if (command instanceof Command.QueryOpenOrders query) {
-            return encodeTarget(CommandType.QUERY_OPEN_ORDERS, query.target());
         } else if (command instanceof Command.QueryAllocations query) {
             return encodeName(
                     query.includesSymbols() ? CommandType.QUERY_SYMBOL_ALLOCATIONS : CommandType.QUERY_ALLOCATIONS,
                     query.account());
-        } else if (command instanceof Command.QueryHalts) {
-            return CommandType.QUERY_HALTS;
-        } else if (command instanceof Command.QueryTopology) {
-            return CommandType.QUERY_TOPOLOGY;
         }
-        throw new IllegalStateException("no encoding for command " + command);
+        throw new IllegalArgumentException(
+                "command " + command.getClass().getSimpleName() + " is not a query with pages");
     }
 
     private CommandType encodeTarget(CommandType type, HaltTarget target) {

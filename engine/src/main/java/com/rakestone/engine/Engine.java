@@ -1,5 +1,6 @@
 package com.rakestone.engine;
 
+import com.rakestone.engine.admin.AccountPage;
 import com.rakestone.engine.admin.Queries;
 import com.rakestone.engine.allocation.Allocations;
 import com.rakestone.engine.api.AllocationOutbox;
@@ -12,6 +13,7 @@ import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.engine.order.Components;
+import com.rakestone.engine.order.StateImages;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.HeapEstimate;
@@ -36,6 +38,7 @@ public final class Engine {
     private final EntryDispatcher dispatcher;
     private final EntryPrefetcher prefetcher;
     private final Queries queries;
+    private final StateImages images;
     private final Allocations allocations;
 
     /**
@@ -52,6 +55,7 @@ public final class Engine {
         dispatcher = new EntryDispatcher(components);
         prefetcher = new EntryPrefetcher(state, history);
         queries = new Queries(components);
+        images = components.images();
         allocations = components.allocations();
     }
 
@@ -119,8 +123,11 @@ public final class Engine {
         return state.group.isSet(GroupTable.IS_DISK_LOW);
     }
 
-    /** Returns the journal time from which any entry, such as a TickEntry, fires a timer; or {@link Long#MAX_VALUE}. */
+    /** Returns the journal time from which a TickEntry fires a timer or continues work; or {@link Long#MAX_VALUE}. */
     public long getNextTimerNs() {
+        if (dispatcher.hasPendingWork()) {
+            return 0;
+        }
         long disconnectTimerNs = state.group.get(GroupTable.NEXT_TIMER_NS);
         return Math.min(disconnectTimerNs == 0 ? Long.MAX_VALUE : disconnectTimerNs, allocations.getNextTimerNs());
     }
@@ -135,7 +142,8 @@ public final class Engine {
 
     /** Returns every allocation of the shared accounts, those of their symbols included. */
     public List<ResultData.Allocation> getAllocations() {
-        return queries.getAllocations("", true).rows();
+        return queries.getAllocations(AccountPage.selectAccounts(state, ""), true)
+                .rows();
     }
 
     /** Allocates a view; the caller keeps it. */
@@ -153,12 +161,14 @@ public final class Engine {
 
     /** Returns every account's exposure, without its positions. */
     public List<ResultData.AccountExposure> getExposures() {
-        return queries.getExposures("", false).accounts();
+        return queries.getExposures(AccountPage.selectAccounts(state, "")).accounts();
     }
 
     /** Returns the exposure of a known account, with its positions. */
     public ResultData.AccountExposure getExposure(String account) {
-        return queries.getExposures(account, true).accounts().get(0);
+        return queries.getExposures(AccountPage.selectAll(state, account))
+                .accounts()
+                .get(0);
     }
 
     /** Returns the limits that apply to an order of a known account and symbol. */
@@ -179,6 +189,7 @@ public final class Engine {
      * @throws IOException if the snapshot is damaged or has another format version; the state is then empty
      */
     public void loadSnapshot(InputStream input) throws IOException {
+        images.discardImages();
         state.loadSnapshot(input);
         output.onReferenceDataChanged(state.copyReferenceData());
     }

@@ -20,6 +20,7 @@ import com.rakestone.protocol.sbe.SessionBreakEntryDecoder;
 import com.rakestone.protocol.sbe.SessionDownEntryDecoder;
 import com.rakestone.protocol.sbe.SessionReconciledEntryDecoder;
 import com.rakestone.protocol.sbe.StageBeginEntryDecoder;
+import com.rakestone.protocol.sbe.StagePrepareEntryDecoder;
 import com.rakestone.protocol.sbe.StagedAccountGroupDecoder;
 import com.rakestone.protocol.sbe.StagedLimitsDecoder;
 import com.rakestone.protocol.sbe.StagedPermissionDecoder;
@@ -67,6 +68,7 @@ final class EntryDecoders {
     final CommandEntryDecoder command = registerDecoder(new CommandEntryDecoder());
     final StageBeginEntryDecoder stageBegin = registerDecoder(new StageBeginEntryDecoder());
 
+    final StagePrepareEntryDecoder stagePrepare = registerDecoder(new StagePrepareEntryDecoder());
     final AllocationEntryDecoder allocation = registerDecoder(new AllocationEntryDecoder());
     final AllocationConfirmationEntryDecoder allocationConfirmation =
             registerDecoder(new AllocationConfirmationEntryDecoder());

@@ -1,13 +1,14 @@
 package com.rakestone.engine;
 
 import com.rakestone.engine.admin.CommandHandler;
+import com.rakestone.engine.admin.Staging;
 import com.rakestone.engine.allocation.Allocations;
 import com.rakestone.engine.allocation.RequestProcessor;
 import com.rakestone.engine.allocation.WaitingRequests;
 import com.rakestone.engine.order.Components;
+import com.rakestone.engine.order.StateImages;
 import com.rakestone.engine.state.Alarms;
 import com.rakestone.engine.state.GroupTable;
-import com.rakestone.engine.state.StagingTable;
 import com.rakestone.engine.strategy.DisconnectTimers;
 import com.rakestone.engine.strategy.LogonHandler;
 import com.rakestone.engine.strategy.RequestHandler;
@@ -32,13 +33,15 @@ import com.rakestone.protocol.sbe.SessionBreakEntryDecoder;
 import com.rakestone.protocol.sbe.SessionDownEntryDecoder;
 import com.rakestone.protocol.sbe.SessionReconciledEntryDecoder;
 import com.rakestone.protocol.sbe.StageBeginEntryDecoder;
+import com.rakestone.protocol.sbe.StagePrepareEntryDecoder;
 import com.rakestone.protocol.sbe.TickEntryDecoder;
 import org.agrona.DirectBuffer;
 
 /** Passes each entry to the handler of its type. */
 final class EntryDispatcher implements RequestProcessor {
     private final EntryDecoders decoders = new EntryDecoders();
-    private final StagingTable staging;
+    private final Staging staging;
+    private final StateImages images;
     private final Alarms alarms;
     private final DisconnectTimers timers;
     private final RequestHandler requests;
@@ -52,7 +55,7 @@ final class EntryDispatcher implements RequestProcessor {
     private final WaitingRequests waitingRequests;
 
     EntryDispatcher(Components components) {
-        staging = components.state().staging;
+        images = components.images();
         alarms = components.alarms();
         timers = new DisconnectTimers(components);
         requests = new RequestHandler(components);
@@ -61,6 +64,7 @@ final class EntryDispatcher implements RequestProcessor {
         orderReports = new OrderReportHandler(components, sessions);
         executions = new ExecutionHandler(components, sessions);
         commands = new CommandHandler(components, logons);
+        staging = commands.getStaging();
         group = components.state().group;
         allocations = components.allocations();
         waitingRequests = new WaitingRequests(allocations, this);
@@ -75,6 +79,11 @@ final class EntryDispatcher implements RequestProcessor {
             dispatchOrderEntry(buffer, frameOffset);
         }
         timers.fireDueTimers();
+    }
+
+    /** Returns whether a tick would continue a command or a state image. */
+    boolean hasPendingWork() {
+        return commands.hasPendingWork() || images.isPending();
     }
 
     @Override
@@ -131,7 +140,8 @@ final class EntryDispatcher implements RequestProcessor {
             case SessionDownEntryDecoder.TEMPLATE_ID -> sessions.applyDown(decoders.sessionDown.sessionId());
             case SessionBreakEntryDecoder.TEMPLATE_ID -> sessions.applyBreak(decoders.sessionBreak);
             case TickEntryDecoder.TEMPLATE_ID -> {
-                // A tick only carries its batch's journal time to the timers.
+                commands.continueCommands();
+                images.continueImages();
             }
             case DiskSpaceEntryDecoder.TEMPLATE_ID -> alarms.setDiskLow(decoders.diskSpace.isLow() != 0);
             case CommandEntryDecoder.TEMPLATE_ID -> commands.applyCommand(decoders.command);
@@ -139,6 +149,7 @@ final class EntryDispatcher implements RequestProcessor {
             case AllocationConfirmationEntryDecoder.TEMPLATE_ID ->
                 allocations.applyConfirmation(decoders.allocationConfirmation);
             case StageBeginEntryDecoder.TEMPLATE_ID -> staging.beginCommand(decoders.stageBegin.commandId());
+            case StagePrepareEntryDecoder.TEMPLATE_ID -> staging.prepareRows(decoders.stagePrepare.rowCount());
             default -> staging.stageFrame(buffer, frameOffset);
         }
     }

@@ -4,11 +4,13 @@ import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.NameTable;
 import com.rakestone.protocol.Names;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.sbe.CommandEntryEncoder;
 import com.rakestone.protocol.sbe.StageBeginEntryEncoder;
+import com.rakestone.protocol.sbe.StagePrepareEntryEncoder;
 import com.rakestone.protocol.sbe.StagedAccountGroupEncoder;
 import com.rakestone.protocol.sbe.StagedLimitsEncoder;
 import com.rakestone.protocol.sbe.StagedPermissionEncoder;
@@ -19,7 +21,10 @@ import com.rakestone.protocol.sbe.StagedSettingsEncoder;
 import com.rakestone.protocol.sbe.StagedSharingEncoder;
 import com.rakestone.protocol.sbe.StagedSymbolEncoder;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import org.agrona.collections.Hashing;
+import org.agrona.collections.LongHashSet;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
@@ -28,17 +33,29 @@ final class StagedRows {
     static final int MAX_FRAME_LENGTH = 512;
     private static final int MAX_ID = 0xFFFF;
 
+    /** Few, so that these entries can be paced like the rows. */
+    private static final short ROWS_PER_PREPARE_ENTRY = 4;
+
     private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[MAX_FRAME_LENGTH]);
     private final List<byte[]> frames = new ArrayList<>();
+    private final NameTable names = new NameTable();
+
+    /** The rows of limits, symbols or positions, each as the IDs of its two names. */
+    private final LongHashSet fileRowKeys = new LongHashSet();
 
     int getRowCount() {
         return frames.size();
     }
 
-    /** Returns the entry that begins the staging and the rows, if there are any, and then {@code commandEntry}. */
-    List<byte[]> completeFrames(long commandId, CommandEntryEncoder commandEntry) {
+    /** Returns the entries that stage and prepare the rows, if there are any, and then {@code commandEntry}. */
+    List<byte[]> completeFrames(long commandId, boolean isDryRun, CommandEntryEncoder commandEntry) {
         if (!frames.isEmpty()) {
             frames.add(0, toFrame(new StageBeginEntryEncoder().wrap(buffer, 0).commandId(commandId)));
+        }
+        if (!isDryRun) {
+            byte[] prepareFrame =
+                    toFrame(new StagePrepareEntryEncoder().wrap(buffer, 0).rowCount(ROWS_PER_PREPARE_ENTRY));
+            frames.addAll(Collections.nCopies(fileRowKeys.size() / ROWS_PER_PREPARE_ENTRY, prepareFrame));
         }
         frames.add(toFrame(commandEntry));
         return frames;
@@ -105,9 +122,10 @@ final class StagedRows {
     }
 
     void stageSymbol(SymbolDefinition rules) {
+        requireNewKey(LimitValues.ALL_SYMBOLS, rules.symbol());
         stageRow(new StagedSymbolEncoder()
                 .wrap(buffer, 0)
-                .symbol(requireName("symbol", rules.symbol()))
+                .symbol(rules.symbol())
                 .tickSize(rules.tickSize())
                 .lotSize(rules.lotSize())
                 .referencePrice(rules.referencePrice())
@@ -115,10 +133,11 @@ final class StagedRows {
     }
 
     void stageLimits(LimitValues limits) {
+        requireNewKey(limits.account(), limits.symbol());
         stageRow(new StagedLimitsEncoder()
                 .wrap(buffer, 0)
-                .account(requireName("account", limits.account()))
-                .symbol(requireName("symbol", limits.symbol()))
+                .account(limits.account())
+                .symbol(limits.symbol())
                 .maxGrossNotional(limits.maxGrossNotional())
                 .maxLongPosition(limits.maxLongPosition())
                 .maxShortPosition(limits.maxShortPosition())
@@ -128,11 +147,21 @@ final class StagedRows {
     }
 
     void stagePosition(OpeningPosition position) {
+        requireNewKey(position.account(), position.symbol());
         stageRow(new StagedPositionEncoder()
                 .wrap(buffer, 0)
-                .account(requireName("account", position.account()))
-                .symbol(requireName("symbol", position.symbol()))
+                .account(position.account())
+                .symbol(position.symbol())
                 .position(position.position()));
+    }
+
+    /** The state machine has no index of the staged rows, and would let the last of two equal keys win. */
+    private void requireNewKey(String account, String symbol) {
+        int accountId = names.intern(requireName("account", account));
+        int symbolId = names.intern(requireName("symbol", symbol));
+        if (!fileRowKeys.add(Hashing.compoundKey(accountId, symbolId))) {
+            throw new IllegalArgumentException("account '" + account + "', symbol '" + symbol + "': duplicate row");
+        }
     }
 
     private void stageRow(MessageEncoderFlyweight row) {

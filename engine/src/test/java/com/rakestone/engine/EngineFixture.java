@@ -172,6 +172,13 @@ final class EngineFixture {
         applyEntry(new TickEntryEncoder().wrap(body, 0));
     }
 
+    /** Journals ticks, as a primary does, until no command or state image has a step left. */
+    void finishPendingWork() {
+        while (engine.getNextTimerNs() <= journalTimeNs) {
+            advanceTime(0);
+        }
+    }
+
     int getLogonNumber(int strategyId) {
         return output.logons.stream()
                 .filter(logon -> logon.strategyId() == strategyId)

@@ -133,6 +133,7 @@ final class EntryMutator {
                 new Command.OpenDay(fixture.engine.getTradingDay() + 1),
                 new Command.QueryExposure("", true),
                 new Command.QueryLimits(""),
+                new Command.QueryPage(new Command.QueryLimits(""), 1),
                 new Command.QueryLimitHistory("MAIN"),
                 new Command.QueryOpenOrders(target),
                 new Command.QueryTopology()));

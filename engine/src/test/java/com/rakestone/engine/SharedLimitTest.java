@@ -237,4 +237,24 @@ class SharedLimitTest {
         openOrder(groupId, order);
         groups.getGroup(groupId).getVenue(1).fillOrder(order, order.quantity(), order.price());
     }
+
+    @Test
+    void cutIsPendingUntilEveryPositionOfTheAccountIsReviewed() {
+        List<String> symbols =
+                IntStream.range(0, 3000).mapToObj(index -> "S" + index).toList();
+        groups.applyCommand(new Command.ApplySymbols(symbols.stream()
+                .map(symbol -> new SymbolDefinition(symbol, 20, 1, 1, 5000))
+                .toList()));
+        groups.applyCommand(new Command.LoadPositions(symbols.stream()
+                .map(symbol -> new OpeningPosition("MAIN", symbol, 1))
+                .toList()));
+        groups.advanceTime(0);
+
+        groups.setLimit(MAX_GROSS_NOTIONAL, 100);
+        assertThat(groups.hasPendingCut()).isTrue();
+        groups.advanceTime(0);
+
+        assertThat(groups.hasPendingCut()).isFalse();
+        assertDenied(groups.submitOrder(2, buy(1, 10, 20)), Reason.NOTIONAL_LIMIT);
+    }
 }

@@ -77,6 +77,7 @@ class SnapshotTest {
         fixture.advanceTime(SECOND_NS);
         assertThat(Snapshots.takeSnapshot(fixture.engine).length).isBetween(10_000 * 30, 10_000 * 60);
         fixture.applyCommand(new Command.Kill(HaltTarget.FIRM));
+        fixture.finishPendingWork();
         assertThat(fixture.getVenue(1).confirmRequests()).hasSize(10_000);
         assertThat(Snapshots.takeSnapshot(fixture.engine).length).isLessThan(emptyLength + 300);
     }

@@ -35,7 +35,7 @@ final class SyntheticLoad extends RecordingOutput implements EventHistory {
     private static final int ORDERS_PER_BATCH = 16;
     private static final int RECENT_ORDER_COUNT = 4096;
     private static final long BATCH_INTERVAL_NS = 160_000;
-    private static final long PRICE = 1_000_000;
+    static final long PRICE = 1_000_000;
 
     final Engine engine;
     long applyTimeNs;
@@ -52,10 +52,16 @@ final class SyntheticLoad extends RecordingOutput implements EventHistory {
     private final VenueQueue[] queues;
     private final long[] workingOrderIds;
     private final byte[] workingStrategyIds;
+    private final int activeStrategyCount;
     private int batchLength;
     private long journalTimeNs;
 
     SyntheticLoad(Capacities preallocation, int workingOrderCount) {
+        this(preallocation, workingOrderCount, STRATEGY_COUNT);
+    }
+
+    SyntheticLoad(Capacities preallocation, int workingOrderCount, int activeStrategyCount) {
+        this.activeStrategyCount = activeStrategyCount;
         engine = new Engine(preallocation, this, this);
         createBootstrapJournal().forEach(entry -> entry.applyTo(engine));
         queues = IntStream.rangeClosed(1, 4).mapToObj(engine::getVenueQueue).toArray(VenueQueue[]::new);
@@ -113,7 +119,7 @@ final class SyntheticLoad extends RecordingOutput implements EventHistory {
     public void startDay(int tradingDay) {}
 
     private void appendNewOrder(int index) {
-        int strategyId = 1 + drawSkewed(STRATEGY_COUNT);
+        int strategyId = 1 + drawSkewed(activeStrategyCount);
         workingStrategyIds[index] = (byte) strategyId;
         workingOrderIds[index] = ++lastIds[strategyId];
         appendEntry(newOrder)

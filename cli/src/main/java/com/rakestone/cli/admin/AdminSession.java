@@ -4,8 +4,11 @@ import com.rakestone.admin.AdminClient;
 import com.rakestone.admin.AdminRequest;
 import com.rakestone.admin.CommandOrigin;
 import com.rakestone.admin.GroupCommands;
+import com.rakestone.admin.GroupResult;
+import com.rakestone.admin.Outcome;
 import com.rakestone.admin.status.ClusterStatus;
 import com.rakestone.admin.status.GroupStatus;
+import com.rakestone.cli.Report;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.GroupConfiguration;
 import com.rakestone.config.InvalidInputException;
@@ -16,6 +19,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -24,6 +28,9 @@ import java.util.stream.Stream;
 public record AdminSession(ClusterConfiguration configuration, AdminClient client, Duration timeout) {
     /** A frozen replica delays a status by this long. */
     static final Duration STATUS_TIMEOUT = Duration.ofMillis(700);
+
+    /** A group may have no primary after a force-join, until a second replica has joined too. */
+    private static final Duration RECORD_TIMEOUT = Duration.ofSeconds(3);
 
     /** Executes the command that {@code commandFactory} builds in each group that serves {@code target}. */
     public GroupResults execute(
@@ -44,6 +51,22 @@ public record AdminSession(ClusterConfiguration configuration, AdminClient clien
     /** Executes a query in each group that serves {@code target}. */
     public GroupResults query(HaltTarget target, Command query) {
         return execute(target, CommandOrigin.generate(new SecureRandom(), "", ""), group -> query);
+    }
+
+    /** Journals the author and the reason of an action that {@code results} show as done, and reports both. */
+    int recordAction(
+            CommandOrigin origin, Command.RecordReplicaAction action, List<GroupResult> results, Report report) {
+        if (results.stream().anyMatch(result -> result.outcome() == Outcome.DONE)) {
+            GroupResult entry = client.sendToPrimaries(
+                            Map.of(results.get(0).groupId(), new AdminRequest.Execute(origin, action)), RECORD_TIMEOUT)
+                    .get(0);
+            if (entry.outcome() == Outcome.DONE) {
+                report.addValue("journal_index", entry.journalIndex());
+            } else {
+                report.addValue("warning", "only the replica's log records this action: " + entry.message());
+            }
+        }
+        return new GroupResults(results).reportOutcomes(report);
     }
 
     ClusterStatus getStatus() {

@@ -1,11 +1,13 @@
 package com.rakestone.cli.admin;
 
 import com.rakestone.admin.AdminRequest;
+import com.rakestone.admin.CommandOrigin;
 import com.rakestone.admin.GroupResult;
 import com.rakestone.cli.GroupOption;
 import com.rakestone.cli.Report;
 import com.rakestone.config.AdminRole;
 import com.rakestone.config.GroupConfiguration;
+import com.rakestone.engine.api.Command;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
@@ -34,9 +36,14 @@ public final class ForceJoinCommand extends ChangeCommand {
     @Override
     protected int runRequests(AdminSession session, Report report) {
         int groupId = groupOption.selectGroup(configuration.get()).id();
-        AdminRequest request = new AdminRequest.ForceJoin(createOrigin(report), isConfirmed);
+        CommandOrigin origin = createOrigin(report);
+        AdminRequest request = new AdminRequest.ForceJoin(origin, isConfirmed);
         GroupResult result =
                 session.client().sendToReplica(groupId, GroupConfiguration.checkReplicaId(replicaId), request, timeout);
-        return new GroupResults(List.of(result)).reportOutcomes(report);
+        return session.recordAction(
+                origin,
+                new Command.RecordReplicaAction(Command.ReplicaAction.FORCE_JOIN, replicaId),
+                List.of(result),
+                report);
     }
 }

@@ -9,7 +9,11 @@ import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
 import java.math.BigDecimal;
 import java.time.Instant;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Formats limits and their changes. */
@@ -22,7 +26,7 @@ final class LimitTables {
                 Stream.concat(Stream.of("group"), LimitsFile.COLUMNS.getNames().stream())
                         .toArray(String[]::new));
         results.forEachData(ResultData.LimitRows.class, (groupId, limits) -> {
-            for (LimitValues row : limits.rows()) {
+            for (LimitValues row : sortOverrides(limits.rows())) {
                 table.addRow(
                         groupId,
                         row.account(),
@@ -70,10 +74,34 @@ final class LimitTables {
         });
     }
 
+    /** Adds the listed changes of a limits file, and the number of those that the groups did not list. */
+    static void addFileChanges(GroupResults results, Report report) {
+        addChanges(results, report);
+        report.addValue(
+                "unlisted_change_count",
+                results.results().stream()
+                        .mapToLong(result -> result.data() instanceof ResultData.LimitChanges listed
+                                ? result.affectedCount() - listed.changes().size()
+                                : 0)
+                        .sum());
+    }
+
     static Optional<Number> toCell(long limit, boolean isNotional) {
         if (limit == LimitValues.UNSET) {
             return Optional.empty();
         }
         return Optional.of(isNotional ? Report.toDecimal(limit) : BigDecimal.valueOf(limit));
+    }
+
+    /** Keeps the order of the accounts, each with its own row first. */
+    private static List<LimitValues> sortOverrides(List<LimitValues> rows) {
+        Comparator<LimitValues> order =
+                Comparator.comparing(row -> row.symbol().equals(LimitValues.ALL_SYMBOLS) ? "" : row.symbol());
+        return rows.stream()
+                .collect(Collectors.groupingBy(LimitValues::account, LinkedHashMap::new, Collectors.toList()))
+                .values()
+                .stream()
+                .flatMap(accountRows -> accountRows.stream().sorted(order))
+                .toList();
     }
 }

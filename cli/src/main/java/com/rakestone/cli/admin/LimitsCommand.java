@@ -69,7 +69,7 @@ public final class LimitsCommand {
                     HaltTarget.FIRM,
                     createOrigin(report),
                     group -> new Command.ApplyLimits(group.selectLimits(limits), isDryRun));
-            LimitTables.addChanges(results, report);
+            LimitTables.addFileChanges(results, report);
             return isDryRun ? results.reportOutcomes(report) : AllocationTables.awaitCut(session, results, report);
         }
     }

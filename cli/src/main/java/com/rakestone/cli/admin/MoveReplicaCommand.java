@@ -1,12 +1,14 @@
 package com.rakestone.cli.admin;
 
 import com.rakestone.admin.AdminRequest;
+import com.rakestone.admin.CommandOrigin;
 import com.rakestone.admin.GroupResult;
 import com.rakestone.cli.GroupOption;
 import com.rakestone.cli.Report;
 import com.rakestone.config.Address;
 import com.rakestone.config.AdminRole;
 import com.rakestone.config.GroupConfiguration;
+import com.rakestone.engine.api.Command;
 import java.util.List;
 import java.util.stream.IntStream;
 import picocli.CommandLine;
@@ -33,11 +35,16 @@ public final class MoveReplicaCommand extends ChangeCommand {
         GroupConfiguration group = groupOption.selectGroup(configuration.get());
         Address address =
                 group.getReplica(GroupConfiguration.checkReplicaId(replicaId)).replicationAddress();
-        AdminRequest request = new AdminRequest.SetPeerAddress(createOrigin(report), replicaId, address);
+        CommandOrigin origin = createOrigin(report);
+        AdminRequest request = new AdminRequest.SetPeerAddress(origin, replicaId, address);
         List<GroupResult> results = IntStream.range(0, GroupConfiguration.REPLICA_COUNT)
                 .filter(peerId -> peerId != replicaId)
                 .mapToObj(peerId -> session.client().sendToReplica(group.id(), peerId, request, timeout))
                 .toList();
-        return new GroupResults(results).reportOutcomes(report);
+        return session.recordAction(
+                origin,
+                new Command.RecordReplicaAction(Command.ReplicaAction.MOVE_REPLICA, replicaId),
+                results,
+                report);
     }
 }

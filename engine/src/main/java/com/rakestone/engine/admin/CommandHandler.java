@@ -7,47 +7,80 @@ import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.order.Components;
 import com.rakestone.engine.state.CommandTable;
 import com.rakestone.engine.state.EntryContext;
+import com.rakestone.engine.state.StagingStatusTable;
 import com.rakestone.engine.state.StagingTable;
 import com.rakestone.engine.strategy.LogonHandler;
 import com.rakestone.engine.table.Hashes;
 import com.rakestone.protocol.sbe.CommandEntryDecoder;
+import com.rakestone.protocol.sbe.CommandType;
+import com.rakestone.protocol.sbe.StagedLimitsDecoder;
+import com.rakestone.protocol.sbe.StagedPositionDecoder;
+import com.rakestone.protocol.sbe.StagedSymbolDecoder;
+import java.util.Map;
 import java.util.OptionalInt;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Applies each admin command at most once, and answers every command entry with one result. */
 public final class CommandHandler {
+    private static final int MAX_ERASED_ROWS_PER_STEP = 4096;
     private static final ResultData NO_DATA = new ResultData.None();
 
     private final Components components;
-    private final StagingTable staging;
+    private final StagingTable stagedRows;
+    private final Staging staging;
+    private final AccountReviews reviews;
+    private final SellRevaluation revaluation;
     private final CommandTable commands;
     private final TopologyCommands topology;
     private final SymbolCommands symbols;
     private final LimitCommands limits;
+    private final PositionCommands positions;
     private final HaltCommands halts;
     private final DayCommands days;
     private final Queries queries;
 
-    private record Effect(long affectedCount, ResultData data) {
-        static Effect ofCount(long affectedCount) {
-            return new Effect(affectedCount, NO_DATA);
-        }
-
-        static Effect ofChanges(ResultData.LimitChanges changes) {
-            return new Effect(changes.changes().size(), changes);
-        }
-    }
-
     public CommandHandler(Components components, LogonHandler logons) {
         this.components = components;
-        staging = components.state().staging;
+        stagedRows = components.state().staging;
+        reviews = new AccountReviews(components);
         commands = components.state().commands;
         queries = new Queries(components);
         topology = new TopologyCommands(components, logons, queries);
-        symbols = new SymbolCommands(components);
-        limits = new LimitCommands(components);
+        revaluation = new SellRevaluation(components);
+        symbols = new SymbolCommands(components, revaluation);
+        limits = new LimitCommands(components.state(), reviews);
+        positions = new PositionCommands(components.state(), reviews);
+        staging = new Staging(
+                components,
+                Map.of(
+                        StagedSymbolDecoder.TEMPLATE_ID,
+                        symbols,
+                        StagedLimitsDecoder.TEMPLATE_ID,
+                        limits,
+                        StagedPositionDecoder.TEMPLATE_ID,
+                        positions));
         halts = new HaltCommands(components);
-        days = new DayCommands(components, logons);
+        days = new DayCommands(components, logons, staging);
+    }
+
+    public Staging getStaging() {
+        return staging;
+    }
+
+    public boolean hasPendingWork() {
+        return components.kills().isPending()
+                || reviews.isPending()
+                || revaluation.isPending()
+                || staging.hasStaleRows();
+    }
+
+    /** Takes one bounded step of each kind of work that applied commands have left. */
+    public void continueCommands() {
+        components.kills().continueKills();
+        revaluation.continueRevaluation();
+        reviews.continueReviews();
+        staging.eraseStaleRows(MAX_ERASED_ROWS_PER_STEP);
     }
 
     public void applyCommand(CommandEntryDecoder entry) {
@@ -55,47 +88,52 @@ public final class CommandHandler {
         try {
             result = executeCommand(entry);
         } catch (CommandRefusal refusal) {
-            result = createFailure(entry, Status.REFUSED, refusal.getDetail());
+            result = createFailure(entry, refusal.getStatus(), refusal.getDetail());
         }
-        if (staging.getRowCount(entry.commandId()) > 0) {
+        if (stagedRows.isStaging(entry.commandId())) {
             staging.discardRows();
+            staging.eraseStaleRows(MAX_ERASED_ROWS_PER_STEP);
         }
         components.output().onCommandResult(result);
     }
 
     private CommandResult executeCommand(CommandEntryDecoder entry) {
         Validation.requireRange("rowCount", entry.rowCount(), 0, StagingTable.MAX_ROW_COUNT);
-        int stagedCount = staging.getRowCount(entry.commandId());
+        int stagedCount = stagedRows.isStaging(entry.commandId()) ? stagedRows.size() : 0;
         if (stagedCount != entry.rowCount()) {
             return createFailure(
                     entry, Status.INCOMPLETE, stagedCount + " of " + entry.rowCount() + " rows are staged");
         }
         EntryContext context = components.context();
         Attribution attribution = new Attribution(context.index, context.wallClockNs, entry.author(), entry.reason());
-        ResultData answer = answerQuery(entry, attribution);
+        if (entry.type() == CommandType.QUERY_LIMIT_CHANGES) {
+            return createSuccess(
+                    entry, staging.requireValidRows(entry.commandId(), limits).previewLimits(attribution));
+        }
+        ResultData answer = answerQuery(entry);
         if (answer != null) {
-            return createSuccess(entry, new Effect(0, answer));
+            return createSuccess(entry, new CommandEffect(0, answer));
         }
         long fingerprint = computeFingerprint(entry);
         OptionalInt earlier = commands.findCommand(entry.commandId());
         if (earlier.isPresent()) {
             return repeatResult(earlier.getAsInt(), fingerprint);
         }
-        Effect effect = applyChange(entry, attribution);
+        CommandEffect effect = applyChange(entry, attribution);
+        reviews.continueReviews();
         storeResult(entry.commandId(), fingerprint, effect.affectedCount());
         return createSuccess(entry, effect);
     }
 
     /** Returns null if the command is not a query. */
-    private @Nullable ResultData answerQuery(CommandEntryDecoder entry, Attribution attribution) {
+    private @Nullable ResultData answerQuery(CommandEntryDecoder entry) {
         return switch (entry.type()) {
-            case QUERY_LIMIT_CHANGES -> limits.previewLimits(entry.commandId(), attribution);
-            case QUERY_EXPOSURE -> queries.getExposures(entry.targetName(), false);
-            case QUERY_POSITIONS -> queries.getExposures(entry.targetName(), true);
-            case QUERY_LIMITS -> queries.getLimits(entry.targetName());
+            case QUERY_EXPOSURE -> answerPage(entry, false, queries::getExposures);
+            case QUERY_POSITIONS -> answerPage(entry, true, queries::getExposures);
+            case QUERY_LIMITS -> answerPage(entry, true, queries::getLimits);
             case QUERY_LIMIT_HISTORY -> queries.getLimitHistory(entry.targetName());
-            case QUERY_ALLOCATIONS -> queries.getAllocations(entry.targetName(), false);
-            case QUERY_SYMBOL_ALLOCATIONS -> queries.getAllocations(entry.targetName(), true);
+            case QUERY_ALLOCATIONS -> answerPage(entry, false, page -> queries.getAllocations(page, false));
+            case QUERY_SYMBOL_ALLOCATIONS -> answerPage(entry, true, page -> queries.getAllocations(page, true));
             case QUERY_HALTS -> queries.getHalts();
             case QUERY_OPEN_ORDERS -> halts.findOpenOrders(entry);
             case QUERY_TOPOLOGY -> new ResultData.CurrentTopology(queries.getTopology());
@@ -103,33 +141,46 @@ public final class CommandHandler {
         };
     }
 
-    private Effect applyChange(CommandEntryDecoder entry, Attribution attribution) {
+    private ResultData answerPage(
+            CommandEntryDecoder entry, boolean includesPositions, Function<AccountPage, ResultData> query) {
+        AccountPage page =
+                AccountPage.selectPage(components.state(), entry.targetName(), includesPositions, entry.targetId());
+        ResultData rows = query.apply(page);
+        return page.nextCursor() == 0 ? rows : new ResultData.Page(rows, page.nextCursor());
+    }
+
+    private CommandEffect applyChange(CommandEntryDecoder entry, Attribution attribution) {
         long commandId = entry.commandId();
         return switch (entry.type()) {
-            case APPLY_TOPOLOGY -> Effect.ofCount(topology.applyTopology(commandId));
-            case EXTEND_TOPOLOGY -> Effect.ofCount(topology.extendTopology(commandId));
-            case REVOKE_KEYS -> Effect.ofCount(topology.revokeKeys(entry));
-            case APPLY_SYMBOLS -> Effect.ofCount(symbols.applySymbols(commandId));
-            case SET_LIMITS -> Effect.ofChanges(limits.setLimits(commandId, attribution));
-            case APPLY_LIMITS -> Effect.ofChanges(limits.applyLimits(commandId, attribution));
-            case LOAD_POSITIONS -> Effect.ofCount(days.loadPositions(commandId));
-            case HALT -> Effect.ofCount(halts.haltOrders(entry, attribution));
-            case KILL -> Effect.ofCount(halts.killOrders(entry, attribution));
-            case RESUME -> Effect.ofCount(halts.resumeOrders(entry));
-            case CLOSE_DAY -> Effect.ofCount(days.closeDay());
-            case OPEN_DAY -> Effect.ofCount(days.openDay(entry.targetId()));
-            case CLEAR_BREAKS -> Effect.ofCount(components.alarms().clearAlarms());
+            case APPLY_TOPOLOGY -> CommandEffect.ofCount(topology.applyTopology());
+            case EXTEND_TOPOLOGY -> CommandEffect.ofCount(topology.extendTopology());
+            case REVOKE_KEYS -> CommandEffect.ofCount(topology.revokeKeys(entry));
+            case APPLY_SYMBOLS ->
+                CommandEffect.ofCount(
+                        staging.requirePreparedRows(commandId, symbols).applySymbols());
+            case SET_LIMITS -> staging.requireValidRows(commandId, limits).setLimits(attribution);
+            case APPLY_LIMITS -> staging.requirePreparedRows(commandId, limits).applyLimits(attribution);
+            case LOAD_POSITIONS ->
+                CommandEffect.ofCount(
+                        staging.requirePreparedRows(commandId, positions).loadPositions());
+            case HALT -> CommandEffect.ofCount(halts.haltOrders(entry, attribution));
+            case KILL -> CommandEffect.ofCount(halts.killOrders(entry, attribution));
+            case RESUME -> CommandEffect.ofCount(halts.resumeOrders(entry));
+            case CLOSE_DAY -> CommandEffect.ofCount(days.closeDay());
+            case OPEN_DAY -> CommandEffect.ofCount(days.openDay(entry.targetId()));
+            case CLEAR_BREAKS -> CommandEffect.ofCount(components.alarms().clearAlarms());
             case TAKE_SNAPSHOT -> {
                 components.output().onSnapshotRequested();
-                yield Effect.ofCount(0);
+                yield CommandEffect.ofCount(0);
             }
+            case TRANSFER_PRIMARY, FORCE_JOIN, MOVE_REPLICA -> CommandEffect.ofCount(0);
             default -> throw new CommandRefusal("unknown command type " + entry.typeRaw());
         };
     }
 
     /** Covers the arguments and the rows. The author and the reason may differ in a retry. */
     private long computeFingerprint(CommandEntryDecoder entry) {
-        long hash = entry.rowCount() == 0 ? 0 : staging.getDigest();
+        long hash = entry.rowCount() == 0 ? 0 : stagedRows.status.get(StagingStatusTable.FINGERPRINT);
         for (int index = 0; index < CommandEntryDecoder.BLOCK_LENGTH; index++) {
             hash = Hashes.combineHash(hash, entry.buffer().getByte(entry.offset() + index));
         }
@@ -161,7 +212,7 @@ public final class CommandHandler {
                 NO_DATA);
     }
 
-    private CommandResult createSuccess(CommandEntryDecoder entry, Effect effect) {
+    private CommandResult createSuccess(CommandEntryDecoder entry, CommandEffect effect) {
         return new CommandResult(
                 entry.commandId(),
                 components.context().index,

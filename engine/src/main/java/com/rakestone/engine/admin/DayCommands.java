@@ -1,34 +1,28 @@
 package com.rakestone.engine.admin;
 
-import static com.rakestone.engine.risk.Amounts.addSaturated;
-
 import com.rakestone.engine.order.Components;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.GroupTable;
-import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.RequestTable;
+import com.rakestone.engine.state.ReviewTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.strategy.LogonHandler;
 import com.rakestone.engine.table.SlotTable;
-import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.sbe.LogoutReason;
-import com.rakestone.protocol.sbe.StagedPositionDecoder;
 import java.time.DateTimeException;
 import java.time.format.DateTimeFormatter;
-import java.util.LinkedHashMap;
-import java.util.Map;
 
-/** Closes and opens trading days, and loads opening positions. */
+/** Closes and opens trading days. */
 final class DayCommands {
-    /** Far enough from the range of a long that replacing an opening position is exact. */
-    private static final long MAX_OPENING_QUANTITY = Long.MAX_VALUE / 4;
 
     private final Components components;
     private final State state;
     private final LogonHandler logons;
+    private final Staging staging;
 
-    DayCommands(Components components, LogonHandler logons) {
+    DayCommands(Components components, LogonHandler logons, Staging staging) {
+        this.staging = staging;
         this.components = components;
         this.logons = logons;
         state = components.state();
@@ -54,6 +48,9 @@ final class DayCommands {
         }
         validateDate(tradingDay);
         validateDayChange(tradingDay);
+        if (state.review.isSet(ReviewTable.IS_PENDING)) {
+            throw CommandRefusal.ofTemporary("the latest limits or opening positions are still being reviewed");
+        }
         for (int strategyId = 1; strategyId < state.strategies.getRowLimit(); strategyId++) {
             logons.logOutStrategy(
                     strategyId, LogoutReason.WRONG_TRADING_DAY, "trading day " + tradingDay + " has opened");
@@ -62,7 +59,9 @@ final class DayCommands {
         for (int accountId = 0; accountId < state.accounts.size(); accountId++) {
             state.accounts.set(accountId, AccountTable.FILLED_NOTIONAL, 0);
         }
-        state.positions.carryPositionsOver();
+        state.positions.carryPositionsOver(state.limits.getActiveOverrides());
+        // Prepared rows may refer to the positions that were just deleted.
+        staging.discardRows();
         state.counters.resetCounters();
         state.group.set(GroupTable.TRADING_DAY, tradingDay);
         state.group.setFlag(GroupTable.IS_DAY_OPEN, true);
@@ -70,46 +69,6 @@ final class DayCommands {
         components.events().getHistory().startDay(tradingDay);
         components.output().onReferenceDataChanged(state.copyReferenceData());
         return 1;
-    }
-
-    long loadPositions(long commandId) {
-        Map<PositionKey, Long> quantities = new LinkedHashMap<>();
-        for (OpeningPosition row :
-                state.staging.decodeRows(commandId, new StagedPositionDecoder(), this::decodePosition)) {
-            PositionKey key = new PositionKey(row.account(), row.symbol());
-            if (quantities.put(key, row.position()) != null) {
-                throw key.createRefusal("duplicate row");
-            }
-        }
-        Validation.requirePositionCapacity(state, quantities.keySet().stream());
-        quantities.forEach((key, quantity) -> setOpeningQuantity(key.findOrAddPosition(state), quantity));
-        components.exposure().reviewAllAccounts();
-        return quantities.size();
-    }
-
-    private OpeningPosition decodePosition(StagedPositionDecoder row) {
-        OpeningPosition position = new OpeningPosition(row.account(), row.symbol(), row.position());
-        Validation.requireKnownName("account", state.accounts, position.account());
-        Validation.requireKnownName("symbol", state.symbols, position.symbol());
-        Validation.requireRange("position", position.position(), -MAX_OPENING_QUANTITY, MAX_OPENING_QUANTITY);
-        return position;
-    }
-
-    /** Every group of a shared account gets the firm-wide position, and only the home group books it. */
-    private void setOpeningQuantity(int position, long firmQuantity) {
-        PositionTable positions = state.positions;
-        int accountId = positions.getInt(position, PositionTable.ACCOUNT_ID);
-        boolean isMember = state.accounts.isSet(accountId, AccountTable.IS_SHARED)
-                && !state.accounts.isSet(accountId, AccountTable.IS_HOME);
-        long quantity = isMember ? 0 : firmQuantity;
-        long change = addSaturated(quantity, -positions.get(position, PositionTable.OPENING_QUANTITY));
-        positions.set(position, PositionTable.OPENING_QUANTITY, quantity);
-        positions.set(
-                position,
-                PositionTable.NET_QUANTITY,
-                addSaturated(positions.get(position, PositionTable.NET_QUANTITY), change));
-        components.exposure().reviewPosition(position);
-        components.allocations().reviewPosition(position);
     }
 
     private void validateDayChange(int tradingDay) {

@@ -4,27 +4,26 @@ import com.rakestone.engine.api.Attribution;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.ResultData.OpenOrders;
 import com.rakestone.engine.order.Components;
-import com.rakestone.engine.order.OrderLifecycle;
+import com.rakestone.engine.order.Kills;
 import com.rakestone.engine.state.HaltTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.SlotTable;
 import com.rakestone.protocol.sbe.CommandEntryDecoder;
-import com.rakestone.protocol.sbe.Reason;
-import java.util.stream.IntStream;
+import java.util.BitSet;
 
 /** Halt, kill and resume, and the query for what a kill has left open. */
 final class HaltCommands {
     private final State state;
     private final HaltTable halts;
     private final OrderTable orders;
-    private final OrderLifecycle lifecycle;
+    private final Kills kills;
 
     HaltCommands(Components components) {
         state = components.state();
         halts = state.halts;
         orders = state.orders;
-        lifecycle = components.lifecycle();
+        kills = components.kills();
     }
 
     /** Returns 0 if the target was already halted. */
@@ -35,8 +34,9 @@ final class HaltCommands {
     }
 
     long killOrders(CommandEntryDecoder entry, Attribution attribution) {
-        halts.setFlag(storeHalt(entry, attribution), HaltTable.IS_KILL, true);
-        return lifecycle.cancelOrders(entry.scope(), resolveTargetId(entry), Reason.KILL_SWITCH);
+        int halt = storeHalt(entry, attribution);
+        halts.setFlag(halt, HaltTable.IS_KILL, true);
+        return kills.startKill(halt);
     }
 
     long resumeOrders(CommandEntryDecoder entry) {
@@ -44,15 +44,18 @@ final class HaltCommands {
         if (halt == SlotTable.NO_ROW) {
             return 0;
         }
+        if (halts.isSet(halt, HaltTable.NEXT_ORDER)) {
+            throw CommandRefusal.ofTemporary("the kill of this target has not queued all its cancels yet");
+        }
         halts.deleteRow(halt);
         return 1;
     }
 
     OpenOrders findOpenOrders(CommandEntryDecoder entry) {
-        int[] openOrders = state.orderScopes.findOpenOrders(entry.scope(), resolveTargetId(entry));
+        BitSet openOrders = state.orderScopes.findOpenOrders(entry.scope(), resolveTargetId(entry));
         return new OpenOrders(
-                openOrders.length,
-                IntStream.of(openOrders)
+                openOrders.cardinality(),
+                openOrders.stream()
                         .limit(OpenOrders.MAX_SAMPLE_SIZE)
                         .mapToObj(this::describeOrder)
                         .toList());

@@ -2,149 +2,135 @@ package com.rakestone.engine.admin;
 
 import static com.rakestone.engine.api.LimitValues.UNSET;
 
-import com.rakestone.engine.allocation.Allocations;
 import com.rakestone.engine.api.Attribution;
 import com.rakestone.engine.api.LimitType;
-import com.rakestone.engine.api.LimitValues;
+import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.ResultData.LimitChange;
-import com.rakestone.engine.api.ResultData.LimitChanges;
-import com.rakestone.engine.order.Components;
-import com.rakestone.engine.risk.Exposure;
+import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.Limits;
+import com.rakestone.engine.state.StagingStatusTable;
 import com.rakestone.engine.state.State;
-import com.rakestone.protocol.sbe.StagedLimitsDecoder;
-import java.util.BitSet;
-import java.util.Collection;
-import java.util.LinkedHashMap;
+import com.rakestone.engine.table.SlotTable;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Stream;
 
 /** Changes limits. A cut below current exposure is applied and raises an alarm; it cancels nothing. */
-final class LimitCommands {
+final class LimitCommands implements RowHandler {
     private final State state;
+    private final AccountTable accounts;
     private final Limits limits;
-    private final Exposure exposure;
-    private final Allocations allocations;
+    private final AccountReviews reviews;
+    private final StagedLimitRow staged;
+    private final LimitDiff diff;
 
-    LimitCommands(Components components) {
-        state = components.state();
+    LimitCommands(State state, AccountReviews reviews) {
+        this.state = state;
+        this.reviews = reviews;
+        accounts = state.accounts;
         limits = state.limits;
-        exposure = components.exposure();
-        allocations = components.allocations();
+        staged = new StagedLimitRow(state);
+        diff = new LimitDiff(state);
     }
 
-    /** Changes the values that are set in the staged rows. */
-    LimitChanges setLimits(long commandId, Attribution attribution) {
-        Collection<LimitValues> rows = decodeRows(commandId).values();
+    @Override
+    public void validateRow(int row) {
+        staged.loadRow(row);
+        staged.validateFields();
+        if (staged.isEmptyOverride()) {
+            return;
+        }
+        if (staged.isOverride() && staged.position == SlotTable.NO_ROW) {
+            state.staging.status.add(StagingStatusTable.NEW_POSITION_COUNT, 1);
+        } else if (staged.accountId < 0) {
+            state.staging.status.add(StagingStatusTable.NEW_ACCOUNT_COUNT, 1);
+        }
+        diff.compareRow(row, staged);
+    }
+
+    @Override
+    public void prepareRow(int row) {
+        staged.loadRow(row);
+        if (staged.isEmptyOverride()) {
+            return;
+        }
+        int accountId = staged.accountId >= 0 ? staged.accountId : addAccount();
+        if (staged.countChanges() > 0) {
+            accounts.setFlag(accountId, AccountTable.HAS_STAGED_CHANGE, true);
+        }
+        if (staged.isOverride()) {
+            int position = Validation.requirePosition(state, accountId, staged.symbolId);
+            prepareOverride(position, LimitType.MAX_LONG_POSITION);
+            prepareOverride(position, LimitType.MAX_SHORT_POSITION);
+        } else {
+            accounts.set(accountId, AccountTable.STAGED_LIMITS_ROW, row);
+        }
+    }
+
+    /** Changes the values that are set in the one staged row. */
+    CommandEffect setLimits(Attribution attribution) {
+        Validation.requireRange("rowCount", state.staging.size(), 1, 1);
+        staged.loadRow(1);
         // A misspelt account must not look like a successful limit cut.
-        rows.forEach(row -> Validation.requireKnownName("account", state.accounts, row.account()));
-        return applyChanges(compareRows(rows, attribution)
-                .filter(change -> change.newValue() != UNSET)
-                .toList());
-    }
-
-    /** Makes the staged rows the only limits. */
-    LimitChanges applyLimits(long commandId, Attribution attribution) {
-        return applyChanges(previewLimits(commandId, attribution).changes());
-    }
-
-    /** Returns what {@link #applyLimits} would change. */
-    LimitChanges previewLimits(long commandId, Attribution attribution) {
-        Map<PositionKey, LimitValues> rows = decodeRows(commandId);
-        for (int accountId = 0; accountId < state.accounts.size(); accountId++) {
-            for (LimitValues current : limits.listRows(accountId)) {
-                rows.computeIfAbsent(
-                        new PositionKey(current.account(), current.symbol()),
-                        key -> LimitValues.of(key.account(), key.symbol(), type -> UNSET));
-            }
-        }
-        return new LimitChanges(compareRows(rows.values(), attribution).toList());
-    }
-
-    private Map<PositionKey, LimitValues> decodeRows(long commandId) {
-        Map<PositionKey, LimitValues> rows = new LinkedHashMap<>();
-        for (LimitValues row :
-                state.staging.decodeRows(commandId, new StagedLimitsDecoder(), LimitCommands::decodeRow)) {
-            PositionKey key = new PositionKey(row.account(), row.symbol());
-            validateRow(key, row);
-            if (rows.put(key, row) != null) {
-                throw key.createRefusal("duplicate row");
-            }
-        }
-        Validation.requireCapacity(
-                "maxAccounts",
-                state.accounts.getSizeWith(rows.keySet().stream().map(PositionKey::account)),
-                state.group.get(GroupTable.MAX_ACCOUNTS));
-        Validation.requirePositionCapacity(state, rows.keySet().stream().filter(PositionKey::hasSymbol));
-        return rows;
-    }
-
-    private void validateRow(PositionKey key, LimitValues row) {
-        if (key.hasSymbol() && state.symbols.findId(key.symbol()) < 0) {
-            throw key.createRefusal("unknown symbol");
-        }
-        for (LimitType type : LimitType.ALL) {
-            long value = row.getLimit(type);
-            if (value < UNSET) {
-                throw key.createRefusal(type.getColumnName() + " " + value + " must not be negative");
-            }
-            if (value != UNSET && key.hasSymbol() && !type.isPerSymbol()) {
-                throw key.createRefusal(type.getColumnName() + " cannot be set for a symbol");
-            }
-        }
-    }
-
-    private Stream<LimitChange> compareRows(Collection<LimitValues> rows, Attribution attribution) {
-        return rows.stream().flatMap(row -> {
-            LimitValues current = limits.getRow(row.account(), row.symbol());
-            return LimitType.ALL.stream()
-                    .filter(type -> current.getLimit(type) != row.getLimit(type))
-                    .map(type -> new LimitChange(
-                            row.account(),
-                            row.symbol(),
-                            type,
-                            current.getLimit(type),
-                            row.getLimit(type),
-                            attribution));
-        });
-    }
-
-    private LimitChanges applyChanges(List<LimitChange> changes) {
-        BitSet accountsToReview = new BitSet();
+        int accountId =
+                Validation.requireKnownName("account", accounts, staged.getKey().account());
+        List<LimitChange> changes = new ArrayList<>();
+        LimitDiff.listChanges(staged, attribution, changes);
+        changes.removeIf(change -> change.newValue() == UNSET);
         for (LimitChange change : changes) {
-            int accountId = state.accounts.internName(change.account());
-            PositionKey key = new PositionKey(change.account(), change.symbol());
-            if (key.hasSymbol()) {
-                limits.setOverride(key.findOrAddPosition(state), change.type(), change.newValue());
+            if (staged.isOverride()) {
+                int position = state.positions.findOrAddPosition(accountId, staged.symbolId);
+                limits.getActiveOverrides().setLimit(position, change.type(), change.newValue());
             } else {
                 limits.setAccountLimit(accountId, change.type(), change.newValue());
             }
-            if (change.type().isPerSymbol()) {
-                accountsToReview.set(accountId);
-            }
+            reviews.scheduleReview(accountId, AccountTable.HAS_NEW_LIMITS);
         }
         state.limitHistory.appendChanges(changes);
-        accountsToReview.stream().flatMap(state.positions::streamPositions).forEach(exposure::reviewPosition);
-        exposure.reviewAllAccounts();
-        changes.stream()
-                .map(LimitChange::account)
-                .distinct()
-                .mapToInt(state.accounts::findId)
-                .forEach(allocations::reviewLimits);
-        return new LimitChanges(changes);
+        return new CommandEffect(changes.size(), new ResultData.LimitChanges(changes));
     }
 
-    private static LimitValues decodeRow(StagedLimitsDecoder row) {
-        return new LimitValues(
-                Validation.requireName("account", row.account()),
-                row.symbol(),
-                row.maxGrossNotional(),
-                row.maxLongPosition(),
-                row.maxShortPosition(),
-                row.maxOrdersPerSecond(),
-                row.maxOrderQuantity(),
-                row.maxOrderNotional());
+    /** Returns what {@link #applyLimits} would change. */
+    CommandEffect previewLimits(Attribution attribution) {
+        return createEffect(diff.completeDiff(attribution));
+    }
+
+    /** Makes the prepared rows the only limits. */
+    CommandEffect applyLimits(Attribution attribution) {
+        List<LimitChange> changes = diff.completeDiff(attribution);
+        state.limitHistory.appendChanges(changes);
+        limits.switchOverrides();
+        for (int accountId = 0; accountId < accounts.size(); accountId++) {
+            if (accounts.isSet(accountId, AccountTable.HAS_STAGED_CHANGE)) {
+                storeAccountLimits(accountId);
+            }
+        }
+        return createEffect(changes);
+    }
+
+    private CommandEffect createEffect(List<LimitChange> changes) {
+        return new CommandEffect(
+                state.staging.status.get(StagingStatusTable.CHANGED_LIMIT_COUNT), new ResultData.LimitChanges(changes));
+    }
+
+    /** Validation has not counted an account that has only overrides. */
+    private int addAccount() {
+        Validation.requireCapacity("maxAccounts", accounts.size() + 1L, state.group.get(GroupTable.MAX_ACCOUNTS));
+        return accounts.internName(staged.getKey().account());
+    }
+
+    private void prepareOverride(int position, LimitType type) {
+        limits.getInactiveOverrides().setLimit(position, type, staged.getNewValue(type));
+    }
+
+    private void storeAccountLimits(int accountId) {
+        int row = accounts.getInt(accountId, AccountTable.STAGED_LIMITS_ROW);
+        if (row != 0) {
+            staged.loadRow(row);
+        }
+        for (LimitType type : LimitType.ALL) {
+            limits.setAccountLimit(accountId, type, row == 0 ? UNSET : staged.getNewValue(type));
+        }
+        reviews.scheduleReview(accountId, AccountTable.HAS_NEW_LIMITS);
     }
 }

@@ -12,20 +12,6 @@ record PositionKey(String account, String symbol) {
                 state.symbols.getName(state.positions.getInt(position, PositionTable.SYMBOL_ID)));
     }
 
-    boolean hasSymbol() {
-        return !symbol.equals(LimitValues.ALL_SYMBOLS);
-    }
-
-    /** Returns {@code NO_ROW} also if a name is unknown. */
-    int findPosition(State state) {
-        return state.positions.findRow(state.accounts.findId(account), state.symbols.findId(symbol));
-    }
-
-    /** Both names must be known. */
-    int findOrAddPosition(State state) {
-        return state.positions.findOrAddPosition(state.accounts.findId(account), state.symbols.findId(symbol));
-    }
-
     CommandRefusal createRefusal(String problem) {
         return new CommandRefusal("account '" + account + "', symbol '" + symbol + "': " + problem);
     }

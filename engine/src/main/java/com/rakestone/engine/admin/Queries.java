@@ -4,6 +4,7 @@ import com.rakestone.engine.allocation.AllocationQueries;
 import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.LimitType;
+import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.engine.order.Components;
@@ -17,14 +18,15 @@ import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.RouteTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
+import com.rakestone.engine.table.SlotTable;
 import com.rakestone.protocol.sbe.HaltScope;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import org.agrona.collections.IntArrayList;
 
-/** Copies state into immutable records. An empty account name selects every account. */
+/** Copies state into immutable records.  */
 public final class Queries {
     private final State state;
     private final Limits limits;
@@ -56,29 +58,37 @@ public final class Queries {
                 allocations.getSummary());
     }
 
-    public ResultData.Exposures getExposures(String account, boolean includesPositions) {
-        return new ResultData.Exposures(selectAccounts(account)
-                .mapToObj(accountId -> describeAccount(accountId, includesPositions))
-                .toList());
+    public ResultData.Exposures getExposures(AccountPage page) {
+        return new ResultData.Exposures(
+                page.segments().stream().map(this::describeAccount).toList());
     }
 
-    public ResultData.Allocations getAllocations(String account, boolean includesSymbols) {
-        return allocations.getAllocations(selectAccounts(account), includesSymbols);
+    public ResultData.Allocations getAllocations(AccountPage page, boolean includesSymbols) {
+        return allocations.getAllocations(page.streamAccountIds(), includesSymbols);
     }
 
-    ResultData.LimitRows getLimits(String account) {
-        return new ResultData.LimitRows(selectAccounts(account)
-                .mapToObj(limits::listRows)
-                .flatMap(List::stream)
-                .toList());
+    ResultData.LimitRows getLimits(AccountPage page) {
+        List<LimitValues> rows = new ArrayList<>();
+        for (AccountPage.Segment segment : page.segments()) {
+            if (segment.isFirst()) {
+                rows.add(limits.getAccountRow(segment.accountId()));
+            }
+            segment.positions()
+                    .intStream()
+                    .filter(position -> limits.getActiveOverrides().findOverride(position) != SlotTable.NO_ROW)
+                    .forEach(position -> rows.add(limits.getOverrideRow(position)));
+        }
+        return new ResultData.LimitRows(rows);
     }
 
+    /** An empty {@code account} selects every account. */
     ResultData.LimitChanges getLimitHistory(String account) {
-        Set<String> accounts =
-                selectAccounts(account).mapToObj(state.accounts::getName).collect(Collectors.toSet());
+        if (!account.isEmpty()) {
+            Validation.requireKnownName("account", state.accounts, account);
+        }
         return new ResultData.LimitChanges(state.limitHistory
                 .streamChanges()
-                .filter(change -> accounts.contains(change.account()))
+                .filter(change -> account.isEmpty() || change.account().equals(account))
                 .toList());
     }
 
@@ -115,12 +125,6 @@ public final class Queries {
                 allocations.getSharing());
     }
 
-    private IntStream selectAccounts(String account) {
-        return account.isEmpty()
-                ? IntStream.range(0, state.accounts.size())
-                : IntStream.of(Validation.requireKnownName("account", state.accounts, account));
-    }
-
     private EngineSummary.Session describeSession(int sessionId) {
         SessionTable sessions = state.sessions;
         return new EngineSummary.Session(
@@ -135,7 +139,8 @@ public final class Queries {
                 sessions.getInt(sessionId, SessionTable.MAX_REQUESTS_PER_SECOND));
     }
 
-    private ResultData.AccountExposure describeAccount(int accountId, boolean includesPositions) {
+    private ResultData.AccountExposure describeAccount(AccountPage.Segment segment) {
+        int accountId = segment.accountId();
         AccountTable accounts = state.accounts;
         return new ResultData.AccountExposure(
                 accounts.getName(accountId),
@@ -145,13 +150,12 @@ public final class Queries {
                 accounts.get(accountId, AccountTable.ORDERS_IN_WINDOW),
                 limits.getAccountLimit(accountId, LimitType.MAX_ORDERS_PER_SECOND),
                 accounts.isSet(accountId, AccountTable.IS_OVER_LIMIT),
-                includesPositions ? describePositions(accountId) : List.of());
+                describePositions(accountId, segment.positions()));
     }
 
-    private List<ResultData.PositionExposure> describePositions(int accountId) {
+    private List<ResultData.PositionExposure> describePositions(int accountId, IntArrayList rows) {
         PositionTable positions = state.positions;
-        return positions
-                .streamPositions(accountId)
+        return rows.intStream()
                 .filter(positions::hasExposure)
                 .mapToObj(position -> new ResultData.PositionExposure(
                         state.symbols.getName(positions.getInt(position, PositionTable.SYMBOL_ID)),
@@ -165,7 +169,7 @@ public final class Queries {
 
     private ResultData.ActiveHalt describeHalt(int halt) {
         int targetId = state.halts.getInt(halt, HaltTable.TARGET_ID);
-        HaltScope scope = HaltScope.get((short) state.halts.get(halt, HaltTable.SCOPE));
+        HaltScope scope = state.halts.getScope(halt);
         HaltTarget target = switch (scope) {
             case ACCOUNT -> HaltTarget.ofAccount(state.accounts.getName(targetId));
             case SYMBOL -> HaltTarget.ofSymbol(state.symbols.getName(targetId));

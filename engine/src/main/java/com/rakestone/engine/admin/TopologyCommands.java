@@ -48,14 +48,13 @@ final class TopologyCommands {
         allocations = components.allocations();
     }
 
-    long applyTopology(long commandId) {
+    long applyTopology() {
         List<Topology.Session> sessions =
-                state.staging.decodeRows(commandId, new StagedSessionDecoder(), TopologyCommands::decodeSession);
-        List<Topology.Route> routes = decodeRoutes(commandId);
-        List<Topology.Strategy> strategies = decodeStrategies(commandId);
-        Topology.Sharing sharing = decodeSharing(commandId);
+                state.staging.decodeRows(new StagedSessionDecoder(), TopologyCommands::decodeSession);
+        List<Topology.Route> routes = decodeRoutes();
+        List<Topology.Strategy> strategies = decodeStrategies();
+        Topology.Sharing sharing = decodeSharing();
         List<Topology> topologies = state.staging.decodeRows(
-                commandId,
                 new StagedSettingsDecoder(),
                 row -> new Topology(row.rulesVersion(), decodeCapacities(row), sessions, routes, strategies, sharing));
         Validation.requireRange("settings row count", topologies.size(), 1, 1);
@@ -63,10 +62,10 @@ final class TopologyCommands {
         return (long) sessions.size() + routes.size() + strategies.size();
     }
 
-    long extendTopology(long commandId) {
+    long extendTopology() {
         Topology current = queries.getTopology();
-        List<Topology.Route> routes = decodeRoutes(commandId);
-        List<Topology.Strategy> strategies = decodeStrategies(commandId);
+        List<Topology.Route> routes = decodeRoutes();
+        List<Topology.Strategy> strategies = decodeStrategies();
         if (!routes.isEmpty() && !current.sharing().accounts().isEmpty()) {
             throw new CommandRefusal("routes of a group with shared accounts change only with the whole topology");
         }
@@ -156,10 +155,9 @@ final class TopologyCommands {
         }
     }
 
-    private Topology.Sharing decodeSharing(long commandId) {
+    private Topology.Sharing decodeSharing() {
         Map<String, List<Integer>> groupsByAccount = new LinkedHashMap<>();
         for (Map.Entry<String, Integer> accountGroup : state.staging.decodeRows(
-                commandId,
                 new StagedAccountGroupDecoder(),
                 row -> Map.entry(requireName("account", row.account()), requireId("groupId", row.groupId())))) {
             groupsByAccount
@@ -170,24 +168,20 @@ final class TopologyCommands {
                 .map(entry -> new Topology.SharedAccount(entry.getKey(), entry.getValue()))
                 .toList();
         List<Topology.Sharing> rows = state.staging.decodeRows(
-                commandId,
-                new StagedSharingDecoder(),
-                row -> new Topology.Sharing(row.groupId(), row.maxWaitMs(), accounts));
+                new StagedSharingDecoder(), row -> new Topology.Sharing(row.groupId(), row.maxWaitMs(), accounts));
         Validation.requireRange("sharing row count", rows.size(), 1, 1);
         return rows.get(0);
     }
 
-    private List<Topology.Route> decodeRoutes(long commandId) {
+    private List<Topology.Route> decodeRoutes() {
         return state.staging.decodeRows(
-                commandId,
                 new StagedRouteDecoder(),
                 row -> new Topology.Route(requireName("account", row.account()), row.sessionId()));
     }
 
     /** Returns one element for each permission, so a strategy ID can repeat. */
-    private List<Topology.Strategy> decodeStrategies(long commandId) {
+    private List<Topology.Strategy> decodeStrategies() {
         return state.staging.decodeRows(
-                commandId,
                 new StagedPermissionDecoder(),
                 row -> new Topology.Strategy(
                         requireId("strategyId", row.strategyId()),

@@ -5,7 +5,6 @@ import com.rakestone.engine.state.NamedTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.SlotTable;
 import com.rakestone.protocol.Names;
-import java.util.stream.Stream;
 
 /** Checks that throw {@link CommandRefusal}. */
 final class Validation {
@@ -46,13 +45,11 @@ final class Validation {
         }
     }
 
-    /** Requires room for the rows that {@code keys} would add to the position table. */
-    static void requirePositionCapacity(State state, Stream<PositionKey> keys) {
-        long addedCount =
-                keys.filter(key -> key.findPosition(state) == SlotTable.NO_ROW).count();
-        if (addedCount > 0) {
-            requireCapacity(
-                    "maxPositions", state.positions.size() + addedCount, state.group.get(GroupTable.MAX_POSITIONS));
+    /** Returns the position, which is added if the capacity allows it: orders may have used it up since validation. */
+    static int requirePosition(State state, int accountId, int symbolId) {
+        if (state.positions.findRow(accountId, symbolId) == SlotTable.NO_ROW) {
+            requireCapacity("maxPositions", state.positions.size() + 1L, state.group.get(GroupTable.MAX_POSITIONS));
         }
+        return state.positions.findOrAddPosition(accountId, symbolId);
     }
 }

@@ -11,6 +11,7 @@ import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.OutboxTable;
 import com.rakestone.engine.state.PeerTable;
+import com.rakestone.engine.state.ReviewTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.sbe.AllocationEntryDecoder;
 import com.rakestone.protocol.sbe.AllocationEntryEncoder;
@@ -134,7 +135,8 @@ final class Mailbox implements AllocationOutbox {
                         getLastNumber(groupId),
                         getLastNumber(groupId) - getConfirmedNumber(groupId),
                         getReceivedNumber(groupId),
-                        getConfirmedNumber(groupId) < peers.get(groupId, PeerTable.LAST_CUT_NUMBER)))
+                        state.review.isSet(ReviewTable.IS_PENDING)
+                                || getConfirmedNumber(groupId) < peers.get(groupId, PeerTable.LAST_CUT_NUMBER)))
                 .toList();
     }
 

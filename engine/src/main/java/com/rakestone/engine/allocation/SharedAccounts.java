@@ -81,13 +81,6 @@ final class SharedAccounts {
         SymbolTable symbols = state.symbols;
         int symbolId =
                 symbols.findId(message.buffer(), message.offset() + AllocationEntryDecoder.symbolEncodingOffset());
-        if (symbolId < 0 && Names.isValid(message.symbol())) {
-            // The band from 1 to 0 admits no price.
-            symbolId = symbols.internName(message.symbol());
-            symbols.set(symbolId, SymbolTable.TICK_SIZE, 1);
-            symbols.set(symbolId, SymbolTable.LOT_SIZE, 1);
-            symbols.set(symbolId, SymbolTable.MIN_PRICE, 1);
-        }
-        return symbolId;
+        return symbolId < 0 && Names.isValid(message.symbol()) ? symbols.addPlaceholder(message.symbol()) : symbolId;
     }
 }

@@ -50,6 +50,15 @@ public sealed interface Command {
     /** Makes every replica take a snapshot. */
     record TakeSnapshot() implements Command {}
 
+    /** Records who requested an action on a replica, and why. It changes no state. */
+    record RecordReplicaAction(ReplicaAction action, int replicaId) implements Command {}
+
+    enum ReplicaAction {
+        TRANSFER_PRIMARY,
+        FORCE_JOIN,
+        MOVE_REPLICA
+    }
+
     /** Returns {@link ResultData.Exposures} of one account, or of all if {@code account} is empty. */
     record QueryExposure(String account, boolean includesPositions) implements Command {}
 
@@ -70,4 +79,7 @@ public sealed interface Command {
 
     /** Returns {@link ResultData.Allocations} of one account, or of all if {@code account} is empty. */
     record QueryAllocations(String account, boolean includesSymbols) implements Command {}
+
+    /** Continues a query of exposure, limits or allocations from the cursor of a {@link ResultData.Page}. */
+    record QueryPage(Command query, int cursor) implements Command {}
 }

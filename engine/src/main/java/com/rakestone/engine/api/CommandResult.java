@@ -20,7 +20,7 @@ public record CommandResult(
         APPLIED,
         /** Nothing changed. A refusal is not remembered, so the same command ID may be sent again. */
         REFUSED,
-        /** Staged rows were lost to a failover or to another command. Nothing changed; send every frame again. */
+        /** Staged rows were lost, or work that must precede the command is in progress. Send every frame again. */
         INCOMPLETE
     }
 }

@@ -6,7 +6,13 @@ import java.util.List;
 public sealed interface ResultData {
     record None() implements ResultData {}
 
-    record LimitChanges(List<LimitChange> changes) implements ResultData {}
+    /** The first {@code rows} of an answer that is too large for one step. {@link Command.QueryPage} continues it. */
+    record Page(ResultData rows, int nextCursor) implements ResultData {}
+
+    record LimitChanges(List<LimitChange> changes) implements ResultData {
+        /** A command lists, and adds to the history, only this many of its changes. Its affected count covers all. */
+        public static final int MAX_CHANGES_PER_COMMAND = 1024;
+    }
 
     record LimitRows(List<LimitValues> rows) implements ResultData {}
 

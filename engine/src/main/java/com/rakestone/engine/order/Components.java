@@ -18,6 +18,8 @@ public record Components(
         Exposure exposure,
         EventPublisher events,
         OrderLifecycle lifecycle,
+        Kills kills,
+        StateImages images,
         Allocations allocations) {
     public static Components create(Capacities preallocation, EventHistory history, EngineOutput output) {
         State state = new State(preallocation);
@@ -25,6 +27,8 @@ public record Components(
         Alarms alarms = new Alarms(state, context, output);
         Exposure exposure = new Exposure(state, alarms);
         EventPublisher events = new EventPublisher(state, context, history, output);
+        StateImages images = new StateImages(state, output);
+        OrderLifecycle lifecycle = new OrderLifecycle(state, exposure, events, images);
         return new Components(
                 state,
                 context,
@@ -32,7 +36,9 @@ public record Components(
                 alarms,
                 exposure,
                 events,
-                new OrderLifecycle(state, exposure, events),
+                lifecycle,
+                new Kills(state, lifecycle),
+                images,
                 new Allocations(state, context, exposure, alarms));
     }
 }

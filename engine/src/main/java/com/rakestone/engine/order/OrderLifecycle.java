@@ -23,8 +23,10 @@ public final class OrderLifecycle {
     private final RequestTable requests;
     private final Exposure exposure;
     private final EventPublisher events;
+    private final StateImages images;
 
-    OrderLifecycle(State state, Exposure exposure, EventPublisher events) {
+    OrderLifecycle(State state, Exposure exposure, EventPublisher events, StateImages images) {
+        this.images = images;
         this.state = state;
         this.exposure = exposure;
         this.events = events;
@@ -43,29 +45,25 @@ public final class OrderLifecycle {
         queueRequest(order, RequestTable.CANCEL, clientOrderId);
     }
 
-    /** Returns the number of cancels queued. */
-    public int cancelOrders(HaltScope scope, int targetId, Reason reason) {
-        int cancelCount = 0;
-        for (int order : state.orderScopes.findOpenOrders(scope, targetId)) {
-            if (orders.isCancelable(order)) {
-                queueCancel(order, 0, reason);
-                cancelCount++;
-            }
+    /** Queues a cancel that the gateway makes itself. Returns false if the order is finished or already has one. */
+    public boolean tryCancelOrder(int order, Reason reason) {
+        boolean isCancelable = orders.isCancelable(order);
+        if (isCancelable) {
+            queueCancel(order, 0, reason);
         }
-        return cancelCount;
+        return isCancelable;
     }
 
     /** Newest first, so that a repeated call stops before it reaches the orders that are already being canceled. */
     public void cancelStrategyOrders(int strategyId, Reason reason) {
         if (state.strategies.get(strategyId, StrategyTable.CANCELABLE_COUNT) > MAX_LIST_WALK_LENGTH) {
-            cancelOrders(HaltScope.STRATEGY, strategyId, reason);
+            state.orderScopes.findOpenOrders(HaltScope.STRATEGY, strategyId).stream()
+                    .forEach(order -> tryCancelOrder(order, reason));
             return;
         }
         int order = state.strategies.getInt(strategyId, StrategyTable.NEWEST_ORDER);
         while (state.strategies.isSet(strategyId, StrategyTable.CANCELABLE_COUNT)) {
-            if (orders.isCancelable(order)) {
-                queueCancel(order, 0, reason);
-            }
+            tryCancelOrder(order, reason);
             order = orders.getInt(order, OrderTable.OLDER_ORDER);
         }
     }
@@ -82,6 +80,7 @@ public final class OrderLifecycle {
 
     /** Releases an open order's reservation. The row is deleted unless a request of the order is unanswered. */
     public void finishOrder(int order) {
+        images.preserveOrder(order);
         exposure.setReservation(order, 0, 0);
         orders.markFinished(order);
         state.orderScopes.removeOrder(order);

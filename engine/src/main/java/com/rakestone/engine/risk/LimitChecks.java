@@ -51,7 +51,9 @@ public final class LimitChecks {
 
     /** Returns the highest price at which the candidate can fill. */
     public long getValuationPrice(Candidate candidate) {
-        return candidate.isSell ? state.symbols.get(candidate.symbolId, SymbolTable.MAX_PRICE) : candidate.price;
+        return candidate.isSell
+                ? state.symbols.get(candidate.symbolId, SymbolTable.SELL_VALUATION_PRICE)
+                : candidate.price;
     }
 
     private boolean checkOrderSize(Candidate candidate) {

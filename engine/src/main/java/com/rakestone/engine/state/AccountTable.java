@@ -13,7 +13,7 @@ public final class AccountTable extends NamedTable {
     private static final Column NAME_HASH = LAYOUT.addBits(Integer.SIZE);
 
     /** The head of the account's list of positions; see {@link PositionTable#NEXT_POSITION}. */
-    static final Column FIRST_POSITION = LAYOUT.addRowNumber();
+    public static final Column FIRST_POSITION = LAYOUT.addRowNumber();
 
     public static final Column IS_OVER_LIMIT = LAYOUT.addFlag();
 
@@ -37,6 +37,18 @@ public final class AccountTable extends NamedTable {
             Stream.of(LimitType.values()).map(type -> LAYOUT.addLong()).toArray(Column[]::new);
 
     private static final BytesColumn NAME = LAYOUT.addBytes(Names.LENGTH);
+
+    /** The account's own row in a staged limits file; 0 for none. */
+    public static final Column STAGED_LIMITS_ROW = LAYOUT.addRowNumber();
+
+    /** The staged limits file changes a limit of the account. */
+    public static final Column HAS_STAGED_CHANGE = LAYOUT.addFlag();
+
+    /** A command has changed the account's limits, and their review has not started. */
+    public static final Column HAS_NEW_LIMITS = LAYOUT.addFlag();
+
+    /** A command has changed the account's opening positions, and their review has not started. */
+    public static final Column HAS_NEW_POSITIONS = LAYOUT.addFlag();
 
     AccountTable(int initialCapacity) {
         super(LAYOUT, NAME, NAME_HASH, initialCapacity);

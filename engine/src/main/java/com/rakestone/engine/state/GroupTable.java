@@ -3,12 +3,11 @@ package com.rakestone.engine.state;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.RowLayout;
-import com.rakestone.engine.table.RowTable;
+import com.rakestone.engine.table.ScalarTable;
 import java.util.concurrent.TimeUnit;
 
 /** The group's scalars, in a table of one row. */
-public final class GroupTable extends RowTable {
-    private static final int ROW = 0;
+public final class GroupTable extends ScalarTable {
     private static final RowLayout LAYOUT = new RowLayout();
 
     public static final Column APPLIED_INDEX = LAYOUT.addLong();
@@ -25,6 +24,7 @@ public final class GroupTable extends RowTable {
     public static final Column IS_DISK_LOW = LAYOUT.addFlag();
     public static final Column HAS_BREAK = LAYOUT.addFlag();
     public static final Column HAS_SHARED_ACCOUNTS = LAYOUT.addFlag();
+    static final Column USES_SECOND_OVERRIDES = LAYOUT.addFlag();
     public static final Column RULES_VERSION = LAYOUT.addBits(Integer.SIZE);
     public static final Column MAX_OPEN_ORDERS = LAYOUT.addBits(Integer.SIZE);
     public static final Column MAX_REPLACE_ALIASES = LAYOUT.addBits(Integer.SIZE);
@@ -45,33 +45,14 @@ public final class GroupTable extends RowTable {
     /** When the rows of {@link AllocationState#unsettled} are reviewed next; 0 for never. */
     public static final Column NEXT_ALLOCATION_REVIEW_NS = LAYOUT.addLong();
 
+    /** The kills that have not queued all their cancels yet. */
+    public static final Column UNFINISHED_KILL_COUNT = LAYOUT.addRowNumber();
+
+    /** The order row from which working sells are revalued next; 0 if no revaluation is in progress. */
+    public static final Column NEXT_REVALUED_ORDER = LAYOUT.addRowNumber();
+
     GroupTable() {
-        super(LAYOUT, 1);
-        ensureRow(ROW);
-    }
-
-    public long get(Column column) {
-        return get(ROW, column);
-    }
-
-    public int getInt(Column column) {
-        return getInt(ROW, column);
-    }
-
-    public boolean isSet(Column column) {
-        return isSet(ROW, column);
-    }
-
-    public void set(Column column, long value) {
-        set(ROW, column, value);
-    }
-
-    public void setFlag(Column column, boolean value) {
-        setFlag(ROW, column, value);
-    }
-
-    public void add(Column column, long increment) {
-        add(ROW, column, increment);
+        super(LAYOUT);
     }
 
     public int getTradingDay() {

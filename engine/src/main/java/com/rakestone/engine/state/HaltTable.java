@@ -12,6 +12,10 @@ public final class HaltTable extends KeyedTable {
     public static final Column SCOPE = OWNER;
     public static final Column TARGET_ID = KEY;
     public static final Column IS_KILL = LAYOUT.addFlag();
+
+    /** The order row from which a kill continues to queue cancels; {@code NO_ROW} once it has queued all. */
+    public static final Column NEXT_ORDER = LAYOUT.addRowNumber();
+
     public static final AttributionColumns ATTRIBUTION = AttributionColumns.addTo(LAYOUT);
 
     HaltTable() {
@@ -20,5 +24,9 @@ public final class HaltTable extends KeyedTable {
 
     public boolean isHalted(HaltScope scope, int targetId) {
         return findRow(scope.value(), targetId) != NO_ROW;
+    }
+
+    public HaltScope getScope(int halt) {
+        return HaltScope.get((short) get(halt, SCOPE));
     }
 }

@@ -37,6 +37,11 @@ public final class HeapEstimate {
         return Math.toIntExact(capacities.maxOpenOrders() + limitedCount);
     }
 
+    /** Returns the rows of the largest file of limits or positions. */
+    static int countFileRows(Capacities capacities) {
+        return Math.min(StagingTable.MAX_ROW_COUNT, capacities.maxPositions());
+    }
+
     private static long[] computeTableSizes(Capacities capacities, int sessionCount) {
         return new long[] {
             capacities.maxOpenOrders() * (SAMPLE.orders.getBytesPerRow() + OrderScopeIndex.BYTES_PER_ORDER),
@@ -45,6 +50,8 @@ public final class HeapEstimate {
             capacities.maxSymbols() * (SAMPLE.symbols.getBytesPerRow() + BYTES_PER_NAME),
             capacities.maxStrategies() * SAMPLE.strategies.getBytesPerRow(),
             capacities.maxPositions() * SAMPLE.positions.getBytesPerRow(),
+            countFileRows(capacities)
+                    * (SAMPLE.staging.getBytesPerRow() + 2 * SAMPLE.limits.firstOverrides.getBytesPerRow()),
             capacities.maxOrdersPerSecond() * SAMPLE.rateWindow.getBytesPerRow(),
             countRequestRows(capacities, sessionCount) * SAMPLE.requests.getBytesPerRow()
         };

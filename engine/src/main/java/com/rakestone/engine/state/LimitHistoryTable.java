@@ -26,7 +26,7 @@ public final class LimitHistoryTable extends RingTable {
     }
 
     public void appendChanges(List<ResultData.LimitChange> changes) {
-        for (ResultData.LimitChange change : changes.subList(Math.max(0, changes.size() - CAPACITY), changes.size())) {
+        for (ResultData.LimitChange change : changes) {
             int row = appendRow();
             setText(row, ACCOUNT, change.account());
             setText(row, SYMBOL, change.symbol());

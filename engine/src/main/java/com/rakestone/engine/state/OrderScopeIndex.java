@@ -2,19 +2,18 @@ package com.rakestone.engine.state;
 
 import com.rakestone.protocol.sbe.HaltScope;
 import java.util.Arrays;
-import org.agrona.collections.IntArrayList;
+import java.util.BitSet;
 
 /**
  * Finds the open orders of an account, strategy, venue or symbol by scanning 8 bytes per order instead of its row. A
- * tag holds the low 15 bits of each of the four IDs, so a match is checked against the row. The index is derived from
+ * tag holds the low 16 bits of each of the four IDs, and is 0 for no open order. The index is derived from
  * the tables and is not in snapshots.
  */
 public final class OrderScopeIndex {
     static final int BYTES_PER_ORDER = Long.BYTES;
 
-    private static final int ID_BITS = 15;
+    private static final int ID_BITS = 16;
     private static final long ID_MASK = (1L << ID_BITS) - 1;
-    private static final long OPEN_BIT = Long.MIN_VALUE;
 
     private final State state;
     private long[] tagsByOrder;
@@ -29,8 +28,7 @@ public final class OrderScopeIndex {
         if (order >= tagsByOrder.length) {
             tagsByOrder = Arrays.copyOf(tagsByOrder, order + order / 2 + 1);
         }
-        tagsByOrder[order] = OPEN_BIT
-                | getTag(order, HaltScope.ACCOUNT)
+        tagsByOrder[order] = getTag(order, HaltScope.ACCOUNT)
                 | getTag(order, HaltScope.STRATEGY)
                 | getTag(order, HaltScope.VENUE)
                 | getTag(order, HaltScope.SYMBOL);
@@ -40,18 +38,53 @@ public final class OrderScopeIndex {
         tagsByOrder[order] = 0;
     }
 
-    /** Returns the rows in ascending order. */
-    public int[] findOpenOrders(HaltScope scope, int targetId) {
-        long mask = OPEN_BIT | toTag(scope, ID_MASK);
-        long expectedTag = OPEN_BIT | toTag(scope, targetId);
-        IntArrayList matches = new IntArrayList();
-        int rowLimit = Math.min(tagsByOrder.length, state.orders.getRowLimit());
-        for (int order = 0; order < rowLimit; order++) {
-            if ((tagsByOrder[order] & mask) == expectedTag && getTargetId(order, scope) == targetId) {
-                matches.addInt(order);
+    /** Returns the rows that match. */
+    public BitSet findOpenOrders(HaltScope scope, int targetId) {
+        long[] words = new long[state.orders.getRowLimit() / Long.SIZE + 1];
+        for (int word = 0; word < words.length; word++) {
+            words[word] = matchOrders(scope, targetId, word * Long.SIZE);
+        }
+        return BitSet.valueOf(words);
+    }
+
+    /** Fills {@code rows} with the lowest matching rows from {@code firstRow} on, and returns their number. */
+    public int findOpenOrders(HaltScope scope, int targetId, int firstRow, int[] rows) {
+        int count = 0;
+        for (int row = firstRow; row < state.orders.getRowLimit() && count < rows.length; row += Long.SIZE) {
+            for (long bits = matchOrders(scope, targetId, row); bits != 0 && count < rows.length; bits &= bits - 1) {
+                rows[count++] = row + Long.numberOfTrailingZeros(bits);
             }
         }
-        return matches.toIntArray();
+        return count;
+    }
+
+    public boolean isInScope(int order, HaltScope scope, int targetId) {
+        return getTargetId(order, scope) == targetId;
+    }
+
+    /** As {@link State#getSymbolId} for an open order, without the cache miss on its position. */
+    public int getSymbolId(int order) {
+        return hasExactTags() ? (int) (tagsByOrder[order] >>> (3 * ID_BITS)) : state.getSymbolId(order);
+    }
+
+    /** Returns a bit for each of 64 rows. The JIT compiles a method with such a short loop early in its first scan. */
+    private long matchOrders(HaltScope scope, int targetId, int firstRow) {
+        long mask = toTag(scope, ID_MASK);
+        long expectedTag = toTag(scope, targetId);
+        boolean isExact = hasExactTags();
+        long matches = 0;
+        for (int order = firstRow; order < Math.min(tagsByOrder.length, firstRow + Long.SIZE); order++) {
+            long tag = tagsByOrder[order];
+            if (tag != 0 && (tag & mask) == expectedTag && (isExact || isInScope(order, scope, targetId))) {
+                matches |= 1L << (order - firstRow);
+            }
+        }
+        return matches;
+    }
+
+    /** Strategy and venue IDs always fit. */
+    private boolean hasExactTags() {
+        return Math.max(state.accounts.size(), state.symbols.size()) <= ID_MASK + 1;
     }
 
     void rebuildIndex() {

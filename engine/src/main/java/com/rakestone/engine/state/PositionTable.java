@@ -11,7 +11,7 @@ public final class PositionTable extends KeyedTable {
 
     public static final Column ACCOUNT_ID = OWNER;
     public static final Column SYMBOL_ID = KEY;
-    static final Column NEXT_POSITION = LAYOUT.addRowNumber();
+    public static final Column NEXT_POSITION = LAYOUT.addRowNumber();
     public static final Column IS_OVER_LIMIT = LAYOUT.addFlag();
 
     /** The opening position plus the day's executions. */
@@ -20,10 +20,10 @@ public final class PositionTable extends KeyedTable {
     public static final Column WORKING_BUYS = LAYOUT.addLong();
     public static final Column WORKING_SELLS = LAYOUT.addLong();
 
-    /** Overrides of the account's limits. Read and written only by {@link Limits}. */
-    static final Column MAX_LONG = LAYOUT.addLong();
+    /** The position's rows in the two {@link OverrideTable}s. */
+    static final Column FIRST_OVERRIDE = LAYOUT.addRowNumber();
 
-    static final Column MAX_SHORT = LAYOUT.addLong();
+    static final Column SECOND_OVERRIDE = LAYOUT.addRowNumber();
     public static final Column OPENING_QUANTITY = LAYOUT.addLong();
 
     private final AccountTable accounts;
@@ -46,10 +46,6 @@ public final class PositionTable extends KeyedTable {
         return isSet(position, NET_QUANTITY) || isSet(position, WORKING_BUYS) || isSet(position, WORKING_SELLS);
     }
 
-    boolean hasOverride(int position) {
-        return isSet(position, MAX_LONG) || isSet(position, MAX_SHORT);
-    }
-
     public IntStream streamPositions(int accountId) {
         return IntStream.iterate(
                 accounts.getInt(accountId, AccountTable.FIRST_POSITION),
@@ -58,12 +54,12 @@ public final class PositionTable extends KeyedTable {
     }
 
     /** Makes each position the next day's opening one, and deletes the rows that hold nothing. No order may be open. */
-    public void carryPositionsOver() {
+    public void carryPositionsOver(OverrideTable overrides) {
         for (int accountId = 0; accountId < accounts.size(); accountId++) {
             accounts.set(accountId, AccountTable.FIRST_POSITION, NO_ROW);
         }
         forEachRow(position -> {
-            if (isSet(position, NET_QUANTITY) || hasOverride(position)) {
+            if (isSet(position, NET_QUANTITY) || overrides.findOverride(position) != NO_ROW) {
                 set(position, OPENING_QUANTITY, get(position, NET_QUANTITY));
                 linkPosition(position);
             } else {

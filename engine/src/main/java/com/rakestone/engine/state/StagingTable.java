@@ -1,78 +1,82 @@
 package com.rakestone.engine.state;
 
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
 import com.rakestone.engine.table.BytesColumn;
 import com.rakestone.engine.table.Column;
+import com.rakestone.engine.table.Hashes;
+import com.rakestone.engine.table.ListTable;
 import com.rakestone.engine.table.RowLayout;
-import com.rakestone.engine.table.RowTable;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.StagedLimitsDecoder;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageDecoderFlyweight;
 
-/** The row frames of the one admin command that is being journaled. Row 0 is a header; frames start at row 1. */
-public final class StagingTable extends RowTable {
+/** The rows of the one admin command that is being journaled. */
+public final class StagingTable extends ListTable {
     public static final int MAX_ROW_COUNT = 262_144;
 
-    private static final int HEADER_ROW = 0;
-    private static final RowLayout HEADER = new RowLayout();
-    private static final Column COMMAND_ID = HEADER.addLong();
-    private static final Column ROW_COUNT = HEADER.addLong();
     private static final RowLayout LAYOUT = new RowLayout();
-    private static final BytesColumn FRAME = LAYOUT.addBytes(Frame.HEADER_LENGTH + StagedLimitsDecoder.BLOCK_LENGTH);
+    private static final BytesColumn BODY = LAYOUT.addBytes(StagedLimitsDecoder.BLOCK_LENGTH);
+    public static final Column ENTRY_TYPE = LAYOUT.addBits(Byte.SIZE);
 
-    private final UnsafeBuffer frame = new UnsafeBuffer(new byte[FRAME.getLength()]);
+    /** The symbol ID or the position of a prepared row. */
+    public static final Column TARGET = LAYOUT.addRowNumber();
 
-    StagingTable() {
-        super(LAYOUT, 1);
-        ensureRow(HEADER_ROW);
+    public final StagingStatusTable status = new StagingStatusTable();
+    private final UnsafeBuffer body = new UnsafeBuffer(new byte[BODY.getLength()]);
+
+    StagingTable(int initialCapacity) {
+        super(LAYOUT, initialCapacity);
     }
 
-    public void beginCommand(long commandId) {
-        discardRows();
-        set(HEADER_ROW, COMMAND_ID, commandId);
+    /** Discards the rows of any earlier command. */
+    public void beginCommand(long commandId, long journalIndex) {
+        truncateRows();
+        status.resetStatus(commandId, journalIndex);
     }
 
-    /** Drops the frame if the table is full; the command is then refused for its row count. */
-    public void stageFrame(DirectBuffer buffer, int frameOffset) {
-        if (getRowCount() < MAX_ROW_COUNT) {
-            int row = (int) add(HEADER_ROW, ROW_COUNT, 1);
-            ensureRow(row);
-            frame.setMemory(0, frame.capacity(), (byte) 0);
-            frame.putBytes(0, buffer, frameOffset, Frame.getFrameLength(buffer, frameOffset));
-            setBytes(row, FRAME, frame, 0);
+    public boolean isStaging(long commandId) {
+        return status.isSet(StagingStatusTable.BEGIN_INDEX) && status.get(StagingStatusTable.COMMAND_ID) == commandId;
+    }
+
+    /** Returns the new row. */
+    public int appendFrame(DirectBuffer buffer, int frameOffset) {
+        int row = appendRow();
+        int type = Frame.getType(buffer, frameOffset);
+        body.setMemory(0, body.capacity(), (byte) 0);
+        body.putBytes(0, buffer, frameOffset + Frame.HEADER_LENGTH, Frame.getBodyLength(buffer, frameOffset));
+        setBytes(row, BODY, body, 0);
+        set(row, ENTRY_TYPE, type);
+        long hash = Hashes.combineHash(status.get(StagingStatusTable.FINGERPRINT), type);
+        for (int offset = 0; offset < body.capacity(); offset += Long.BYTES) {
+            hash = Hashes.combineHash(hash, body.getLong(offset, LITTLE_ENDIAN));
         }
+        status.set(StagingStatusTable.FINGERPRINT, hash);
+        return row;
     }
 
-    public int getRowCount(long commandId) {
-        return get(HEADER_ROW, COMMAND_ID) == commandId ? getRowCount() : 0;
+    /** Points {@code decoder} at offset 0 of a copy of the row, which is valid until the next call. */
+    public <D extends MessageDecoderFlyweight> D decodeRow(int row, D decoder) {
+        getBytes(row, BODY, body);
+        decoder.wrap(body, 0, decoder.sbeBlockLength(), 0);
+        return decoder;
     }
 
-    private int getRowCount() {
-        return getInt(HEADER_ROW, ROW_COUNT);
+    /** Converts the rows of the decoder's message type, in journal order. */
+    public <D extends MessageDecoderFlyweight, R> List<R> decodeRows(D decoder, Function<D, R> converter) {
+        return IntStream.rangeClosed(1, size())
+                .filter(row -> getInt(row, ENTRY_TYPE) == decoder.sbeTemplateId())
+                .mapToObj(row -> converter.apply(decodeRow(row, decoder)))
+                .toList();
     }
 
-    /** Converts the command's staged frames of the decoder's message type, in journal order. */
-    public <D extends MessageDecoderFlyweight, R> List<R> decodeRows(
-            long commandId, D decoder, Function<D, R> converter) {
-        List<R> rows = new ArrayList<>();
-        int rowCount = getRowCount(commandId);
-        for (int row = 1; row <= rowCount; row++) {
-            getBytes(row, FRAME, frame);
-            if (Frame.getType(frame, 0) == decoder.sbeTemplateId()) {
-                decoder.wrap(frame, Frame.HEADER_LENGTH, decoder.sbeBlockLength(), 0);
-                rows.add(converter.apply(decoder));
-            }
-        }
-        return rows;
-    }
-
-    public void discardRows() {
-        for (int row = getRowCount(); row >= HEADER_ROW; row--) {
-            clearRow(row);
-        }
+    /** Returns the column of the int64 field at {@code fieldOffset}, a multiple of 8, in a row's message. */
+    public static Column getFieldColumn(int fieldOffset) {
+        return new Column(BODY.firstWord() + fieldOffset / Long.BYTES, 0, -1L);
     }
 }

@@ -24,10 +24,12 @@ public final class State {
     public final RevocationTable revocations = new RevocationTable();
     public final HaltTable halts = new HaltTable();
     public final AlarmTable alarms = new AlarmTable();
-    public final StagingTable staging = new StagingTable();
+    public final ChangedRowTable changedRows = new ChangedRowTable();
+    public final ReviewTable review = new ReviewTable();
     public final CommandTable commands = new CommandTable();
     public final LimitHistoryTable limitHistory = new LimitHistoryTable();
     public final AllocationState shared = new AllocationState();
+    public final StagingTable staging;
     public final StrategyTable strategies;
     public final AccountTable accounts;
     public final SymbolTable symbols;
@@ -41,6 +43,7 @@ public final class State {
     public final TableSet tables;
 
     public State(Capacities preallocation) {
+        staging = new StagingTable(HeapEstimate.countFileRows(preallocation));
         strategies = new StrategyTable(preallocation.maxStrategies());
         accounts = new AccountTable(preallocation.maxAccounts());
         symbols = new SymbolTable(preallocation.maxSymbols());
@@ -49,7 +52,7 @@ public final class State {
         aliases = new AliasTable(preallocation.maxReplaceAliases(), orders);
         requests = new RequestTable(HeapEstimate.countRequestRows(preallocation, PREALLOCATED_SESSION_COUNT), sessions);
         rateWindow = new RateWindowTable(preallocation.maxOrdersPerSecond(), accounts);
-        limits = new Limits(accounts, symbols, positions);
+        limits = new Limits(this, HeapEstimate.countFileRows(preallocation));
         orderScopes = new OrderScopeIndex(this, preallocation.maxOpenOrders());
         // The order is part of the snapshot format.
         Stream<RowTable> localTables = Stream.of(
@@ -62,6 +65,11 @@ public final class State {
                 halts,
                 alarms,
                 staging,
+                staging.status,
+                changedRows,
+                review,
+                limits.firstOverrides,
+                limits.secondOverrides,
                 commands,
                 limitHistory,
                 strategies,

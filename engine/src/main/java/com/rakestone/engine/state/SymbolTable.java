@@ -17,9 +17,22 @@ public final class SymbolTable extends NamedTable {
     public static final Column MIN_PRICE = LAYOUT.addLong();
 
     public static final Column MAX_PRICE = LAYOUT.addLong();
+
+    /** The top of the band, or the higher one to which a command is about to move it. */
+    public static final Column SELL_VALUATION_PRICE = LAYOUT.addLong();
+
     private static final BytesColumn NAME = LAYOUT.addBytes(Names.LENGTH);
 
     SymbolTable(int initialCapacity) {
         super(LAYOUT, NAME, NAME_HASH, initialCapacity);
+    }
+
+    /** Adds a symbol whose band, from 1 to 0, admits no price. Returns its ID. */
+    public int addPlaceholder(String symbol) {
+        int symbolId = internName(symbol);
+        set(symbolId, TICK_SIZE, 1);
+        set(symbolId, LOT_SIZE, 1);
+        set(symbolId, MIN_PRICE, 1);
+        return symbolId;
     }
 }

@@ -8,6 +8,7 @@ import static com.rakestone.engine.state.StrategyTable.LOGON_NUMBER;
 import com.rakestone.engine.api.AcceptedLogon;
 import com.rakestone.engine.api.EngineOutput;
 import com.rakestone.engine.order.Components;
+import com.rakestone.engine.order.StateImages;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
@@ -25,7 +26,7 @@ public final class LogonHandler {
     private final EntryContext context;
     private final EngineOutput output;
     private final DisconnectTimers timers;
-    private final StateImageWriter imageWriter;
+    private final StateImages images;
 
     public LogonHandler(Components components, DisconnectTimers timers) {
         this.timers = timers;
@@ -33,7 +34,7 @@ public final class LogonHandler {
         strategies = state.strategies;
         context = components.context();
         output = components.output();
-        imageWriter = new StateImageWriter(state, output);
+        images = components.images();
     }
 
     public void applyLogon(LogonEntryDecoder entry) {
@@ -60,6 +61,7 @@ public final class LogonHandler {
 
     /** The connections belonged to the previous primary, so there is nobody to send a logout to. */
     public void applyEpochStart() {
+        images.discardImages();
         for (int strategyId = 1; strategyId < strategies.getRowLimit(); strategyId++) {
             if (strategies.isSet(strategyId, IS_LOGGED_ON) || timers.isRunning(strategyId)) {
                 endLogon(strategyId);
@@ -170,7 +172,7 @@ public final class LogonHandler {
                 strategies.get(strategyId, StrategyTable.HIGHEST_CLIENT_ORDER_ID),
                 state.group.getTradingDay()));
         if (sendsImage) {
-            imageWriter.writeImage(strategyId, entry.connectionToken());
+            images.startImage(strategyId, entry.connectionToken());
         }
     }
 

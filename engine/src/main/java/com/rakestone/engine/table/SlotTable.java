@@ -29,6 +29,10 @@ public class SlotTable extends RowTable {
         return size;
     }
 
+    public final boolean isAllocated(int row) {
+        return row < getRowLimit() && isSet(row, IS_ALLOCATED);
+    }
+
     /** Visits the allocated rows in ascending order. {@code action} may free the row that it is given. */
     public final void forEachRow(IntConsumer action) {
         for (int row = NO_ROW + 1; row < getRowLimit(); row++) {

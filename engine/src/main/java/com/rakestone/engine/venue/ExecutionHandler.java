@@ -88,6 +88,7 @@ public final class ExecutionHandler {
                 || orders.getInt(order, OrderTable.SESSION_ID) != report.sessionId()) {
             return false;
         }
+        components.images().preserveOrder(order);
         boolean isWithinOrder = report.quantity() <= orders.get(order, OrderTable.RESERVED_QUANTITY);
         orders.set(
                 order,

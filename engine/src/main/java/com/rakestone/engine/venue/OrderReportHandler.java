@@ -6,6 +6,7 @@ import static com.rakestone.engine.table.SlotTable.NO_ROW;
 import com.rakestone.engine.order.Components;
 import com.rakestone.engine.order.EventPublisher;
 import com.rakestone.engine.order.OrderLifecycle;
+import com.rakestone.engine.order.StateImages;
 import com.rakestone.engine.state.Alarms;
 import com.rakestone.engine.state.AliasTable;
 import com.rakestone.engine.state.GroupTable;
@@ -27,6 +28,7 @@ public final class OrderReportHandler {
     private final SessionHandler sessionHandler;
     private final EventPublisher events;
     private final OrderLifecycle lifecycle;
+    private final StateImages images;
     private final Alarms alarms;
 
     public OrderReportHandler(Components components, SessionHandler sessionHandler) {
@@ -36,6 +38,7 @@ public final class OrderReportHandler {
         requests = state.requests;
         events = components.events();
         lifecycle = components.lifecycle();
+        images = components.images();
         alarms = components.alarms();
     }
 
@@ -115,6 +118,7 @@ public final class OrderReportHandler {
         event.orderId = orders.get(order, OrderTable.ORDER_ID);
         event.quantity = state.aliases.get(alias, AliasTable.QUANTITY);
         event.price = state.aliases.get(alias, AliasTable.PRICE);
+        images.preserveOrder(order);
         orders.set(order, OrderTable.CURRENT_ID, event.clientOrderId);
         orders.set(order, OrderTable.QUANTITY, event.quantity);
         orders.set(order, OrderTable.PRICE, event.price);

@@ -146,6 +146,9 @@ public final class SessionHandler {
         if (!state.orders.isCancelable(order)) {
             return state.orders.getCancelReason(order);
         }
+        if (components.kills().isAwaitingCancel(order)) {
+            return Reason.KILL_SWITCH;
+        }
         if (RequestTable.isExpired(sendDeadlineNs, wallClockNs)) {
             return Reason.SEND_DEADLINE;
         }

@@ -39,7 +39,7 @@ public final class AdminAgent implements Agent {
     public AdminAgent(TransportContext context, AdminOptions options, GatewayControl control) {
         clock = context.clock();
         authorizer = new AdminAuthorizer(options.configuration(), options.secret(), control::getReferenceData);
-        submitter = new CommandSubmitter(control);
+        submitter = new CommandSubmitter(control, clock.nanoTime());
         bootstrap = new GroupBootstrap(context, options, control, submitter);
         requestHandler = new AdminRequestHandler(options, control, submitter, bootstrap);
         acceptor = new Acceptor(
@@ -68,7 +68,7 @@ public final class AdminAgent implements Agent {
             workCount += sessions.get(index).poll(nowNs);
         }
         sessions.removeIf(session -> !session.isOpen());
-        return workCount + submitter.sendEntries();
+        return workCount + submitter.sendEntries(nowNs);
     }
 
     @Override

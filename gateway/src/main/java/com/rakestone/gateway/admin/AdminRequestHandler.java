@@ -84,10 +84,18 @@ final class AdminRequestHandler {
         if (!submitter.isPrimary()) {
             return completedFuture(createNotPrimaryReply());
         }
-        if (targetId == options.replicaId()) {
-            return completedFuture(AdminReply.ofMessage(Outcome.DONE, "replica " + targetId + " is the primary"));
-        }
-        return control.transferPrimary(targetId, describeOrigin(request.origin()))
+        // The client's retry at the target has the same command ID, and so returns the index of this record.
+        return submitter
+                .submitCommand(
+                        request.origin(),
+                        new Command.RecordReplicaAction(Command.ReplicaAction.TRANSFER_PRIMARY, targetId))
+                .thenCompose(reply -> reply.outcome() == Outcome.DONE && targetId != options.replicaId()
+                        ? startHandover(request)
+                        : completedFuture(reply));
+    }
+
+    private CompletableFuture<AdminReply> startHandover(AdminRequest.TransferPrimary request) {
+        return control.transferPrimary(request.targetReplicaId(), describeOrigin(request.origin()))
                 .thenApply(reply -> control.getPrimaryEpoch() == 0
                         ? createNotPrimaryReply()
                         : toAdminReply(reply, Outcome.UNKNOWN));

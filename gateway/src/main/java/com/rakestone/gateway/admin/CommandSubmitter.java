@@ -5,16 +5,24 @@ import com.rakestone.admin.CommandOrigin;
 import com.rakestone.engine.CommandEncoder;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.CommandResult;
+import com.rakestone.transport.IntervalTimer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** Journals commands while this replica is the primary, and matches the engine's results to them. */
 final class CommandSubmitter {
+    /** Orders wait behind staged entries in the journal and in the engine, so a file is sent in short bursts. */
+    private static final int STAGED_ENTRIES_PER_BURST = 512;
+
+    private static final long BURST_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(4);
+
     private final GatewayControl control;
+    private final IntervalTimer burstTimer;
 
     /** Single-entry commands. They go first, so that a kill never waits for the rows of a large file. */
     private final Queue<Submission> unsentSingles = new ArrayDeque<>();
@@ -26,10 +34,12 @@ final class CommandSubmitter {
     private final List<Submission> sent = new ArrayList<>();
 
     private long epoch;
+    private int remainingBurstCount = STAGED_ENTRIES_PER_BURST;
 
     private record Submission(long commandId, Queue<byte[]> unsentFrames, CompletableFuture<AdminReply> reply) {}
 
-    CommandSubmitter(GatewayControl control) {
+    CommandSubmitter(GatewayControl control, long nowNs) {
+        burstTimer = new IntervalTimer(BURST_INTERVAL_NS, nowNs);
         this.control = control;
     }
 
@@ -71,26 +81,33 @@ final class CommandSubmitter {
     }
 
     /** Returns the amount of work, which stays positive under back-pressure so that the thread does not block. */
-    int sendEntries() {
-        int submissionCount = unsentSingles.size() + unsentStaged.size();
-        if (trySendAll(unsentSingles)) {
-            trySendAll(unsentStaged);
+    int sendEntries(long nowNs) {
+        if (burstTimer.pollTick(nowNs)) {
+            remainingBurstCount = STAGED_ENTRIES_PER_BURST;
         }
-        return submissionCount;
+        int workCount = unsentSingles.size() + Math.min(remainingBurstCount, unsentStaged.size());
+        sendFrames(unsentSingles, Integer.MAX_VALUE);
+        if (unsentSingles.isEmpty()) {
+            remainingBurstCount -= sendFrames(unsentStaged, remainingBurstCount);
+        }
+        return workCount;
     }
 
-    private boolean trySendAll(Queue<Submission> submissions) {
-        while (!submissions.isEmpty()) {
+    /** Returns the number of frames sent. */
+    private int sendFrames(Queue<Submission> submissions, int maxFrameCount) {
+        int frameCount = 0;
+        while (frameCount < maxFrameCount && !submissions.isEmpty()) {
             Queue<byte[]> frames = submissions.element().unsentFrames();
             if (!control.offerEntry(epoch, frames.element())) {
-                return false;
+                break;
             }
+            frameCount++;
             frames.remove();
             if (frames.isEmpty()) {
                 sent.add(submissions.remove());
             }
         }
-        return true;
+        return frameCount;
     }
 
     private void completeSubmission(CommandResult result) {

@@ -17,6 +17,8 @@ final class FrameOutbox {
     private final RecordBacklog backlog = new RecordBacklog(BACKLOG_BLOCK_CAPACITY);
     private final RecordBacklog.Handler backlogSender;
 
+    private boolean isImagePending;
+
     FrameOutbox(Connection connection) {
         this.connection = connection;
         backlogSender = connection::offerFrames;
@@ -26,14 +28,23 @@ final class FrameOutbox {
         return !backlog.isEmpty();
     }
 
+    boolean isImagePending() {
+        return isImagePending;
+    }
+
+    /** A state image arrives in parts, and the events that occur meanwhile must follow its end. */
+    void setImagePending(boolean isPending) {
+        isImagePending = isPending;
+    }
+
     /** Returns how many bytes {@link #offerFrames} would take now. */
     int getSendSpace() {
-        return hasBacklog() ? 0 : connection.getSendSpace();
+        return hasBacklog() || isImagePending ? 0 : connection.getSendSpace();
     }
 
     /** Sends whole frames now or not at all. */
     boolean offerFrames(DirectBuffer buffer, int offset, int length) {
-        if (hasBacklog()) {
+        if (hasBacklog() || isImagePending) {
             return false;
         }
         if (connection.getSendSpace() < length) {

@@ -41,7 +41,6 @@ final class StrategySession implements FrameHandler, AutoCloseable {
     private OptionalLong resumeSequence = OptionalLong.empty();
 
     private @Nullable StrategyLogon logon;
-    private boolean isImagePending;
     private boolean isAnnouncementDue = true;
     private boolean hasSentSinceTick;
     private int receivedCount;
@@ -81,7 +80,7 @@ final class StrategySession implements FrameHandler, AutoCloseable {
             announceRole();
         }
         outbox.drainBacklog();
-        if (imagePermit.isHeld() && !isImagePending && !outbox.hasBacklog()) {
+        if (imagePermit.isHeld() && !outbox.isImagePending() && !outbox.hasBacklog()) {
             imagePermit.release();
         }
         if (logon != null) {
@@ -192,8 +191,8 @@ final class StrategySession implements FrameHandler, AutoCloseable {
             connection.refuse(RefusalReason.MALFORMED_FRAME, "a second Logon in epoch " + request.epoch());
         } else {
             logonToken = stage.createLogonToken(getStrategyId());
-            isImagePending = request.flags().stateImage();
-            resumeSequence = isImagePending ? OptionalLong.empty() : OptionalLong.of(request.lastSequence());
+            outbox.setImagePending(request.flags().stateImage());
+            resumeSequence = outbox.isImagePending() ? OptionalLong.empty() : OptionalLong.of(request.lastSequence());
             stage.journal.appendLogon(request, principal, logonToken);
         }
         return true;
@@ -209,7 +208,7 @@ final class StrategySession implements FrameHandler, AutoCloseable {
             LogonScope scope = new LogonScope(getStrategyId(), accepted.tradingDay(), logonNumber);
             logon = new StrategyLogon(stage, scope, outbox, resumeSequence.orElse(accepted.lastSequence()), accepted);
         } else if (type == ImageEndDecoder.TEMPLATE_ID) {
-            isImagePending = false;
+            outbox.setImagePending(false);
         } else if (type == LogoutDecoder.TEMPLATE_ID) {
             clearLogon();
         }
@@ -233,7 +232,7 @@ final class StrategySession implements FrameHandler, AutoCloseable {
     }
 
     private void clearLogon() {
-        isImagePending = false;
+        outbox.setImagePending(false);
         logonToken = NO_TOKEN;
         logon = null;
     }

@@ -63,7 +63,7 @@ class AdminAgentTest {
                 Topology.RULES_VERSION, capacities, List.of(), List.of(), List.of(), Topology.Sharing.SINGLE_GROUP)));
 
         assertThat(reply.outcome()).isEqualTo(Outcome.REFUSED);
-        assertThat(reply.message()).contains("this gateway has 1280 MiB");
+        assertThat(reply.message()).contains("this gateway has 1312 MiB");
         assertThat(gateway.engine.getAppliedIndex()).isEqualTo(appliedIndex);
     }
 
@@ -158,6 +158,18 @@ class AdminAgentTest {
 
         gateway.replicaReply = new CommandReply(false, "replica 2 is not a healthy, caught-up standby");
         assertThat(requestTransfer(2)).isEqualTo(Outcome.REFUSED);
+    }
+
+    @Test
+    void transferIsJournaledBeforeTheHandover() {
+        AdminRequest request = new AdminRequest.TransferPrimary(fixture.createOrigin(), 1);
+        operator.sendRequest(request);
+        assertThat(gateway.lastEntry).contains("type=TRANSFER_PRIMARY", "targetId=1", "author='desk'|reason='test'");
+    }
+
+    @Test
+    void viewKeyCannotWrapAChangeInAPageQuery() {
+        assertRefused(fixture.connect(Role.ADMIN_VIEW).executeCommand(new Command.QueryPage(KILL, 0)), "not a query");
     }
 
     @Test

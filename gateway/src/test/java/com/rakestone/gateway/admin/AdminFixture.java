@@ -67,7 +67,7 @@ final class AdminFixture {
                         0,
                         secret,
                         () -> InitialData.read(configuration, clock::nanoTime),
-                        new HeapBudget(Capacities.DEFAULTS, 1280L << 20)),
+                        new HeapBudget(Capacities.DEFAULTS, 1312L << 20)),
                 gateway);
         agent.onStart();
     }

@@ -5,6 +5,7 @@ import com.rakestone.admin.status.ReplicaStatus;
 import com.rakestone.admin.status.ReplicationStatus;
 import com.rakestone.config.Address;
 import com.rakestone.engine.Engine;
+import com.rakestone.engine.EntryFormatter;
 import com.rakestone.engine.api.AcceptedLogon;
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Capacities;
@@ -35,6 +36,7 @@ final class FakeGateway implements GatewayControl, EngineOutput {
 
     final Engine engine;
     final List<String> replicaCalls = new ArrayList<>();
+    String lastEntry = "";
     CommandReply replicaReply = new CommandReply(true, "accepted");
     private final Queue<byte[]> entries = new ArrayDeque<>();
     private final Queue<CommandResult> results = new ArrayDeque<>();
@@ -57,6 +59,7 @@ final class FakeGateway implements GatewayControl, EngineOutput {
     void applyNextEntry() {
         byte[] frame = entries.poll();
         if (frame != null) {
+            lastEntry = EntryFormatter.formatEntry(new UnsafeBuffer(frame), 0);
             engine.beginBatch(primaryEpoch, 0, 0);
             engine.apply(engine.getAppliedIndex() + 1, new UnsafeBuffer(frame), 0);
         }

@@ -14,7 +14,7 @@ class HeapBudgetTest {
 
     @Test
     void defaultCapacitiesFitTheDefaultHeapWithAnySessionCount() {
-        HeapBudget budget = new HeapBudget(Capacities.DEFAULTS, 1280L << 20);
+        HeapBudget budget = new HeapBudget(Capacities.DEFAULTS, 1312L << 20);
 
         assertThat(budget.findShortage(Capacities.DEFAULTS, 65_535)).isEmpty();
     }

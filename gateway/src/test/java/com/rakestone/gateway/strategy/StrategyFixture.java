@@ -24,6 +24,7 @@ import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.NameTable;
 import com.rakestone.protocol.sbe.CancelAllEncoder;
 import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.ImageEndEncoder;
 import com.rakestone.protocol.sbe.LogonAcceptedEncoder;
 import com.rakestone.protocol.sbe.LogonEncoder;
 import com.rakestone.protocol.sbe.LogonEntryDecoder;
@@ -90,11 +91,17 @@ final class StrategyFixture {
     }
 
     void logOn(long resumeSequence) {
+        logOn(resumeSequence, false);
+    }
+
+    /** Returns the connection token. */
+    long logOn(long resumeSequence, boolean requestsImage) {
         claimMessage(client, new LogonEncoder())
                 .epoch(EPOCH)
                 .lastSequence(resumeSequence)
                 .flags()
-                .clear();
+                .clear()
+                .stateImage(requestsImage);
         runCycles(5);
         long token = entries.remove(0).decodeWith(new LogonEntryDecoder()).connectionToken();
         MutableDirectBuffer buffer = channel.notifications.getBuffer();
@@ -106,6 +113,15 @@ final class StrategyFixture {
                 .tradingDay(TRADING_DAY)
                 .lastSequence(lastSequence);
         runCycles(5);
+        return token;
+    }
+
+    void publishImageEnd(long token) {
+        Frame.putHeader(
+                channel.notifications.getBuffer(),
+                claimNotification(token, Frame.HEADER_LENGTH),
+                ImageEndEncoder.TEMPLATE_ID,
+                0);
     }
 
     void sendRequests(int requestCount) {

@@ -125,4 +125,18 @@ class StrategySessionTest {
         fixture.client.poll((type, buffer, offset, length) -> true);
         assertThat(fixture.client.isOpen()).isFalse();
     }
+
+    @Test
+    void eventsWaitForTheEndOfTheStateImage() {
+        fixture.connectClient();
+        long token = fixture.logOn(0, true);
+        fixture.publishOutcomes(2);
+        fixture.runCycles(5);
+        assertThat(fixture.receivedSequences).isEmpty();
+
+        fixture.publishImageEnd(token);
+        fixture.publishOutcomes(1);
+        fixture.runCycles(5);
+        assertThat(fixture.receivedSequences).containsExactly(1L, 2L, 3L);
+    }
 }

@@ -1,4 +1,4 @@
-package com.rakestone.engine.strategy;
+package com.rakestone.engine.order;
 
 import static com.rakestone.protocol.Frame.HEADER_LENGTH;
 
@@ -6,9 +6,7 @@ import com.rakestone.engine.api.EngineOutput;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.State;
-import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.protocol.Frame;
-import com.rakestone.protocol.sbe.HaltScope;
 import com.rakestone.protocol.sbe.ImageEndEncoder;
 import com.rakestone.protocol.sbe.ImageOrderEncoder;
 import com.rakestone.protocol.sbe.ImagePositionEncoder;
@@ -28,21 +26,19 @@ final class StateImageWriter {
         this.output = output;
     }
 
-    void writeImage(int strategyId, long connectionToken) {
-        if (state.strategies.isSet(strategyId, StrategyTable.NEWEST_ORDER)) {
-            for (int order : state.orderScopes.findOpenOrders(HaltScope.STRATEGY, strategyId)) {
-                writeOrder(order, connectionToken);
-            }
-        }
+    void writePositions(int strategyId, long connectionToken) {
         IntStream.range(0, state.accounts.size())
                 .filter(accountId -> state.permissions.isPermitted(strategyId, accountId))
                 .flatMap(state.positions::streamPositions)
                 .filter(position -> state.positions.isSet(position, PositionTable.NET_QUANTITY))
                 .forEach(position -> writePosition(position, connectionToken));
+    }
+
+    void writeEnd(long connectionToken) {
         emitFrame(connectionToken, ImageEndEncoder.TEMPLATE_ID, ImageEndEncoder.BLOCK_LENGTH);
     }
 
-    private void writeOrder(int order, long connectionToken) {
+    void writeOrder(int order, long connectionToken) {
         OrderTable orders = state.orders;
         orderEncoder
                 .orderId(orders.get(order, OrderTable.ORDER_ID))

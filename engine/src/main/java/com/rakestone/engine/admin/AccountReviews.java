@@ -1,0 +1,106 @@
+package com.rakestone.engine.admin;
+
+import static com.rakestone.engine.table.SlotTable.NO_ROW;
+
+import com.rakestone.engine.allocation.Allocations;
+import com.rakestone.engine.order.Components;
+import com.rakestone.engine.risk.Exposure;
+import com.rakestone.engine.state.AccountTable;
+import com.rakestone.engine.state.PositionTable;
+import com.rakestone.engine.state.ReviewTable;
+import com.rakestone.engine.table.Column;
+import org.agrona.BitUtil;
+
+/**
+ * Brings the over-limit alarms and the other groups' allocations up to date after a change of limits or opening
+ * positions, in bounded steps. This group's risk checks do not wait for it: they read the new values at once.
+ */
+final class AccountReviews {
+    /** Work is counted in positions. */
+    private static final int MAX_WORK_PER_STEP = 2048;
+
+    private static final int WORK_PER_ACCOUNT = 32;
+
+    private final AccountTable accounts;
+    private final PositionTable positions;
+    private final ReviewTable cursor;
+    private final Exposure exposure;
+    private final Allocations allocations;
+
+    AccountReviews(Components components) {
+        accounts = components.state().accounts;
+        positions = components.state().positions;
+        cursor = components.state().review;
+        exposure = components.exposure();
+        allocations = components.allocations();
+    }
+
+    /** {@code cause} is {@link AccountTable#HAS_NEW_LIMITS} or {@link AccountTable#HAS_NEW_POSITIONS}. */
+    void scheduleReview(int accountId, Column cause) {
+        if (!accounts.isSet(accountId, cause)) {
+            accounts.setFlag(accountId, cause, true);
+            cursor.setFlag(ReviewTable.IS_PENDING, true);
+        }
+    }
+
+    boolean isPending() {
+        return cursor.isSet(ReviewTable.IS_PENDING);
+    }
+
+    void continueReviews() {
+        int work = 0;
+        while (work < MAX_WORK_PER_STEP && isPending()) {
+            int position = cursor.getInt(ReviewTable.NEXT_POSITION);
+            if (position != NO_ROW) {
+                reviewPosition(position);
+                work++;
+            } else {
+                finishAccount();
+                startNextAccount();
+                work += WORK_PER_ACCOUNT;
+            }
+        }
+    }
+
+    private void reviewPosition(int position) {
+        exposure.reviewPosition(position);
+        if (cursor.isSet(ReviewTable.HAS_NEW_POSITIONS)) {
+            allocations.reviewPosition(position);
+        }
+        cursor.set(ReviewTable.NEXT_POSITION, positions.get(position, PositionTable.NEXT_POSITION));
+    }
+
+    private void finishAccount() {
+        int accountId = cursor.getInt(ReviewTable.ACCOUNT_ID);
+        exposure.reviewAccount(accountId);
+        if (cursor.isSet(ReviewTable.HAS_NEW_LIMITS)) {
+            allocations.reviewLimits(accountId);
+        }
+    }
+
+    /** Takes the accounts round-robin, so that repeated changes of one do not starve the others. */
+    private void startNextAccount() {
+        int accountId = cursor.getInt(ReviewTable.ACCOUNT_ID);
+        for (int count = 0; count < accounts.size(); count++) {
+            accountId = BitUtil.next(accountId, accounts.size());
+            if (isScheduled(accountId)) {
+                cursor.set(ReviewTable.NEXT_POSITION, accounts.get(accountId, AccountTable.FIRST_POSITION));
+                break;
+            }
+        }
+        cursor.set(ReviewTable.ACCOUNT_ID, accountId);
+        cursor.setFlag(ReviewTable.IS_PENDING, isScheduled(accountId));
+        moveFlag(accountId, AccountTable.HAS_NEW_LIMITS, ReviewTable.HAS_NEW_LIMITS);
+        moveFlag(accountId, AccountTable.HAS_NEW_POSITIONS, ReviewTable.HAS_NEW_POSITIONS);
+    }
+
+    private boolean isScheduled(int accountId) {
+        return accounts.isSet(accountId, AccountTable.HAS_NEW_LIMITS)
+                || accounts.isSet(accountId, AccountTable.HAS_NEW_POSITIONS);
+    }
+
+    private void moveFlag(int accountId, Column accountFlag, Column cursorFlag) {
+        cursor.setFlag(cursorFlag, accounts.isSet(accountId, accountFlag));
+        accounts.setFlag(accountId, accountFlag, false);
+    }
+}

@@ -1,0 +1,133 @@
+package com.rakestone.engine.admin;
+
+import static com.rakestone.engine.api.LimitValues.UNSET;
+import static com.rakestone.engine.api.ResultData.LimitChanges.MAX_CHANGES_PER_COMMAND;
+import static com.rakestone.engine.state.StagingStatusTable.BEGIN_INDEX;
+import static com.rakestone.engine.state.StagingStatusTable.CHANGED_LIMIT_COUNT;
+import static com.rakestone.engine.state.StagingStatusTable.RETAINED_OVERRIDE_COUNT;
+
+import com.rakestone.engine.api.Attribution;
+import com.rakestone.engine.api.LimitType;
+import com.rakestone.engine.api.LimitValues;
+import com.rakestone.engine.api.ResultData.LimitChange;
+import com.rakestone.engine.state.AccountTable;
+import com.rakestone.engine.state.ChangedRowTable;
+import com.rakestone.engine.state.OverrideTable;
+import com.rakestone.engine.state.StagingStatusTable;
+import com.rakestone.engine.state.State;
+import com.rakestone.engine.table.SlotTable;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Compares a staged limits file with the limits in force. */
+final class LimitDiff {
+    private final State state;
+    private final StagingStatusTable status;
+    private final StagedLimitRow changedRow;
+
+    LimitDiff(State state) {
+        this.state = state;
+        status = state.staging.status;
+        changedRow = new StagedLimitRow(state);
+    }
+
+    void compareRow(int row, StagedLimitRow staged) {
+        int changeCount = staged.countChanges();
+        if (changeCount > 0 && status.get(CHANGED_LIMIT_COUNT) < MAX_CHANGES_PER_COMMAND) {
+            state.changedRows.set(state.changedRows.appendRow(), ChangedRowTable.STAGED_ROW, row);
+        }
+        status.add(CHANGED_LIMIT_COUNT, changeCount);
+        if (staged.isOverride()) {
+            retainOverride(staged.position);
+        } else if (staged.accountId >= 0) {
+            state.accounts.set(staged.accountId, AccountTable.STAGED_LIMITS_ROW, row);
+        }
+    }
+
+    /** Adds the limits that the file omits. Returns the first changes. */
+    List<LimitChange> completeDiff(Attribution attribution) {
+        List<LimitChange> changes = new ArrayList<>();
+        for (int row = 1; row <= state.changedRows.size(); row++) {
+            changedRow.loadRow(state.changedRows.getInt(row, ChangedRowTable.STAGED_ROW));
+            listChanges(changedRow, attribution, changes);
+        }
+        for (int accountId = 0; accountId < state.accounts.size(); accountId++) {
+            if (!state.accounts.isSet(accountId, AccountTable.STAGED_LIMITS_ROW)) {
+                int limitCount = listRemovals(state.limits.getAccountRow(accountId), attribution, changes);
+                if (limitCount > 0) {
+                    status.add(CHANGED_LIMIT_COUNT, limitCount);
+                    markChanged(accountId);
+                }
+            }
+        }
+        int remainingCount = state.limits.getActiveOverrides().size() - status.getInt(RETAINED_OVERRIDE_COUNT);
+        int removedLimitCount = 0;
+        for (int row = 1; remainingCount > 0; row++) {
+            int limitCount = checkOverride(row, attribution, changes);
+            removedLimitCount += limitCount;
+            remainingCount -= limitCount > 0 ? 1 : 0;
+        }
+        status.add(CHANGED_LIMIT_COUNT, removedLimitCount);
+        return changes;
+    }
+
+    static void listChanges(StagedLimitRow staged, Attribution attribution, List<LimitChange> changes) {
+        PositionKey key = staged.getKey();
+        for (LimitType type : LimitType.ALL) {
+            long oldValue = staged.getOldValue(type);
+            long newValue = staged.getNewValue(type);
+            if (oldValue != newValue) {
+                addChange(new LimitChange(key.account(), key.symbol(), type, oldValue, newValue, attribution), changes);
+            }
+        }
+    }
+
+    private void retainOverride(int position) {
+        OverrideTable overrides = state.limits.getActiveOverrides();
+        int row = overrides.findOverride(position);
+        if (row != SlotTable.NO_ROW && overrides.get(row, OverrideTable.RETAINED_INDEX) != status.get(BEGIN_INDEX)) {
+            overrides.set(row, OverrideTable.RETAINED_INDEX, status.get(BEGIN_INDEX));
+            status.add(RETAINED_OVERRIDE_COUNT, 1);
+        }
+    }
+
+    /** Returns the number of limits that the file removes with this override. An override has at least one. */
+    private int checkOverride(int row, Attribution attribution, List<LimitChange> changes) {
+        OverrideTable overrides = state.limits.getActiveOverrides();
+        if (overrides.get(row, OverrideTable.RETAINED_INDEX) == status.get(BEGIN_INDEX)) {
+            return 0;
+        }
+        markChanged(overrides.getInt(row, OverrideTable.ACCOUNT_ID));
+        if (changes.size() < MAX_CHANGES_PER_COMMAND) {
+            listRemovals(
+                    state.limits.getOverrideRow(overrides.getInt(row, OverrideTable.POSITION)), attribution, changes);
+        }
+        return overrides.countLimits(row);
+    }
+
+    private void markChanged(int accountId) {
+        if (!state.accounts.isSet(accountId, AccountTable.HAS_STAGED_CHANGE)) {
+            state.accounts.setFlag(accountId, AccountTable.HAS_STAGED_CHANGE, true);
+        }
+    }
+
+    /** Returns the number of limits that are set in {@code row}. */
+    private static int listRemovals(LimitValues row, Attribution attribution, List<LimitChange> changes) {
+        int limitCount = 0;
+        for (LimitType type : LimitType.ALL) {
+            if (row.getLimit(type) != UNSET) {
+                addChange(
+                        new LimitChange(row.account(), row.symbol(), type, row.getLimit(type), UNSET, attribution),
+                        changes);
+                limitCount++;
+            }
+        }
+        return limitCount;
+    }
+
+    private static void addChange(LimitChange change, List<LimitChange> changes) {
+        if (changes.size() < MAX_CHANGES_PER_COMMAND) {
+            changes.add(change);
+        }
+    }
+}

@@ -1,0 +1,83 @@
+package com.rakestone.engine.admin;
+
+import static com.rakestone.engine.risk.Amounts.addSaturated;
+
+import com.rakestone.engine.state.AccountTable;
+import com.rakestone.engine.state.PositionTable;
+import com.rakestone.engine.state.StagingStatusTable;
+import com.rakestone.engine.state.StagingTable;
+import com.rakestone.engine.state.State;
+import com.rakestone.engine.table.Column;
+import com.rakestone.engine.table.SlotTable;
+import com.rakestone.protocol.sbe.StagedPositionDecoder;
+
+/** Loads opening positions. */
+final class PositionCommands implements RowHandler {
+    /** Far enough from the range of a long that replacing an opening position is exact. */
+    private static final long MAX_OPENING_QUANTITY = Long.MAX_VALUE / 4;
+
+    private static final Column STAGED_QUANTITY =
+            StagingTable.getFieldColumn(StagedPositionDecoder.positionEncodingOffset());
+
+    private final State state;
+    private final StagingTable staging;
+    private final AccountReviews reviews;
+    private final StagedPositionDecoder decoder = new StagedPositionDecoder();
+
+    PositionCommands(State state, AccountReviews reviews) {
+        this.state = state;
+        this.reviews = reviews;
+        staging = state.staging;
+    }
+
+    @Override
+    public void validateRow(int row) {
+        staging.decodeRow(row, decoder);
+        if (state.positions.findRow(requireAccountId(), requireSymbolId()) == SlotTable.NO_ROW) {
+            staging.status.add(StagingStatusTable.NEW_POSITION_COUNT, 1);
+        }
+        Validation.requireRange("position", decoder.position(), -MAX_OPENING_QUANTITY, MAX_OPENING_QUANTITY);
+    }
+
+    @Override
+    public void prepareRow(int row) {
+        staging.decodeRow(row, decoder);
+        staging.set(row, StagingTable.TARGET, Validation.requirePosition(state, requireAccountId(), requireSymbolId()));
+    }
+
+    /** Returns the number of prepared rows. */
+    long loadPositions() {
+        int rowCount = staging.size();
+        for (int row = 1; row <= rowCount; row++) {
+            loadPosition(row);
+        }
+        return rowCount;
+    }
+
+    /** Every group of a shared account gets the firm-wide position, and only the home group books it. */
+    private void loadPosition(int row) {
+        PositionTable positions = state.positions;
+        int position = staging.getInt(row, StagingTable.TARGET);
+        int accountId = positions.getInt(position, PositionTable.ACCOUNT_ID);
+        boolean isMember = state.accounts.isSet(accountId, AccountTable.IS_SHARED)
+                && !state.accounts.isSet(accountId, AccountTable.IS_HOME);
+        long quantity = isMember ? 0 : staging.get(row, STAGED_QUANTITY);
+        long change = addSaturated(quantity, -positions.get(position, PositionTable.OPENING_QUANTITY));
+        positions.set(position, PositionTable.OPENING_QUANTITY, quantity);
+        positions.set(
+                position,
+                PositionTable.NET_QUANTITY,
+                addSaturated(positions.get(position, PositionTable.NET_QUANTITY), change));
+        reviews.scheduleReview(accountId, AccountTable.HAS_NEW_POSITIONS);
+    }
+
+    private int requireAccountId() {
+        int id = state.accounts.findId(decoder.buffer(), StagedPositionDecoder.accountEncodingOffset());
+        return id >= 0 ? id : Validation.requireKnownName("account", state.accounts, decoder.account());
+    }
+
+    private int requireSymbolId() {
+        int id = state.symbols.findId(decoder.buffer(), StagedPositionDecoder.symbolEncodingOffset());
+        return id >= 0 ? id : Validation.requireKnownName("symbol", state.symbols, decoder.symbol());
+    }
+}

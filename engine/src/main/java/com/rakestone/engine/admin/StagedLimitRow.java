@@ -1,0 +1,95 @@
+package com.rakestone.engine.admin;
+
+import static com.rakestone.engine.api.LimitValues.UNSET;
+import static com.rakestone.engine.table.SlotTable.NO_ROW;
+
+import com.rakestone.engine.api.LimitType;
+import com.rakestone.engine.api.LimitValues;
+import com.rakestone.engine.state.State;
+import com.rakestone.protocol.sbe.StagedLimitsDecoder;
+
+/** A reusable view of one staged row of limits, with its names resolved. */
+final class StagedLimitRow {
+    /** Negative for an unknown account. */
+    int accountId;
+
+    /** Negative for an unknown symbol, and for an account's own row. */
+    int symbolId;
+
+    /** {@code NO_ROW} if there is none yet, and for an account's own row. */
+    int position;
+
+    private final State state;
+    private final StagedLimitsDecoder decoder = new StagedLimitsDecoder();
+
+    StagedLimitRow(State state) {
+        this.state = state;
+    }
+
+    void loadRow(int row) {
+        state.staging.decodeRow(row, decoder);
+        accountId = state.accounts.findId(decoder.buffer(), StagedLimitsDecoder.accountEncodingOffset());
+        symbolId =
+                isOverride() ? state.symbols.findId(decoder.buffer(), StagedLimitsDecoder.symbolEncodingOffset()) : -1;
+        position = accountId < 0 || symbolId < 0 ? NO_ROW : state.positions.findRow(accountId, symbolId);
+    }
+
+    boolean isOverride() {
+        return decoder.symbol(0) != LimitValues.ALL_SYMBOLS.charAt(0) || decoder.symbol(1) != 0;
+    }
+
+    /** An override without a value is the same as no row. */
+    boolean isEmptyOverride() {
+        return isOverride() && decoder.maxLongPosition() == UNSET && decoder.maxShortPosition() == UNSET;
+    }
+
+    PositionKey getKey() {
+        return new PositionKey(decoder.account(), decoder.symbol());
+    }
+
+    long getNewValue(LimitType type) {
+        return switch (type) {
+            case MAX_GROSS_NOTIONAL -> decoder.maxGrossNotional();
+            case MAX_LONG_POSITION -> decoder.maxLongPosition();
+            case MAX_SHORT_POSITION -> decoder.maxShortPosition();
+            case MAX_ORDERS_PER_SECOND -> decoder.maxOrdersPerSecond();
+            case MAX_ORDER_QUANTITY -> decoder.maxOrderQuantity();
+            case MAX_ORDER_NOTIONAL -> decoder.maxOrderNotional();
+        };
+    }
+
+    long getOldValue(LimitType type) {
+        if (isOverride()) {
+            return state.limits.getActiveOverrides().getLimit(position, type);
+        }
+        return accountId < 0 ? UNSET : state.limits.getAccountLimit(accountId, type);
+    }
+
+    int countChanges() {
+        int changeCount = 0;
+        for (int index = 0; index < LimitType.ALL.size(); index++) {
+            LimitType type = LimitType.ALL.get(index);
+            changeCount += getNewValue(type) == getOldValue(type) ? 0 : 1;
+        }
+        return changeCount;
+    }
+
+    void validateFields() {
+        if (accountId < 0) {
+            Validation.requireName("account", decoder.account());
+        }
+        if (isOverride() && symbolId < 0) {
+            throw getKey().createRefusal("unknown symbol");
+        }
+        for (int index = 0; index < LimitType.ALL.size(); index++) {
+            LimitType type = LimitType.ALL.get(index);
+            long value = getNewValue(type);
+            if (value < UNSET) {
+                throw getKey().createRefusal(type.getColumnName() + " " + value + " must not be negative");
+            }
+            if (value != UNSET && isOverride() && !type.isPerSymbol()) {
+                throw getKey().createRefusal(type.getColumnName() + " cannot be set for a symbol");
+            }
+        }
+    }
+}

@@ -1,0 +1,75 @@
+package com.rakestone.engine.order;
+
+import static com.rakestone.engine.state.GroupTable.UNFINISHED_KILL_COUNT;
+import static com.rakestone.engine.state.HaltTable.NEXT_ORDER;
+import static com.rakestone.engine.table.SlotTable.NO_ROW;
+
+import com.rakestone.engine.state.HaltTable;
+import com.rakestone.engine.state.State;
+import com.rakestone.protocol.sbe.Reason;
+import java.util.stream.IntStream;
+
+/** Queues the cancels of kills in bounded steps. A kill's halt keeps new orders out of the rows that it has passed. */
+public final class Kills {
+    private static final int MAX_ORDERS_PER_STEP = 8192;
+
+    private final State state;
+    private final HaltTable halts;
+    private final OrderLifecycle lifecycle;
+
+    Kills(State state, OrderLifecycle lifecycle) {
+        this.state = state;
+        this.lifecycle = lifecycle;
+        halts = state.halts;
+    }
+
+    /** Takes the first step. Returns the number of cancels that it queued, plus the open orders left for later steps. */
+    public int startKill(int halt) {
+        int cancelCount = cancelOrders(halt, NO_ROW);
+        if (!halts.isSet(halt, NEXT_ORDER)) {
+            return cancelCount;
+        }
+        int openOrderCount = state.orderScopes
+                .findOpenOrders(halts.getScope(halt), halts.getInt(halt, HaltTable.TARGET_ID))
+                .cardinality();
+        return cancelCount + openOrderCount - MAX_ORDERS_PER_STEP;
+    }
+
+    public boolean isPending() {
+        return state.group.isSet(UNFINISHED_KILL_COUNT);
+    }
+
+    public void continueKills() {
+        if (isPending()) {
+            int halt = streamUnfinishedKills().findFirst().orElseThrow();
+            cancelOrders(halt, halts.getInt(halt, NEXT_ORDER));
+        }
+    }
+
+    /** Returns whether a later step would cancel {@code order}. */
+    public boolean isAwaitingCancel(int order) {
+        return isPending()
+                && streamUnfinishedKills()
+                        .anyMatch(halt -> state.orderScopes.isInScope(
+                                order, halts.getScope(halt), halts.getInt(halt, HaltTable.TARGET_ID)));
+    }
+
+    private IntStream streamUnfinishedKills() {
+        return halts.streamRows().filter(halt -> halts.isSet(halt, NEXT_ORDER));
+    }
+
+    private int cancelOrders(int halt, int firstOrder) {
+        int[] orders = new int[MAX_ORDERS_PER_STEP];
+        int orderCount = state.orderScopes.findOpenOrders(
+                halts.getScope(halt), halts.getInt(halt, HaltTable.TARGET_ID), firstOrder, orders);
+        int cancelCount = 0;
+        for (int index = 0; index < orderCount; index++) {
+            cancelCount += lifecycle.tryCancelOrder(orders[index], Reason.KILL_SWITCH) ? 1 : 0;
+        }
+        int nextOrder = orderCount == orders.length ? orders[orderCount - 1] + 1 : NO_ROW;
+        state.group.add(
+                UNFINISHED_KILL_COUNT, Integer.signum(nextOrder) - Integer.signum(halts.getInt(halt, NEXT_ORDER)));
+        halts.set(halt, NEXT_ORDER, nextOrder);
+        return cancelCount;
+    }
+}

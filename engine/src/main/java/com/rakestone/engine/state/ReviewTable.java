@@ -1,0 +1,22 @@
+package com.rakestone.engine.state;
+
+import com.rakestone.engine.table.Column;
+import com.rakestone.engine.table.RowLayout;
+import com.rakestone.engine.table.ScalarTable;
+
+/** The cursor of the review that follows a change of limits or opening positions. */
+public final class ReviewTable extends ScalarTable {
+    private static final RowLayout LAYOUT = new RowLayout();
+    public static final Column IS_PENDING = LAYOUT.addFlag();
+    public static final Column ACCOUNT_ID = LAYOUT.addRowNumber();
+    public static final Column NEXT_POSITION = LAYOUT.addRowNumber();
+
+    /** Why the account is being reviewed. Neither flag is set between two accounts. */
+    public static final Column HAS_NEW_LIMITS = LAYOUT.addFlag();
+
+    public static final Column HAS_NEW_POSITIONS = LAYOUT.addFlag();
+
+    ReviewTable() {
+        super(LAYOUT);
+    }
+}

@@ -1,0 +1,56 @@
+package com.rakestone.engine.state;
+
+import com.rakestone.engine.table.BytesColumn;
+import com.rakestone.engine.table.Column;
+import com.rakestone.engine.table.RowLayout;
+import com.rakestone.engine.table.ScalarTable;
+
+/** What is known about the rows of the {@link StagingTable}. */
+public final class StagingStatusTable extends ScalarTable {
+    private static final int MAX_REFUSAL_BYTES = 192;
+    private static final RowLayout LAYOUT = new RowLayout();
+    static final Column COMMAND_ID = LAYOUT.addLong();
+
+    /** The journal index at which the staging began, which tells it from every earlier one. */
+    public static final Column BEGIN_INDEX = LAYOUT.addLong();
+
+    /** A hash of the rows. */
+    public static final Column FINGERPRINT = LAYOUT.addLong();
+
+    /** The rows up to this one have been prepared. */
+    public static final Column PREPARED_ROW_COUNT = LAYOUT.addRowNumber();
+
+    /** What the rows would add to the state. */
+    public static final Column NEW_ACCOUNT_COUNT = LAYOUT.addRowNumber();
+
+    public static final Column NEW_SYMBOL_COUNT = LAYOUT.addRowNumber();
+    public static final Column NEW_POSITION_COUNT = LAYOUT.addRowNumber();
+
+    /** The staged limit values that differ from those in force. */
+    public static final Column CHANGED_LIMIT_COUNT = LAYOUT.addRowNumber();
+
+    /** The overrides in force that have a staged row. */
+    public static final Column RETAINED_OVERRIDE_COUNT = LAYOUT.addRowNumber();
+
+    public static final Column IS_REFUSED = LAYOUT.addFlag();
+    private static final BytesColumn REFUSAL = LAYOUT.addBytes(MAX_REFUSAL_BYTES);
+
+    StagingStatusTable() {
+        super(LAYOUT);
+    }
+
+    public String getRefusal() {
+        return getText(ROW, REFUSAL);
+    }
+
+    public void setRefusal(String detail) {
+        setFlag(IS_REFUSED, true);
+        setText(ROW, REFUSAL, detail);
+    }
+
+    void resetStatus(long commandId, long beginIndex) {
+        clearRow(ROW);
+        set(COMMAND_ID, commandId);
+        set(BEGIN_INDEX, beginIndex);
+    }
+}
