@@ -1,6 +1,7 @@
 package com.rakestone.storage;
 
 import com.rakestone.storage.disk.Disk;
+import com.rakestone.storage.disk.PacedDeletionDisk;
 import com.rakestone.storage.disk.StorageException;
 import com.rakestone.storage.journal.Journal;
 import com.rakestone.storage.journal.JournalScan;
@@ -31,6 +32,7 @@ public final class Storage implements AutoCloseable {
     /** In closing order. */
     private final Deque<AutoCloseable> resources;
 
+    private final PacedDeletionDisk disk;
     private final MetadataStore metadata;
     private final SnapshotStore snapshots;
     private final JournalStore journalStore;
@@ -38,10 +40,16 @@ public final class Storage implements AutoCloseable {
     private @Nullable String openDamage;
 
     private Storage(
-            StorageContext context, ReplicaIdentity identity, StorageOptions options, Deque<AutoCloseable> resources) {
+            StorageContext environment,
+            ReplicaIdentity identity,
+            StorageOptions options,
+            Deque<AutoCloseable> resources) {
         this.resources = resources;
-        Disk disk = context.disk();
-        resources.push(disk.lock());
+        resources.push(environment.disk().lock());
+        // Twice the threshold, so that files which await deletion never cause the low-space alarm.
+        disk = new PacedDeletionDisk(environment.disk(), environment.clock(), 2 * options.getLowDiskSpaceBytes());
+        StorageContext context =
+                new StorageContext(disk, environment.archiveDisk(), environment.clock(), environment.wakeups());
         metadata = MetadataStore.open(disk, identity, context.wakeups());
         resources.push(metadata);
         JournalScan scan = JournalScan.read(disk, identity);
@@ -108,6 +116,7 @@ public final class Storage implements AutoCloseable {
     public List<Agent> getBackgroundAgents() {
         List<Agent> agents = new ArrayList<>(journalStore.getBackgroundAgents());
         agents.add(snapshots.getAgent());
+        agents.add(disk);
         return agents;
     }
 

@@ -21,7 +21,7 @@ public interface Disk {
     /** Renames atomically, replacing {@code targetName} if it exists. */
     void rename(String sourceName, String targetName);
 
-    /** Deletes a file if it exists. Its open handles remain usable. */
+    /** Deletes a file if it exists. Reads through its open handles may then find it shorter. */
     void delete(String name);
 
     void syncDirectory();
@@ -37,15 +37,8 @@ public interface Disk {
     /** Takes exclusive ownership of the directory until the lock is closed or the process ends. */
     Lock lock();
 
-    /** Returns the length of one background read or write: short, because journal writes queue behind it. */
-    default int getChunkLength() {
-        return 16 * getSectorLength();
-    }
-
-    /** Returns the length of a sequential read that a restart waits for. See journal/restart-time.md. */
-    default int getReadAheadLength() {
-        return 4 * getChunkLength();
-    }
+    /** Returns the length of one background read or write: a power of two, and a multiple of the sector length. */
+    int getChunkLength();
 
     default long getFileLength(String name) {
         try (DiskFile file = open(name, OpenMode.READ)) {

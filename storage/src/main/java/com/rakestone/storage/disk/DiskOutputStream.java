@@ -3,7 +3,7 @@ package com.rakestone.storage.disk;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 
-/** Writes a new file in direct chunks. The file is complete and durable only after {@link #close()}. */
+/** Writes a file in direct chunks. The file is complete and durable only after {@link #close()}. */
 public final class DiskOutputStream extends OutputStream {
     private final DiskFile file;
     private final ByteBuffer chunk;
@@ -11,9 +11,8 @@ public final class DiskOutputStream extends OutputStream {
     private long chunkOffset;
     private boolean closed;
 
-    /** Replaces any file called {@code name}. {@code chunk} is from {@link Disk#allocateBuffer}, borrowed until closed. */
+    /** Overwrites any file called {@code name}. {@code chunk} is from {@link Disk#allocateBuffer}, borrowed until closed. */
     public DiskOutputStream(Disk disk, String name, ByteBuffer chunk) {
-        disk.delete(name);
         file = disk.open(name, OpenMode.WRITE_DIRECT);
         this.chunk = chunk.clear();
         sectorLength = disk.getSectorLength();
@@ -63,8 +62,8 @@ public final class DiskOutputStream extends OutputStream {
                 chunk.put((byte) 0);
             }
             file.write(chunkOffset, chunk.flip());
-            file.truncate(length);
         }
+        file.truncate(length);
     }
 
     /** Closes the incomplete file without writing. */

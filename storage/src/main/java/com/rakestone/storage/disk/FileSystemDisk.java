@@ -26,6 +26,9 @@ public final class FileSystemDisk implements Disk {
     /** Constant, so that a data directory can be copied to another file system. */
     private static final int SECTOR_LENGTH = 4096;
 
+    /** At an equal byte rate, 64 KiB chunks delay journal writes more. See journal/file-deletion.md. */
+    private static final int CHUNK_LENGTH = 256 * 1024;
+
     private final Path directory;
     private final FileStore fileStore;
     private volatile boolean directIoSupported;
@@ -136,6 +139,11 @@ public final class FileSystemDisk implements Disk {
     @Override
     public int getSectorLength() {
         return SECTOR_LENGTH;
+    }
+
+    @Override
+    public int getChunkLength() {
+        return CHUNK_LENGTH;
     }
 
     @Override

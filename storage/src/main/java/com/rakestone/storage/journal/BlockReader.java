@@ -23,7 +23,6 @@ final class BlockReader implements AutoCloseable {
     private static final int MAX_SEARCH_LENGTH = 16 * Batch.MAX_LENGTH;
 
     private final Disk disk;
-    private final int readAheadLength;
     private final UnsafeBuffer buffer = new UnsafeBuffer();
     private final JournalBlockHeaderDecoder header = new JournalBlockHeaderDecoder();
     private final Checksum checksum = new Checksum();
@@ -35,9 +34,8 @@ final class BlockReader implements AutoCloseable {
     private long fileLength;
     private long segmentNumber;
 
-    BlockReader(Disk disk, int readAheadLength) {
+    BlockReader(Disk disk) {
         this.disk = disk;
-        this.readAheadLength = readAheadLength;
     }
 
     /** Returns false if the file does not exist: retention may remove it at any time. */
@@ -121,7 +119,7 @@ final class BlockReader implements AutoCloseable {
             if (remainingLength < length) {
                 return false;
             }
-            fillWindow(fileOffset, (int) Math.min(remainingLength, Math.max(length, readAheadLength)));
+            fillWindow(fileOffset, (int) Math.min(remainingLength, Math.max(length, disk.getChunkLength())));
         }
         header.wrap(
                 buffer,

@@ -8,7 +8,7 @@ final class PrefetchReader implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(PrefetchReader.class);
 
     /** A replay must outrun the journal, although the agents that share its thread do I/O at the journal's rate. */
-    private static final int MAX_CHUNKS_PER_CYCLE = 16;
+    private static final int MAX_CHUNKS_PER_CYCLE = 4;
 
     private final JournalContext context;
     private final PrefetchChannel channel;

@@ -15,8 +15,7 @@ final class SegmentArchiver implements AutoCloseable {
     private boolean active;
 
     SegmentArchiver(Disk disk, Disk archiveDisk) {
-        // Nothing waits for the archiver, so it makes the reads that delay a journal write least.
-        reader = new SegmentReader(disk, disk.getChunkLength());
+        reader = new SegmentReader(disk);
         writer = new ArchiveWriter(archiveDisk);
     }
 

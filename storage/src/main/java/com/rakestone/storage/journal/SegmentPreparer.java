@@ -21,7 +21,7 @@ final class SegmentPreparer implements Agent, AutoCloseable {
     private static final int SPARE_COUNT = 2;
 
     /** Gives zeroing priority over the agents that share its thread: without a spare, the journal stalls. */
-    private static final int MAX_CHUNKS_PER_CYCLE = 16;
+    private static final int MAX_CHUNKS_PER_CYCLE = 4;
 
     /** The journal counts as idle after this many duty cycles without a write. */
     private static final int MIN_IDLE_CYCLES = 50;

@@ -20,11 +20,7 @@ final class SegmentReader implements AutoCloseable {
     private long lastIndex;
 
     SegmentReader(Disk disk) {
-        this(disk, disk.getReadAheadLength());
-    }
-
-    SegmentReader(Disk disk, int readAheadLength) {
-        blocks = new BlockReader(disk, readAheadLength);
+        blocks = new BlockReader(disk);
         sectorLength = disk.getSectorLength();
     }
 

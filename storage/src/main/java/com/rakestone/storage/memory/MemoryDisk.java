@@ -24,6 +24,7 @@ import org.agrona.DirectBuffer;
  */
 public final class MemoryDisk implements Disk {
     private static final int DEFAULT_SECTOR_LENGTH = 128;
+    private static final int SECTORS_PER_CHUNK = 16;
     private static final long NEVER = -1;
 
     private final int sectorLength;
@@ -181,6 +182,11 @@ public final class MemoryDisk implements Disk {
     @Override
     public int getSectorLength() {
         return sectorLength;
+    }
+
+    @Override
+    public int getChunkLength() {
+        return SECTORS_PER_CHUNK * sectorLength;
     }
 
     @Override

@@ -56,8 +56,16 @@ final class SnapshotAgent implements Agent {
         names.addAll(disk.list(SnapshotFiles.DERIVED_PREFIX));
         List<String> garbage = catalog.takeGarbage(names);
         if (!garbage.isEmpty()) {
-            garbage.forEach(disk::delete);
+            garbage.forEach(this::recycleOrDelete);
             disk.syncDirectory();
+        }
+    }
+
+    private void recycleOrDelete(String name) {
+        if (SnapshotFiles.isStateName(name) && !disk.exists(SnapshotFiles.SPARE_STATE_NAME)) {
+            disk.rename(name, SnapshotFiles.SPARE_STATE_NAME);
+        } else {
+            disk.delete(name);
         }
     }
 

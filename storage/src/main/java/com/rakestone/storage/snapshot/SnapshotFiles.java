@@ -17,6 +17,10 @@ import java.util.List;
 public final class SnapshotFiles {
     static final String PREFIX = "snapshot-";
     static final String DERIVED_PREFIX = "derived-";
+
+    /** An obsolete state file, which the next snapshot overwrites instead of allocating blocks. */
+    static final String SPARE_STATE_NAME = "spare-state";
+
     private static final String MANIFEST_SUFFIX = ".manifest";
     private static final String STATE_SUFFIX = ".state";
 
@@ -32,6 +36,10 @@ public final class SnapshotFiles {
 
     public static String getStateName(long number) {
         return NumberedFiles.getName(PREFIX, number, STATE_SUFFIX);
+    }
+
+    static boolean isStateName(String name) {
+        return name.startsWith(PREFIX) && name.endsWith(STATE_SUFFIX);
     }
 
     static String getDerivedPrefix(long generation) {
@@ -94,7 +102,7 @@ public final class SnapshotFiles {
     }
 
     private ByteBuffer allocateChunk() {
-        return disk.allocateBuffer(disk.getReadAheadLength());
+        return disk.allocateBuffer(disk.getChunkLength());
     }
 
     /** The first {@code length} bytes of a file of the data directory. */

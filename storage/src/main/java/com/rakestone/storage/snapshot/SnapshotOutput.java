@@ -65,6 +65,9 @@ final class SnapshotOutput {
             // Not in the constructor, which runs on the order path's threads.
             chunk = disk.allocateBuffer(disk.getChunkLength());
         }
+        if (SnapshotFiles.isStateName(name) && disk.exists(SnapshotFiles.SPARE_STATE_NAME)) {
+            disk.rename(SnapshotFiles.SPARE_STATE_NAME, name);
+        }
         return new DiskOutputStream(disk, name, chunk);
     }
 }

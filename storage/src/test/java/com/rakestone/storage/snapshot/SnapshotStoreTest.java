@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.rakestone.storage.Position;
+import com.rakestone.storage.disk.DiskFile;
+import com.rakestone.storage.disk.OpenMode;
 import java.io.IOException;
 import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -21,6 +23,21 @@ class SnapshotStoreTest {
         assertThat(replica.disk.list(SnapshotFiles.PREFIX)).hasSize(4);
         assertThat(replica.restartAndVerify()).isEqualTo(30);
         assertThat(replica.getStore().getSnapshots()).containsExactly(third, second);
+    }
+
+    @Test
+    void snapshotOverwritesTheStateFileOfAnObsoleteOne() throws IOException {
+        Snapshot first = replica.advanceAndSnapshot();
+        try (DiskFile firstState = replica.disk.open(SnapshotFiles.getStateName(first.number()), OpenMode.WRITE)) {
+            replica.advanceAndSnapshot();
+            replica.advanceAndSnapshot();
+            firstState.write(firstState.getLength(), replica.disk.allocateBuffer(1 << 16));
+
+            long expectedLength = replica.advanceAndSnapshot().stateLength();
+
+            assertThat(firstState.getLength()).isEqualTo(expectedLength);
+        }
+        assertThat(replica.restartAndVerify()).isEqualTo(40);
     }
 
     /** A bit flips in the latest snapshot's state. The replica restarts from the previous one and the journal. */
