@@ -126,6 +126,9 @@ class BenchEndToEndTest {
             cluster.start(Duration.ofMinutes(2));
             String configuration = "--config=" + cluster.getConfigurationFile();
             String output = "--output=" + getOutputDirectory();
+
+            CommandRun.execute("load", configuration, "--rate=500", "--duration=1", "--start-at=2020-01-01T00:00:00Z")
+                    .expectErrorLine(ExitCodes.BAD_INPUT, "--start-at 2020-01-01T00:00:00Z passed");
             CommandRun.execute("load", configuration, output, "--rate=500", "--duration=1", "--history")
                     .expectDone();
             CommandRun.execute("export-ledger", configuration, output).expectDone();

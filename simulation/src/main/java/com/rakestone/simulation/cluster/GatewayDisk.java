@@ -84,15 +84,25 @@ public final class GatewayDisk {
         hasFlippedBit = true;
     }
 
-    /** Returns the highest synced promise, including one that a flipped bit destroyed after its sync. */
+    /**
+     * Returns the promise that survives whether or not the unsynced writes do, or a higher one that a flipped bit
+     * destroyed without the running process's knowledge.
+     */
     public long readSyncedPromise(ReplicaIdentity identity) {
+        long durableEpoch = Math.min(
+                readPromise(files.copySyncedFile(METADATA_FILE), identity), readPromise(files.copy(), identity));
         return metadataBeforeBitFlips.stream()
                 .mapToLong(copy -> readPromise(copy, identity))
-                .reduce(readPromise(files.copySyncedFile(METADATA_FILE), identity), Math::max);
+                .reduce(durableEpoch, Math::max);
     }
 
     public boolean hasFlippedBit() {
         return hasFlippedBit;
+    }
+
+    /** A new process reads the damaged file, so it must sync again any promise that it needs. */
+    void onProcessStart() {
+        metadataBeforeBitFlips.clear();
     }
 
     boolean isCrashPowerLoss() {

@@ -113,6 +113,7 @@ public final class GatewayNode extends Node {
 
     @Override
     void startProcess() {
+        disk.onProcessStart();
         restartTimeNs = NO_RESTART;
         try {
             gateway = Gateway.open(identity, cluster.getOptions().createGatewayOptions(identity), createEnvironment());
