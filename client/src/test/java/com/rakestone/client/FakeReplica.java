@@ -98,7 +98,7 @@ final class FakeReplica {
         Event event = new Event().reset(type, clientOrderId);
         event.sequence = sequence;
         UnsafeBuffer frame = new UnsafeBuffer(new byte[EventCodec.MAX_FRAME_LENGTH]);
-        connection.offerFrames(frame, 0, new EventCodec().encodeFrame(event, frame, 0));
+        connection.offerFrames(frame, 0, EventCodec.encodeFrame(event, frame.byteArray(), 0));
     }
 
     <T extends MessageEncoderFlyweight> T claimMessage(T encoder) {

@@ -32,6 +32,7 @@ import org.agrona.DirectBuffer;
  * clock, socket, random source or configuration. No entry makes it throw. One thread at a time may use it.
  */
 public final class Engine {
+    private final FrameArray frames = new FrameArray();
     private final State state;
     private final EntryContext context;
     private final EngineOutput output;
@@ -72,39 +73,38 @@ public final class Engine {
         state.rateWindow.expireAdmissions(journalTimeNs);
     }
 
-    /** Applies the complete frames in {@code length} bytes. Faster than {@link #apply}, because it overlaps lookups. */
+    /** Applies the complete frames in {@code length} bytes. {@link #getPrefetcher} should have seen them. */
     public void applyEntries(long firstIndex, DirectBuffer buffer, int firstFrameOffset, int length) {
+        byte[] bytes = frames.copyFrames(buffer, firstFrameOffset, length);
         long index = firstIndex;
-        int endOffset = firstFrameOffset + length;
-        int prefetchedOffset = firstFrameOffset;
-        for (int offset = firstFrameOffset; offset < endOffset; offset += Frame.getFrameLength(buffer, offset)) {
-            if (offset == prefetchedOffset) {
-                prefetchedOffset = prefetcher.prefetchWindow(buffer, offset, endOffset);
+        for (int offset = 0; offset < length; offset += Frame.HEADER_LENGTH + Frame.getBodyLength(bytes, offset)) {
+            beginEntry(index++);
+            if (!dispatcher.tryDispatchFastPath(bytes, offset)) {
+                dispatcher.dispatchEntry(buffer, firstFrameOffset + offset);
             }
-            apply(index++, buffer, offset);
         }
     }
 
-    /** Loads the rows that these entries will need into the cache. It changes nothing, so they may be uncommitted. */
-    public void prefetchEntries(DirectBuffer buffer, int firstFrameOffset, int length) {
-        int offset = firstFrameOffset;
-        while (offset < firstFrameOffset + length) {
-            offset = prefetcher.prefetchWindow(buffer, offset, firstFrameOffset + length);
-        }
+    public EntryPrefetcher getPrefetcher() {
+        return prefetcher;
     }
 
     /** Applies the committed entry whose frame header is at {@code frameOffset}. */
     public void apply(long index, DirectBuffer buffer, int frameOffset) {
+        beginEntry(index);
+        dispatcher.dispatchEntry(buffer, frameOffset);
+    }
+
+    private void beginEntry(long index) {
         context.index = index;
         state.group.set(GroupTable.APPLIED_INDEX, index);
-        dispatcher.dispatchEntry(buffer, frameOffset);
     }
 
     public long getAppliedIndex() {
         return state.group.get(GroupTable.APPLIED_INDEX);
     }
 
-    /** Returns a hash of the whole state and of every event so far, in constant time. */
+    /** Returns a hash of the whole state and of every event so far. Its cost does not depend on the orders. */
     public long getDigest() {
         return state.tables.getDigest();
     }

@@ -104,6 +104,11 @@ final class EntryDecoders {
         return isValid;
     }
 
+    /** Returns the body length of an entry type without text; -1 for an unknown type. */
+    int getBlockLength(int type) {
+        return blockLengthsByType[type];
+    }
+
     @Nullable
     MessageDecoderFlyweight getDecoder(int type) {
         return decodersByType[type];

@@ -11,8 +11,10 @@ import com.rakestone.engine.state.Alarms;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.strategy.DisconnectTimers;
 import com.rakestone.engine.strategy.LogonHandler;
+import com.rakestone.engine.strategy.RequestEntry;
 import com.rakestone.engine.strategy.RequestHandler;
 import com.rakestone.engine.venue.ExecutionHandler;
+import com.rakestone.engine.venue.OrderReport;
 import com.rakestone.engine.venue.OrderReportHandler;
 import com.rakestone.engine.venue.SessionHandler;
 import com.rakestone.protocol.Frame;
@@ -40,6 +42,9 @@ import org.agrona.DirectBuffer;
 /** Passes each entry to the handler of its type. */
 final class EntryDispatcher implements RequestProcessor {
     private final EntryDecoders decoders = new EntryDecoders();
+    private final FrameArray frame = new FrameArray();
+    private final RequestEntry request = new RequestEntry();
+    private final OrderReport orderReport = new OrderReport();
     private final Staging staging;
     private final StateImages images;
     private final Alarms alarms;
@@ -70,13 +75,25 @@ final class EntryDispatcher implements RequestProcessor {
         waitingRequests = new WaitingRequests(allocations, this);
     }
 
+    /** Does what {@link #dispatchEntry} does for the most frequent entries. Otherwise returns false, with no effect. */
+    boolean tryDispatchFastPath(byte[] bytes, int frameOffset) {
+        int type = Frame.getType(bytes, frameOffset);
+        boolean isDispatched = Frame.getBodyLength(bytes, frameOffset) == decoders.getBlockLength(type)
+                && !group.isSet(GroupTable.HAS_SHARED_ACCOUNTS)
+                && tryDispatchOrderEntry(type, bytes, frameOffset + Frame.HEADER_LENGTH);
+        if (isDispatched) {
+            timers.fireDueTimers();
+        }
+        return isDispatched;
+    }
+
     void dispatchEntry(DirectBuffer buffer, int frameOffset) {
         if (!decoders.wrapFrame(buffer, frameOffset)) {
             alarms.raiseMalformedEntry(EntryDecoders.describeHeader(buffer, frameOffset));
         } else if (group.isSet(GroupTable.HAS_SHARED_ACCOUNTS)) {
             dispatchWithAllocations(buffer, frameOffset);
         } else {
-            dispatchOrderEntry(buffer, frameOffset);
+            dispatchValidEntry(buffer, frameOffset);
         }
         timers.fireDueTimers();
     }
@@ -88,8 +105,7 @@ final class EntryDispatcher implements RequestProcessor {
 
     @Override
     public void applyRequest(DirectBuffer buffer, int frameOffset) {
-        decoders.wrapFrame(buffer, frameOffset);
-        dispatchOrderEntry(buffer, frameOffset);
+        dispatchValidEntry(buffer, frameOffset);
     }
 
     @Override
@@ -105,31 +121,41 @@ final class EntryDispatcher implements RequestProcessor {
         if (type >= NewOrderEntryDecoder.TEMPLATE_ID && type <= CancelAllEntryDecoder.TEMPLATE_ID) {
             waitingRequests.submitRequest(buffer, frameOffset);
         } else {
-            dispatchOrderEntry(buffer, frameOffset);
+            dispatchValidEntry(buffer, frameOffset);
         }
         if (type != AllocationEntryDecoder.TEMPLATE_ID) {
             waitingRequests.finishEntry();
         }
     }
 
-    private void dispatchOrderEntry(DirectBuffer buffer, int frameOffset) {
-        switch (Frame.getType(buffer, frameOffset)) {
-            case NewOrderEntryDecoder.TEMPLATE_ID -> requests.applyNewOrder(decoders.newOrder, 0);
-            case DeadlineOrderEntryDecoder.TEMPLATE_ID -> {
-                decoders.newOrder.wrap(buffer, frameOffset + Frame.HEADER_LENGTH, NewOrderEntryDecoder.BLOCK_LENGTH, 0);
-                requests.applyNewOrder(decoders.newOrder, decoders.deadlineOrder.sendDeadlineNs());
-            }
-            case CancelEntryDecoder.TEMPLATE_ID -> requests.applyCancel(decoders.cancel);
-            case ReplaceEntryDecoder.TEMPLATE_ID -> requests.applyReplace(decoders.replace);
-            case CancelAllEntryDecoder.TEMPLATE_ID -> requests.applyCancelAll(decoders.cancelAll);
-            case OrderReportEntryDecoder.TEMPLATE_ID -> orderReports.applyReport(decoders.orderReport);
-            case ExecutionReportEntryDecoder.TEMPLATE_ID -> executions.applyReport(decoders.execution);
-            default -> dispatchControlEntry(buffer, frameOffset);
+    private void dispatchValidEntry(DirectBuffer buffer, int frameOffset) {
+        byte[] bytes = frame.copyFrames(buffer, frameOffset, Frame.getFrameLength(buffer, frameOffset));
+        if (!tryDispatchOrderEntry(Frame.getType(bytes, 0), bytes, Frame.HEADER_LENGTH)) {
+            dispatchOtherEntry(buffer, frameOffset);
         }
     }
 
-    private void dispatchControlEntry(DirectBuffer buffer, int frameOffset) {
+    /** Returns false unless {@code type} is that of a request or an order report. */
+    private boolean tryDispatchOrderEntry(int type, byte[] bytes, int offset) {
+        switch (type) {
+            case NewOrderEntryDecoder.TEMPLATE_ID -> requests.applyNewOrder(request.decodeNewOrder(bytes, offset));
+            case DeadlineOrderEntryDecoder.TEMPLATE_ID ->
+                requests.applyNewOrder(request.decodeDeadlineOrder(bytes, offset));
+            case CancelEntryDecoder.TEMPLATE_ID -> requests.applyCancel(request.decodeCancel(bytes, offset));
+            case ReplaceEntryDecoder.TEMPLATE_ID -> requests.applyReplace(request.decodeReplace(bytes, offset));
+            case CancelAllEntryDecoder.TEMPLATE_ID ->
+                requests.applyCancelAll(request.decodeCommonFields(bytes, offset));
+            case OrderReportEntryDecoder.TEMPLATE_ID -> orderReports.applyReport(orderReport.decodeBody(bytes, offset));
+            default -> {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void dispatchOtherEntry(DirectBuffer buffer, int frameOffset) {
         switch (Frame.getType(buffer, frameOffset)) {
+            case ExecutionReportEntryDecoder.TEMPLATE_ID -> executions.applyReport(decoders.execution);
             case EntryDecoders.EPOCH_STARTED -> {
                 logons.applyEpochStart();
                 staging.discardRows();

@@ -1,5 +1,10 @@
 package com.rakestone.engine;
 
+import static com.rakestone.protocol.LittleEndian.getInt;
+import static com.rakestone.protocol.LittleEndian.getLong;
+import static com.rakestone.protocol.LittleEndian.getUnsignedByte;
+import static com.rakestone.protocol.LittleEndian.getUnsignedShort;
+
 import com.rakestone.engine.state.AliasTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.PositionTable;
@@ -17,10 +22,11 @@ import com.rakestone.protocol.sbe.ReplaceEntryDecoder;
 import org.agrona.DirectBuffer;
 
 /**
- * Loads the rows that the next entries will need into the cache. It changes no state. With a million working orders
- * most of an entry's time is otherwise spent on dependent cache misses (journal/engine-table-layout.md).
+ * Loads the rows that the next entries will need into the cache. It changes no state, so the entries may be
+ * uncommitted. With a million working orders most of an entry's time is otherwise spent on dependent cache misses
+ * (journal/engine-table-layout.md).
  */
-final class EntryPrefetcher {
+public final class EntryPrefetcher {
     /** Enough to keep the memory system busy, and few enough that the rows stay in the L2 cache. */
     private static final int WINDOW_ENTRY_COUNT = 128;
 
@@ -44,11 +50,9 @@ final class EntryPrefetcher {
     private final LookupBatch requests;
     private final LookupBatch[] batches;
 
-    private final NewOrderEntryDecoder newOrder = new NewOrderEntryDecoder();
-    private final CancelEntryDecoder cancel = new CancelEntryDecoder();
-    private final ReplaceEntryDecoder replace = new ReplaceEntryDecoder();
-    private final OrderReportEntryDecoder report = new OrderReportEntryDecoder();
-    private final ExecutionReportEntryDecoder execution = new ExecutionReportEntryDecoder();
+    private final FrameArray frames = new FrameArray();
+
+    private int entryCount;
 
     EntryPrefetcher(State state, EventHistory history) {
         this.history = history;
@@ -64,17 +68,24 @@ final class EntryPrefetcher {
         batches = new LookupBatch[] {newOrders, newAliases, orders, changingOrders, aliases, positions, requests};
     }
 
-    /** Prefetches for the entries from {@code firstOffset} on, and returns the offset after the last one covered. */
-    int prefetchWindow(DirectBuffer buffer, int firstOffset, int endOffset) {
-        for (LookupBatch batch : batches) {
-            batch.clear();
+    /** Adds the complete frames in {@code length} bytes. Their rows are loaded at the latest by {@link #loadRows}. */
+    public void addEntries(DirectBuffer buffer, int firstFrameOffset, int length) {
+        byte[] bytes = frames.copyFrames(buffer, firstFrameOffset, length);
+        int offset = 0;
+        while (offset < length) {
+            int bodyLength = Frame.getBodyLength(bytes, offset);
+            collectKeys(Frame.getType(bytes, offset), bytes, offset + Frame.HEADER_LENGTH, bodyLength);
+            offset += Frame.HEADER_LENGTH + bodyLength;
+            if (++entryCount == WINDOW_ENTRY_COUNT) {
+                loadRows();
+            }
         }
-        requestIds.clear();
-        int offset = firstOffset;
-        for (int count = 0; count < WINDOW_ENTRY_COUNT && offset < endOffset; count++) {
-            int length = Frame.getBodyLength(buffer, offset);
-            collectKeys(Frame.getType(buffer, offset), buffer, offset + Frame.HEADER_LENGTH, length);
-            offset += Frame.HEADER_LENGTH + length;
+    }
+
+    /** Loads the rows of the entries added since the last call. */
+    public void loadRows() {
+        if (entryCount == 0) {
+            return;
         }
         for (LookupBatch batch : batches) {
             batch.prefetchBuckets();
@@ -82,7 +93,11 @@ final class EntryPrefetcher {
         requestIds.prefetchOutcomes(history);
         prefetchRows();
         prefetchReferences();
-        return offset;
+        for (LookupBatch batch : batches) {
+            batch.clear();
+        }
+        requestIds.clear();
+        entryCount = 0;
     }
 
     private void prefetchRows() {
@@ -106,32 +121,54 @@ final class EntryPrefetcher {
         changingOrders.prefetchReferencedBuckets(OrderTable.SETTLED_ALIASES, state.aliases);
     }
 
-    private void collectKeys(int type, DirectBuffer buffer, int offset, int length) {
+    private void collectKeys(int type, byte[] bytes, int offset, int length) {
         boolean isNewOrder = type == NewOrderEntryDecoder.TEMPLATE_ID || type == DeadlineOrderEntryDecoder.TEMPLATE_ID;
         if (type == OrderReportEntryDecoder.TEMPLATE_ID && length >= OrderReportEntryDecoder.BLOCK_LENGTH) {
-            report.wrap(buffer, offset, length, 0);
-            requests.addKey(report.sessionId(), report.requestNumber());
-            LookupBatch batch = report.typeRaw() == EventType.ACCEPTED.value() ? orders : changingOrders;
-            batch.addKey(report.strategyId(), report.orderId());
+            collectReportKeys(bytes, offset);
         } else if (isNewOrder && length >= NewOrderEntryDecoder.BLOCK_LENGTH) {
-            newOrder.wrap(buffer, offset, length, 0);
-            newOrders.addKey(newOrder.strategyId(), newOrder.clientOrderId());
-            requestIds.addKey(newOrder.strategyId(), newOrder.clientOrderId());
-            positions.addKey(newOrder.accountId(), newOrder.symbolId());
+            collectOwnId(bytes, offset, newOrders);
+            collectOwnId(bytes, offset, requestIds);
+            positions.addKey(
+                    getInt(bytes, offset + NewOrderEntryDecoder.accountIdEncodingOffset()),
+                    getInt(bytes, offset + NewOrderEntryDecoder.symbolIdEncodingOffset()));
         } else if (type == CancelEntryDecoder.TEMPLATE_ID && length >= CancelEntryDecoder.BLOCK_LENGTH) {
-            cancel.wrap(buffer, offset, length, 0);
-            requestIds.addKey(cancel.strategyId(), cancel.clientOrderId());
-            orders.addKey(cancel.strategyId(), cancel.origClientOrderId());
-            aliases.addKey(cancel.strategyId(), cancel.origClientOrderId());
+            collectOwnId(bytes, offset, requestIds);
+            collectTargetId(bytes, offset, orders);
+            collectTargetId(bytes, offset, aliases);
         } else if (type == ReplaceEntryDecoder.TEMPLATE_ID && length >= ReplaceEntryDecoder.BLOCK_LENGTH) {
-            replace.wrap(buffer, offset, length, 0);
-            changingOrders.addKey(replace.strategyId(), replace.origClientOrderId());
-            requestIds.addKey(replace.strategyId(), replace.clientOrderId());
-            newAliases.addKey(replace.strategyId(), replace.clientOrderId());
+            collectOwnId(bytes, offset, requestIds);
+            collectOwnId(bytes, offset, newAliases);
+            collectTargetId(bytes, offset, changingOrders);
         } else if (type == ExecutionReportEntryDecoder.TEMPLATE_ID
                 && length >= ExecutionReportEntryDecoder.BLOCK_LENGTH) {
-            execution.wrap(buffer, offset, length, 0);
-            changingOrders.addKey(execution.strategyId(), execution.orderId());
+            changingOrders.addKey(
+                    getUnsignedShort(bytes, offset + ExecutionReportEntryDecoder.strategyIdEncodingOffset()),
+                    getLong(bytes, offset + ExecutionReportEntryDecoder.orderIdEncodingOffset()));
         }
+    }
+
+    private void collectReportKeys(byte[] bytes, int offset) {
+        requests.addKey(
+                getUnsignedShort(bytes, offset + OrderReportEntryDecoder.sessionIdEncodingOffset()),
+                getLong(bytes, offset + OrderReportEntryDecoder.requestNumberEncodingOffset()));
+        boolean isAccepted = getUnsignedByte(bytes, offset + OrderReportEntryDecoder.typeEncodingOffset())
+                == EventType.ACCEPTED.value();
+        (isAccepted ? orders : changingOrders)
+                .addKey(
+                        getUnsignedShort(bytes, offset + OrderReportEntryDecoder.strategyIdEncodingOffset()),
+                        getLong(bytes, offset + OrderReportEntryDecoder.orderIdEncodingOffset()));
+    }
+
+    private static void collectOwnId(byte[] bytes, int offset, LookupBatch batch) {
+        batch.addKey(
+                getUnsignedShort(bytes, offset + CancelEntryDecoder.strategyIdEncodingOffset()),
+                getLong(bytes, offset + CancelEntryDecoder.clientOrderIdEncodingOffset()));
+    }
+
+    /** A replace starts with the fields of a cancel. */
+    private static void collectTargetId(byte[] bytes, int offset, LookupBatch batch) {
+        batch.addKey(
+                getUnsignedShort(bytes, offset + CancelEntryDecoder.strategyIdEncodingOffset()),
+                getLong(bytes, offset + CancelEntryDecoder.origClientOrderIdEncodingOffset()));
     }
 }

@@ -38,7 +38,7 @@ final class FakeVenue {
 
     UnsafeBuffer encodeRequest(long number) {
         UnsafeBuffer frame = new UnsafeBuffer(new byte[VenueQueue.MAX_FRAME_LENGTH]);
-        queue.encodeRequest(number, frame, 0);
+        queue.encodeRequest(number, frame.byteArray());
         return frame;
     }
 

@@ -27,7 +27,7 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 
 /**
  * Batches of skewed order traffic over a constant number of working orders, with the venues' answers. It is its own
- * event history, which stores nothing. Only {@link Engine#applyEntries} is timed.
+ * event history, which stores nothing. Only prefetching and applying are timed.
  */
 final class SyntheticLoad extends RecordingOutput implements EventHistory {
     private static final int STRATEGY_COUNT = 60;
@@ -138,6 +138,8 @@ final class SyntheticLoad extends RecordingOutput implements EventHistory {
     private void applyBatch() {
         journalTimeNs += BATCH_INTERVAL_NS;
         long startNs = System.nanoTime();
+        engine.getPrefetcher().addEntries(batch, 0, batchLength);
+        engine.getPrefetcher().loadRows();
         engine.beginBatch(1, journalTimeNs, journalTimeNs);
         engine.applyEntries(engine.getAppliedIndex() + 1, batch, 0, batchLength);
         applyTimeNs += System.nanoTime() - startNs;
@@ -151,7 +153,7 @@ final class SyntheticLoad extends RecordingOutput implements EventHistory {
         for (long number = queue.findNextRequestNumber(0);
                 number != VenueQueue.NO_REQUEST;
                 number = queue.findNextRequestNumber(number)) {
-            queue.encodeRequest(number, venueFrame, 0);
+            queue.encodeRequest(number, venueFrame.byteArray());
             EventType type = switch (Frame.getType(venueFrame, 0)) {
                 case VenueNewOrderEncoder.TEMPLATE_ID -> EventType.ACCEPTED;
                 case VenueCancelOrderEncoder.TEMPLATE_ID -> EventType.CANCELED;

@@ -1,7 +1,6 @@
 package com.rakestone.eventstore;
 
-import java.nio.ByteOrder;
-import org.agrona.concurrent.UnsafeBuffer;
+import com.rakestone.protocol.LittleEndian;
 
 /**
  * A fixed-length page: the unit of checksumming, caching and disk reads. Integers are little-endian.
@@ -23,11 +22,10 @@ final class Page {
     private static final int LEVEL_OFFSET = 13;
 
     final byte[] bytes;
-    private final UnsafeBuffer buffer;
 
     Page(int pageLength) {
         bytes = new byte[pageLength];
-        buffer = new UnsafeBuffer(bytes);
+
         clear(0);
     }
 
@@ -45,7 +43,7 @@ final class Page {
     }
 
     void setUsedLength(int usedLength) {
-        buffer.putInt(USED_LENGTH_OFFSET, usedLength, ByteOrder.LITTLE_ENDIAN);
+        LittleEndian.putInt(bytes, USED_LENGTH_OFFSET, usedLength);
     }
 
     int getFreeLength() {
@@ -53,19 +51,19 @@ final class Page {
     }
 
     int getInt(int offset) {
-        return buffer.getInt(offset, ByteOrder.LITTLE_ENDIAN);
+        return LittleEndian.getInt(bytes, offset);
     }
 
     long getLong(int offset) {
-        return buffer.getLong(offset, ByteOrder.LITTLE_ENDIAN);
+        return LittleEndian.getLong(bytes, offset);
     }
 
     void putLong(int offset, long value) {
-        buffer.putLong(offset, value, ByteOrder.LITTLE_ENDIAN);
+        LittleEndian.putLong(bytes, offset, value);
     }
 
     void appendInt(int value) {
-        buffer.putInt(getUsedLength(), value, ByteOrder.LITTLE_ENDIAN);
+        LittleEndian.putInt(bytes, getUsedLength(), value);
         setUsedLength(getUsedLength() + Integer.BYTES);
     }
 

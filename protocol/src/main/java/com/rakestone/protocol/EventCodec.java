@@ -1,5 +1,8 @@
 package com.rakestone.protocol;
 
+import static com.rakestone.protocol.LittleEndian.putLong;
+import static com.rakestone.protocol.LittleEndian.putShort;
+
 import com.rakestone.protocol.sbe.DenialEventDecoder;
 import com.rakestone.protocol.sbe.DenialEventEncoder;
 import com.rakestone.protocol.sbe.EventFieldsDecoder;
@@ -11,16 +14,11 @@ import com.rakestone.protocol.sbe.OrderEventEncoder;
 import com.rakestone.protocol.sbe.ReplaceEventDecoder;
 import com.rakestone.protocol.sbe.ReplaceEventEncoder;
 import org.agrona.DirectBuffer;
-import org.agrona.MutableDirectBuffer;
 
 /** Converts between an {@link Event} and its three wire messages. An instance belongs to one thread. */
 public final class EventCodec {
     public static final int MAX_FRAME_LENGTH = Frame.HEADER_LENGTH + DenialEventEncoder.BLOCK_LENGTH;
 
-    private final EventFieldsEncoder fieldsEncoder = new EventFieldsEncoder();
-    private final ExecutionEventEncoder executionEncoder = new ExecutionEventEncoder();
-    private final DenialEventEncoder denialEncoder = new DenialEventEncoder();
-    private final ReplaceEventEncoder replaceEncoder = new ReplaceEventEncoder();
     private final EventFieldsDecoder fieldsDecoder = new EventFieldsDecoder();
     private final ExecutionEventDecoder executionDecoder = new ExecutionEventDecoder();
     private final DenialEventDecoder denialDecoder = new DenialEventDecoder();
@@ -32,34 +30,36 @@ public final class EventCodec {
     }
 
     /** Writes {@code event} as a frame, header included, and returns the frame length. */
-    public int encodeFrame(Event event, MutableDirectBuffer buffer, int frameOffset) {
+    public static int encodeFrame(Event event, byte[] bytes, int frameOffset) {
         int frameType = getFrameType(event.type);
         int bodyLength = getBodyLength(frameType);
-        int offset = Frame.putHeader(buffer, frameOffset, frameType, bodyLength);
-        fieldsEncoder
-                .wrap(buffer, offset)
-                .sequence(event.sequence)
-                .journalIndex(event.journalIndex)
-                .journalTimeNs(event.journalTimeNs)
-                .clientOrderId(event.clientOrderId)
-                .quantity(event.quantity)
-                .price(event.price)
-                .venueId(event.venueId)
-                .type(event.type)
-                .reason(event.reason);
-        if (frameType == ExecutionEventEncoder.TEMPLATE_ID) {
-            executionEncoder.wrap(buffer, offset).executionId(event.executionId);
-        } else if (frameType == DenialEventEncoder.TEMPLATE_ID) {
-            denialEncoder
-                    .wrap(buffer, offset)
-                    .limitAmount(event.limitAmount)
-                    .usedAmount(event.usedAmount)
-                    .requestedAmount(event.requestedAmount)
-                    .isNotional((short) (event.isNotional ? 1 : 0));
-        } else if (frameType == ReplaceEventEncoder.TEMPLATE_ID) {
-            replaceEncoder.wrap(buffer, offset).orderId(event.orderId);
+        int offset = Frame.putHeader(bytes, frameOffset, frameType, bodyLength);
+        putLong(bytes, offset + EventFieldsEncoder.sequenceEncodingOffset(), event.sequence);
+        putLong(bytes, offset + EventFieldsEncoder.journalIndexEncodingOffset(), event.journalIndex);
+        putLong(bytes, offset + EventFieldsEncoder.journalTimeNsEncodingOffset(), event.journalTimeNs);
+        putLong(bytes, offset + EventFieldsEncoder.clientOrderIdEncodingOffset(), event.clientOrderId);
+        putLong(bytes, offset + EventFieldsEncoder.quantityEncodingOffset(), event.quantity);
+        putLong(bytes, offset + EventFieldsEncoder.priceEncodingOffset(), event.price);
+        putShort(bytes, offset + EventFieldsEncoder.venueIdEncodingOffset(), event.venueId);
+        bytes[offset + EventFieldsEncoder.typeEncodingOffset()] = (byte) event.type.value();
+        bytes[offset + EventFieldsEncoder.reasonEncodingOffset()] = (byte) event.reason.value();
+        if (frameType != OrderEventEncoder.TEMPLATE_ID) {
+            encodeExtension(event, frameType, bytes, offset);
         }
         return Frame.HEADER_LENGTH + bodyLength;
+    }
+
+    private static void encodeExtension(Event event, int frameType, byte[] bytes, int offset) {
+        if (frameType == ExecutionEventEncoder.TEMPLATE_ID) {
+            putLong(bytes, offset + ExecutionEventEncoder.executionIdEncodingOffset(), event.executionId);
+        } else if (frameType == ReplaceEventEncoder.TEMPLATE_ID) {
+            putLong(bytes, offset + ReplaceEventEncoder.orderIdEncodingOffset(), event.orderId);
+        } else {
+            putLong(bytes, offset + DenialEventEncoder.limitAmountEncodingOffset(), event.limitAmount);
+            putLong(bytes, offset + DenialEventEncoder.usedAmountEncodingOffset(), event.usedAmount);
+            putLong(bytes, offset + DenialEventEncoder.requestedAmountEncodingOffset(), event.requestedAmount);
+            bytes[offset + DenialEventEncoder.isNotionalEncodingOffset()] = (byte) (event.isNotional ? 1 : 0);
+        }
     }
 
     /** Decodes a frame body into {@code event}. Returns false if the frame is not an event or is too short. */

@@ -26,8 +26,22 @@ public final class Frame {
         return frameOffset + HEADER_LENGTH;
     }
 
+    /** As {@link #putHeader(MutableDirectBuffer, int, int, int)}. */
+    public static int putHeader(byte[] bytes, int frameOffset, int type, int bodyLength) {
+        LittleEndian.putInt(bytes, frameOffset, (type << 24) | bodyLength);
+        return frameOffset + HEADER_LENGTH;
+    }
+
+    public static int getType(byte[] bytes, int frameOffset) {
+        return LittleEndian.getInt(bytes, frameOffset) >>> 24;
+    }
+
     public static int getType(DirectBuffer buffer, int frameOffset) {
         return buffer.getInt(frameOffset, ByteOrder.LITTLE_ENDIAN) >>> 24;
+    }
+
+    public static int getBodyLength(byte[] bytes, int frameOffset) {
+        return LittleEndian.getInt(bytes, frameOffset) & MAX_BODY_LENGTH;
     }
 
     public static int getBodyLength(DirectBuffer buffer, int frameOffset) {

@@ -32,7 +32,7 @@ class EventCodecTest {
             event.price = 8;
             event.executionId = 9;
         }
-        int bodyLength = codec.encodeFrame(event, buffer, 0) - Frame.HEADER_LENGTH;
+        int bodyLength = EventCodec.encodeFrame(event, buffer.byteArray(), 0) - Frame.HEADER_LENGTH;
         int frameType = Frame.getType(buffer, 0);
         Event decoded = new Event();
 

@@ -33,7 +33,7 @@ final class RowComparator {
     }
 
     String compareRequest(VenueQueue queue, LedgerRow row) {
-        queue.encodeRequest(row.getRequestNumber(), frame, 0);
+        queue.encodeRequest(row.getRequestNumber(), frame.byteArray());
         switch (Frame.getType(frame, 0)) {
             case VenueNewOrderDecoder.TEMPLATE_ID -> {
                 compareValue("type", LedgerRowType.NEW, row.getType());

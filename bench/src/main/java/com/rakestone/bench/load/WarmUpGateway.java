@@ -51,7 +51,6 @@ final class WarmUpGateway implements Agent {
     /** The first one is the primary's. */
     private final Deque<Connection> connections = new ArrayDeque<>();
 
-    private final EventCodec eventCodec = new EventCodec();
     private final Event event = new Event();
     private final UnsafeBuffer frame = new UnsafeBuffer(new byte[MAX_ANSWER_LENGTH]);
     private boolean hasPrimary;
@@ -132,7 +131,7 @@ final class WarmUpGateway implements Agent {
             event.reset(type, clientOrderId);
             event.sequence = isRetry && event.isOutcome() ? 0 : ++sequence;
             event.reason = REASONS.get((int) (sequence % REASONS.size()));
-            connection.offerFrames(frame, 0, eventCodec.encodeFrame(event, frame, 0));
+            connection.offerFrames(frame, 0, EventCodec.encodeFrame(event, frame.byteArray(), 0));
         }
     }
 

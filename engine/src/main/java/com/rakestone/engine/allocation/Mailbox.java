@@ -60,7 +60,7 @@ final class Mailbox implements AllocationOutbox {
 
     @Override
     public DirectBuffer getMessage(int groupId, long number) {
-        outbox.getBytes(outbox.findRow(groupId, number), OutboxTable.BODY, body);
+        outbox.getBytes(outbox.findRow(groupId, number), OutboxTable.BODY, body.byteArray(), 0);
         return body;
     }
 
@@ -75,9 +75,11 @@ final class Mailbox implements AllocationOutbox {
     /** Starts a message about the allocation {@code row}, for {@link #sendPreparedMessage}. */
     AllocationEntryEncoder prepareMessage(int row, AllocationKind kind, long amount) {
         body.setMemory(0, body.capacity(), (byte) 0);
-        state.accounts.putName(allocations.getAccountId(row), body, AllocationEntryEncoder.accountEncodingOffset());
+        state.accounts.putName(
+                allocations.getAccountId(row), body.byteArray(), AllocationEntryEncoder.accountEncodingOffset());
         if (allocations.getSymbolId(row) != AllocationTable.NO_SYMBOL) {
-            state.symbols.putName(allocations.getSymbolId(row), body, AllocationEntryEncoder.symbolEncodingOffset());
+            state.symbols.putName(
+                    allocations.getSymbolId(row), body.byteArray(), AllocationEntryEncoder.symbolEncodingOffset());
         }
         return encoder.kind(kind)
                 .amount(amount)

@@ -98,7 +98,7 @@ public final class WaitingRequests {
             int row = queue.getOldest();
             long arrivalIndex = queue.get(row, ARRIVAL_INDEX);
             long arrivalTimeNs = queue.get(row, ARRIVAL_TIME_NS);
-            queue.getBytes(row, FRAME, frame);
+            queue.getBytes(row, FRAME, frame.byteArray(), 0);
             queue.removeOldest();
             int strategyId = dependencies.wrapRequest(frame, 0);
             boolean isExpired = position < expiredCount

@@ -2,7 +2,6 @@ package com.rakestone.engine.api;
 
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.VenueNewOrderEncoder;
-import org.agrona.MutableDirectBuffer;
 
 /**
  * A read-only view of one session's unanswered venue requests, for the engine thread between entries. The caller keeps
@@ -17,8 +16,8 @@ public interface VenueQueue {
     /** Returns the lowest number above {@code requestNumber} of an unanswered request, or {@link #NO_REQUEST}. */
     long findNextRequestNumber(long requestNumber);
 
-    /** Writes an unanswered request as its venue frame, header included, and returns the frame length. */
-    int encodeRequest(long requestNumber, MutableDirectBuffer buffer, int frameOffset);
+    /** Writes an unanswered request at the start of {@code frame}, header included, and returns the frame length. */
+    int encodeRequest(long requestNumber, byte[] frame);
 
     /** Returns the ID of an unanswered request; 0 for one that the gateway made itself. */
     long getClientOrderId(long requestNumber);

@@ -51,14 +51,14 @@ final class StateImageWriter {
                 .timeInForce(orders.getTimeInForce(order));
         state.putNames(
                 orders.getInt(order, OrderTable.POSITION),
-                frame,
+                frame.byteArray(),
                 HEADER_LENGTH + ImageOrderEncoder.accountEncodingOffset());
         emitFrame(connectionToken, ImageOrderEncoder.TEMPLATE_ID, ImageOrderEncoder.BLOCK_LENGTH);
     }
 
     private void writePosition(int position, long connectionToken) {
         positionEncoder.position(state.positions.get(position, PositionTable.NET_QUANTITY));
-        state.putNames(position, frame, HEADER_LENGTH + ImagePositionEncoder.accountEncodingOffset());
+        state.putNames(position, frame.byteArray(), HEADER_LENGTH + ImagePositionEncoder.accountEncodingOffset());
         emitFrame(connectionToken, ImagePositionEncoder.TEMPLATE_ID, ImagePositionEncoder.BLOCK_LENGTH);
     }
 

@@ -97,7 +97,7 @@ public final class AdmissionChecks {
         return (!group.isSet(GroupTable.IS_DISK_LOW) || outcome.deny(Reason.CAPACITY))
                 && (candidate.order != NO_ROW || checkCapacity(GroupTable.MAX_OPEN_ORDERS, state.orders.size()))
                 && (candidate.position != NO_ROW || checkCapacity(GroupTable.MAX_POSITIONS, state.positions.size()))
-                && checkCapacity(GroupTable.MAX_ORDERS_PER_SECOND, state.rateWindow.size());
+                && checkCapacity(GroupTable.MAX_ORDERS_PER_SECOND, state.rateWindow.getAdmissionCount());
     }
 
     private boolean checkCapacity(Column capacity, long used) {

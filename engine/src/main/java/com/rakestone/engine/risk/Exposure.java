@@ -77,8 +77,7 @@ public final class Exposure {
                 position,
                 orders.isSet(order, OrderTable.IS_SELL) ? PositionTable.WORKING_SELLS : PositionTable.WORKING_BUYS,
                 quantity - oldQuantity);
-        orders.set(order, RESERVED_QUANTITY, quantity);
-        orders.set(order, VALUATION_PRICE, valuationPrice);
+        orders.editRow(order).set(RESERVED_QUANTITY, quantity).set(VALUATION_PRICE, valuationPrice);
         if (accounts.isSet(accountId, AccountTable.IS_OVER_LIMIT)) {
             reviewPosition(position);
             reviewAccount(accountId);

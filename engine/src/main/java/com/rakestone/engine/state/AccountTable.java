@@ -26,7 +26,7 @@ public final class AccountTable extends NamedTable {
     /** The positions that exceed a limit; for a shared account, the allocation rows that do. */
     public static final Column EXCEEDED_LIMIT_COUNT = LAYOUT.addBits(Integer.SIZE);
 
-    /** The account's rows in the {@link RateWindowTable}. */
+    /** The account's admissions in the {@link RateWindowTable}. */
     public static final Column ORDERS_IN_WINDOW = LAYOUT.addBits(Integer.SIZE);
 
     public static final Column WORKING_NOTIONAL = LAYOUT.addLong();

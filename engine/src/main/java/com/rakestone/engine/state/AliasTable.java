@@ -26,8 +26,7 @@ public final class AliasTable extends KeyedTable {
 
     public int addPendingAlias(int order, long clientOrderId, long quantity, long price) {
         int alias = addAlias(order, clientOrderId, OrderTable.PENDING_ALIASES);
-        set(alias, QUANTITY, quantity);
-        set(alias, PRICE, price);
+        editRow(alias).set(QUANTITY, quantity).set(PRICE, price);
         orders.add(order, OrderTable.PENDING_REPLACE_COUNT, 1);
         return alias;
     }

@@ -3,7 +3,7 @@ package com.rakestone.engine.state;
 import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.RowLayout;
-import com.rakestone.engine.table.RowTable;
+import com.rakestone.engine.table.SmallTable;
 import com.rakestone.protocol.sbe.Reason;
 import java.util.Collections;
 import java.util.EnumMap;
@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /** The trading day's counts of requests and executions. */
-public final class CounterTable extends RowTable {
+public final class CounterTable extends SmallTable {
     private static final RowLayout LAYOUT = new RowLayout();
     private static final Column COUNT = LAYOUT.addLong();
 

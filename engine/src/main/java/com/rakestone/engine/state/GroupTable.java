@@ -18,6 +18,15 @@ public final class GroupTable extends ScalarTable {
     /** The earliest {@link StrategyTable#CANCEL_DEADLINE_NS}; 0 for none. */
     public static final Column NEXT_TIMER_NS = LAYOUT.addLong();
 
+    /** The admissions that ever entered and left the {@link RateWindowTable}, and the journal time of the last of each. */
+    static final Column ADMITTED_COUNT = LAYOUT.addLong();
+
+    static final Column EXPIRED_COUNT = LAYOUT.addLong();
+    static final Column LAST_ADMITTED_NS = LAYOUT.addLong();
+    static final Column LAST_EXPIRED_NS = LAYOUT.addLong();
+    static final Column NEWEST_ADMISSION_ROW = LAYOUT.addRowNumber();
+    static final Column OLDEST_ADMISSION_ROW = LAYOUT.addRowNumber();
+
     public static final Column OPEN_ORDER_COUNT = LAYOUT.addLong();
     public static final Column TRADING_DAY = LAYOUT.addBits(Integer.SIZE);
     public static final Column IS_DAY_OPEN = LAYOUT.addFlag();

@@ -52,7 +52,7 @@ public final class HeapEstimate {
             capacities.maxPositions() * SAMPLE.positions.getBytesPerRow(),
             countFileRows(capacities)
                     * (SAMPLE.staging.getBytesPerRow() + 2 * SAMPLE.limits.firstOverrides.getBytesPerRow()),
-            capacities.maxOrdersPerSecond() * SAMPLE.rateWindow.getBytesPerRow(),
+            RateWindowTable.countRows(capacities.maxOrdersPerSecond()) * SAMPLE.rateWindow.getBytesPerRow(),
             countRequestRows(capacities, sessionCount) * SAMPLE.requests.getBytesPerRow()
         };
     }

@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
-import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** A table whose row number is the ID that a {@link NameTable} gives to the row's name. Names are never removed. */
@@ -67,8 +66,8 @@ public class NamedTable extends RowTable {
         return namesById.get(id);
     }
 
-    public final void putName(int id, MutableDirectBuffer buffer, int offset) {
-        names.putName(id, buffer, offset);
+    public final void putName(int id, byte[] bytes, int offset) {
+        getBytes(id, nameColumn, bytes, offset);
     }
 
     final NameTable copyNames() {
@@ -81,7 +80,7 @@ public class NamedTable extends RowTable {
         namesById.clear();
         UnsafeBuffer encodedName = new UnsafeBuffer(new byte[Names.LENGTH]);
         for (int id = 0; id < getRowLimit(); id++) {
-            getBytes(id, nameColumn, encodedName);
+            getBytes(id, nameColumn, encodedName.byteArray(), 0);
             if (encodedName.getByte(0) == 0) {
                 return;
             }

@@ -94,10 +94,9 @@ public final class OrderTable extends KeyedTable {
     public int insertOpenOrder(int strategyId, long orderId) {
         int order = insertRow(strategyId, orderId);
         int older = strategies.getInt(strategyId, StrategyTable.NEWEST_ORDER);
-        setFlag(order, IS_OPEN, true);
-        set(order, CURRENT_ID, orderId);
+        editRow(order).setFlag(IS_OPEN, true).set(CURRENT_ID, orderId).set(OLDER_ORDER, older);
         if (older != NO_ROW) {
-            set(order, OLDER_ORDER, older);
+
             set(older, NEWER_ORDER, order);
         }
         strategies.set(strategyId, StrategyTable.NEWEST_ORDER, order);

@@ -1,5 +1,13 @@
 package com.rakestone.engine.state;
 
+import static com.rakestone.engine.state.GroupTable.ADMITTED_COUNT;
+import static com.rakestone.engine.state.GroupTable.EXPIRED_COUNT;
+import static com.rakestone.engine.state.GroupTable.LAST_ADMITTED_NS;
+import static com.rakestone.engine.state.GroupTable.LAST_EXPIRED_NS;
+import static com.rakestone.engine.state.GroupTable.NEWEST_ADMISSION_ROW;
+import static com.rakestone.engine.state.GroupTable.OLDEST_ADMISSION_ROW;
+
+import com.rakestone.engine.table.BytesColumn;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.RowLayout;
 import com.rakestone.engine.table.SlotTable;
@@ -7,48 +15,82 @@ import com.rakestone.engine.table.SlotTable;
 /**
  * The admissions of the last second, for all accounts, in one FIFO queue. The window is exact, and its memory follows
  * the group's order rate instead of the sum of the accounts' rate limits.
+ *
+ * <p>The queue is an unrolled linked list, whose ends are in the {@link GroupTable}. An admission is one word: the time
+ * since the previous admission in the high half, and the account ID in the low half.
  */
 public final class RateWindowTable extends SlotTable {
+    private static final int ADMISSIONS_PER_ROW = 32;
+
     private static final long WINDOW_NS = 1_000_000_000;
+
     private static final RowLayout LAYOUT = createSlotLayout();
-    private static final Column ACCOUNT_ID = LAYOUT.addRowNumber();
-    private static final Column NEXT_ADMISSION = LAYOUT.addRowNumber();
-    private static final Column TIME_NS = LAYOUT.addLong();
+    private static final Column NEXT_ROW = LAYOUT.addRowNumber();
+    private static final BytesColumn ADMISSIONS = LAYOUT.addBytes(ADMISSIONS_PER_ROW * Long.BYTES);
 
-    /** Row 0 is never allocated and serves as the list's sentinel: its NEXT_ADMISSION is the oldest admission. */
-    private static final int SENTINEL = NO_ROW;
-
-    /** In the sentinel only: the newest admission, or the sentinel itself. */
-    private static final Column TAIL = ACCOUNT_ID;
-
+    private final GroupTable group;
     private final AccountTable accounts;
 
-    RateWindowTable(int initialCapacity, AccountTable accounts) {
-        super(LAYOUT, initialCapacity);
+    RateWindowTable(int initialAdmissionCount, GroupTable group, AccountTable accounts) {
+        super(LAYOUT, countRows(initialAdmissionCount));
+        this.group = group;
         this.accounts = accounts;
     }
 
+    /** The first and the last row may be partly used. */
+    static int countRows(int admissionCount) {
+        return admissionCount / ADMISSIONS_PER_ROW + 2;
+    }
+
+    public long getAdmissionCount() {
+        return group.get(ADMITTED_COUNT) - group.get(EXPIRED_COUNT);
+    }
+
+    /** {@link #expireAdmissions} must have been called with {@code journalTimeNs}, which bounds the stored interval. */
     public void recordAdmission(int accountId, long journalTimeNs) {
-        int admission = allocateRow();
-        set(admission, ACCOUNT_ID, accountId);
-        set(admission, TIME_NS, journalTimeNs);
-        set(getInt(SENTINEL, TAIL), NEXT_ADMISSION, admission);
-        set(SENTINEL, TAIL, admission);
+        if (getAdmissionCount() == 0) {
+            group.set(LAST_ADMITTED_NS, journalTimeNs);
+            group.set(LAST_EXPIRED_NS, journalTimeNs);
+        }
+        int slot = getSlot(group.add(ADMITTED_COUNT, 1) - 1);
+        if (slot == 0) {
+            appendRow();
+        }
+        long intervalNs = Math.max(0, journalTimeNs - group.get(LAST_ADMITTED_NS));
+        group.add(LAST_ADMITTED_NS, intervalNs);
+        setElement(group.getInt(NEWEST_ADMISSION_ROW), ADMISSIONS, slot, (intervalNs << Integer.SIZE) | accountId);
         accounts.add(accountId, AccountTable.ORDERS_IN_WINDOW, 1);
     }
 
     /** Removes the admissions that are at least one second older than {@code journalTimeNs}. */
     public void expireAdmissions(long journalTimeNs) {
-        int oldest = getInt(SENTINEL, NEXT_ADMISSION);
-        while (oldest != NO_ROW && journalTimeNs - get(oldest, TIME_NS) >= WINDOW_NS) {
-            int next = getInt(oldest, NEXT_ADMISSION);
-            accounts.add(getInt(oldest, ACCOUNT_ID), AccountTable.ORDERS_IN_WINDOW, -1);
-            freeRow(oldest);
-            oldest = next;
+        while (getAdmissionCount() > 0) {
+            int row = group.getInt(OLDEST_ADMISSION_ROW);
+            long admission = getElement(row, ADMISSIONS, getSlot(group.get(EXPIRED_COUNT)));
+            long timeNs = group.get(LAST_EXPIRED_NS) + (admission >>> Integer.SIZE);
+            if (journalTimeNs - timeNs < WINDOW_NS) {
+                return;
+            }
+            group.set(LAST_EXPIRED_NS, timeNs);
+            if (getSlot(group.add(EXPIRED_COUNT, 1)) == 0) {
+                group.set(OLDEST_ADMISSION_ROW, get(row, NEXT_ROW));
+                freeRow(row);
+            }
+            accounts.add((int) admission, AccountTable.ORDERS_IN_WINDOW, -1);
         }
-        set(SENTINEL, NEXT_ADMISSION, oldest);
-        if (oldest == NO_ROW) {
-            set(SENTINEL, TAIL, SENTINEL);
+    }
+
+    private void appendRow() {
+        int row = allocateRow();
+        if (group.isSet(OLDEST_ADMISSION_ROW)) {
+            set(group.getInt(NEWEST_ADMISSION_ROW), NEXT_ROW, row);
+        } else {
+            group.set(OLDEST_ADMISSION_ROW, row);
         }
+        group.set(NEWEST_ADMISSION_ROW, row);
+    }
+
+    private static int getSlot(long admissionNumber) {
+        return (int) admissionNumber & (ADMISSIONS_PER_ROW - 1);
     }
 }

@@ -49,9 +49,7 @@ public final class RequestTable extends KeyedTable {
     public void enqueueRequest(int sessionId, int kind, int order, long argument) {
         long number = sessions.add(sessionId, SessionTable.LAST_REQUEST_NUMBER, 1);
         int request = insertRow(sessionId, number);
-        set(request, KIND, kind);
-        set(request, ORDER, order);
-        set(request, ARGUMENT, argument);
+        editRow(request).set(KIND, kind).set(ORDER, order).set(ARGUMENT, argument);
         sessions.set(sessionId, LAST_UNANSWERED_NUMBER, number);
         if (sessions.add(sessionId, UNANSWERED_COUNT, 1) == 1) {
             sessions.set(sessionId, FIRST_UNANSWERED_NUMBER, number);

@@ -62,7 +62,7 @@ public final class StagingTable extends ListTable {
 
     /** Points {@code decoder} at offset 0 of a copy of the row, which is valid until the next call. */
     public <D extends MessageDecoderFlyweight> D decodeRow(int row, D decoder) {
-        getBytes(row, BODY, body);
+        getBytes(row, BODY, body.byteArray(), 0);
         decoder.wrap(body, 0, decoder.sbeBlockLength(), 0);
         return decoder;
     }

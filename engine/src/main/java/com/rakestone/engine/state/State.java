@@ -9,7 +9,6 @@ import com.rakestone.protocol.Names;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.stream.Stream;
-import org.agrona.MutableDirectBuffer;
 
 /** All replicated state. Nothing outside these tables influences a later entry, except the event history. */
 public final class State {
@@ -51,7 +50,7 @@ public final class State {
         orders = new OrderTable(preallocation.maxOpenOrders(), strategies);
         aliases = new AliasTable(preallocation.maxReplaceAliases(), orders);
         requests = new RequestTable(HeapEstimate.countRequestRows(preallocation, PREALLOCATED_SESSION_COUNT), sessions);
-        rateWindow = new RateWindowTable(preallocation.maxOrdersPerSecond(), accounts);
+        rateWindow = new RateWindowTable(preallocation.maxOrdersPerSecond(), group, accounts);
         limits = new Limits(this, HeapEstimate.countFileRows(preallocation));
         orderScopes = new OrderScopeIndex(this, preallocation.maxOpenOrders());
         // The order is part of the snapshot format.
@@ -119,9 +118,9 @@ public final class State {
     }
 
     /** Writes a position's encoded account name, followed by its symbol name, as every wire message has them. */
-    public void putNames(int position, MutableDirectBuffer buffer, int offset) {
-        accounts.putName(positions.getInt(position, PositionTable.ACCOUNT_ID), buffer, offset);
-        symbols.putName(positions.getInt(position, PositionTable.SYMBOL_ID), buffer, offset + Names.LENGTH);
+    public void putNames(int position, byte[] bytes, int offset) {
+        accounts.putName(positions.getInt(position, PositionTable.ACCOUNT_ID), bytes, offset);
+        symbols.putName(positions.getInt(position, PositionTable.SYMBOL_ID), bytes, offset + Names.LENGTH);
     }
 
     public ReferenceSnapshot copyReferenceData() {

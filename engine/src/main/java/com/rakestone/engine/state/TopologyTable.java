@@ -2,11 +2,11 @@ package com.rakestone.engine.state;
 
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.RowLayout;
-import com.rakestone.engine.table.RowTable;
+import com.rakestone.engine.table.SmallTable;
 import java.util.stream.IntStream;
 
 /** A table whose row number is an ID from the topology. A removed ID keeps its row, so its counters never restart. */
-public class TopologyTable extends RowTable {
+public class TopologyTable extends SmallTable {
     private final Column isConfigured;
 
     TopologyTable(RowLayout layout, Column isConfigured, int initialCapacity) {

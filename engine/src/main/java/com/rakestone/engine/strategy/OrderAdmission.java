@@ -15,9 +15,7 @@ import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.RequestTable;
 import com.rakestone.engine.state.State;
-import com.rakestone.protocol.sbe.NewOrderEntryDecoder;
 import com.rakestone.protocol.sbe.Reason;
-import com.rakestone.protocol.sbe.ReplaceEntryDecoder;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
 
@@ -44,51 +42,51 @@ final class OrderAdmission {
         limitChecks = new LimitChecks(state, exposure, components.allocations().getLimitChecks(), outcome);
     }
 
-    void admitNewOrder(NewOrderEntryDecoder entry, long sendDeadlineNs) {
-        if (resolveNewOrder(entry) && checkDeadline(sendDeadlineNs) && admitCandidate()) {
+    void admitNewOrder(RequestEntry entry) {
+        if (resolveNewOrder(entry) && checkDeadline(entry.sendDeadlineNs) && admitCandidate()) {
             int order = insertOrder(entry);
             exposure.setReservation(order, candidate.quantity, limitChecks.getValuationPrice(candidate));
-            lifecycle.queueRequest(order, RequestTable.NEW, sendDeadlineNs);
+            lifecycle.queueRequest(order, RequestTable.NEW, entry.sendDeadlineNs);
         }
     }
 
     /** Returns false after a denial. */
-    boolean admitReplace(ReplaceEntryDecoder entry, int order) {
+    boolean admitReplace(RequestEntry entry, int order) {
         candidate.order = order;
-        candidate.strategyId = entry.strategyId();
+        candidate.strategyId = entry.strategyId;
         candidate.accountId = orders.getInt(order, OrderTable.ACCOUNT_ID);
         candidate.position = orders.getInt(order, OrderTable.POSITION);
         candidate.symbolId = state.positions.getInt(candidate.position, PositionTable.SYMBOL_ID);
         candidate.sessionId = orders.getInt(order, OrderTable.SESSION_ID);
         candidate.isSell = orders.isSet(order, OrderTable.IS_SELL);
-        candidate.quantity = entry.quantity();
-        candidate.price = entry.price();
+        candidate.quantity = entry.quantity;
+        candidate.price = entry.price;
         if (!admitCandidate()) {
             return false;
         }
-        int alias = state.aliases.addPendingAlias(order, entry.clientOrderId(), candidate.quantity, candidate.price);
+        int alias = state.aliases.addPendingAlias(order, entry.clientOrderId, candidate.quantity, candidate.price);
         exposure.updateReservation(order);
         lifecycle.queueRequest(order, RequestTable.REPLACE, alias);
         return true;
     }
 
-    private boolean resolveNewOrder(NewOrderEntryDecoder entry) {
-        Side side = entry.side();
-        TimeInForce timeInForce = entry.timeInForce();
+    private boolean resolveNewOrder(RequestEntry entry) {
+        Side side = Side.get(entry.sideCode);
+        TimeInForce timeInForce = TimeInForce.get(entry.timeInForceCode);
         boolean hasValidEnums = (side == Side.BUY || side == Side.SELL)
                 && (timeInForce == TimeInForce.DAY || timeInForce == TimeInForce.IOC);
-        if (!hasValidEnums || entry.accountId() < 0 || entry.symbolId() < 0) {
+        if (!hasValidEnums || entry.accountId < 0 || entry.symbolId < 0) {
             return outcome.deny(Reason.INVALID_ORDER);
         }
         candidate.order = NO_ROW;
-        candidate.strategyId = entry.strategyId();
-        candidate.accountId = entry.accountId();
-        candidate.symbolId = entry.symbolId();
+        candidate.strategyId = entry.strategyId;
+        candidate.accountId = entry.accountId;
+        candidate.symbolId = entry.symbolId;
         candidate.position = state.positions.findRow(candidate.accountId, candidate.symbolId);
-        candidate.sessionId = state.routes.findSessionId(candidate.accountId, entry.venueId());
+        candidate.sessionId = state.routes.findSessionId(candidate.accountId, entry.venueId);
         candidate.isSell = side == Side.SELL;
-        candidate.quantity = entry.quantity();
-        candidate.price = entry.price();
+        candidate.quantity = entry.quantity;
+        candidate.price = entry.price;
         return candidate.sessionId != 0 || outcome.deny(Reason.INVALID_ORDER);
     }
 
@@ -105,18 +103,19 @@ final class OrderAdmission {
         return true;
     }
 
-    private int insertOrder(NewOrderEntryDecoder entry) {
+    private int insertOrder(RequestEntry entry) {
         int position = candidate.position != NO_ROW
                 ? candidate.position
                 : state.positions.findOrAddPosition(candidate.accountId, candidate.symbolId);
-        int order = orders.insertOpenOrder(candidate.strategyId, entry.clientOrderId());
-        orders.set(order, OrderTable.SESSION_ID, candidate.sessionId);
-        orders.setFlag(order, OrderTable.IS_SELL, candidate.isSell);
-        orders.setFlag(order, OrderTable.IS_IOC, entry.timeInForce() == TimeInForce.IOC);
-        orders.set(order, OrderTable.QUANTITY, candidate.quantity);
-        orders.set(order, OrderTable.PRICE, candidate.price);
-        orders.set(order, OrderTable.POSITION, position);
-        orders.set(order, OrderTable.ACCOUNT_ID, candidate.accountId);
+        int order = orders.insertOpenOrder(candidate.strategyId, entry.clientOrderId);
+        orders.editRow(order)
+                .set(OrderTable.SESSION_ID, candidate.sessionId)
+                .setFlag(OrderTable.IS_SELL, candidate.isSell)
+                .setFlag(OrderTable.IS_IOC, entry.timeInForceCode == TimeInForce.IOC.value())
+                .set(OrderTable.QUANTITY, candidate.quantity)
+                .set(OrderTable.PRICE, candidate.price)
+                .set(OrderTable.POSITION, position)
+                .set(OrderTable.ACCOUNT_ID, candidate.accountId);
         state.orderScopes.addOrder(order);
         state.group.add(GroupTable.OPEN_ORDER_COUNT, 1);
         return order;

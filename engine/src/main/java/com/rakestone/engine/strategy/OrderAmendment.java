@@ -12,9 +12,7 @@ import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventHistory;
-import com.rakestone.protocol.sbe.CancelEntryDecoder;
 import com.rakestone.protocol.sbe.Reason;
-import com.rakestone.protocol.sbe.ReplaceEntryDecoder;
 
 /** Cancels and replaces, which name their order by any ID in its chain. */
 final class OrderAmendment {
@@ -35,15 +33,15 @@ final class OrderAmendment {
         history = components.events().getHistory();
     }
 
-    void cancelOrder(CancelEntryDecoder entry) {
-        int order = findOrder(entry.strategyId(), entry.origClientOrderId());
+    void cancelOrder(RequestEntry entry) {
+        int order = findOrder(entry.strategyId, entry.origClientOrderId);
         if (checkOpen(order) && checkNoCancelPending(order)) {
-            lifecycle.queueCancel(order, entry.clientOrderId(), Reason.CANCEL_REQUESTED);
+            lifecycle.queueCancel(order, entry.clientOrderId, Reason.CANCEL_REQUESTED);
         }
     }
 
-    void replaceOrder(ReplaceEntryDecoder entry) {
-        int order = findOrder(entry.strategyId(), entry.origClientOrderId());
+    void replaceOrder(RequestEntry entry) {
+        int order = findOrder(entry.strategyId, entry.origClientOrderId);
         if (!checkOpen(order) || !checkAliasCapacity(order)) {
             return;
         }
@@ -51,7 +49,7 @@ final class OrderAmendment {
                 checkNoCancelPending(order) && checkChainLength(order) && admission.admitReplace(entry, order);
         if (!isAdmitted && !outcome.isDeferred()) {
             // The strategy may already have sent a request that targets this ID.
-            state.aliases.addSettledAlias(order, entry.clientOrderId());
+            state.aliases.addSettledAlias(order, entry.clientOrderId);
         }
     }
 

@@ -45,43 +45,37 @@ public final class RequestHandler {
         amendment = new OrderAmendment(components, admission, outcome);
     }
 
-    /** {@code sendDeadlineNs} is 0 for an order without a deadline. */
-    public void applyNewOrder(NewOrderEntryDecoder entry, long sendDeadlineNs) {
-        if (entry.accountId() >= state.accounts.size() || entry.symbolId() >= state.symbols.size()) {
+    public void applyNewOrder(RequestEntry entry) {
+        if (entry.accountId >= state.accounts.size() || entry.symbolId >= state.symbols.size()) {
             alarms.raiseMalformedEntry(
-                    "accountId " + entry.accountId() + " or symbolId " + entry.symbolId() + " is unassigned");
-        } else if (beginRequest(
-                entry.strategyId(), entry.logonNumber(), entry.clientOrderId(), hashNewOrder(entry, sendDeadlineNs))) {
-            admission.admitNewOrder(entry, sendDeadlineNs);
-            publishOutcome(entry.strategyId());
+                    "accountId " + entry.accountId + " or symbolId " + entry.symbolId + " is unassigned");
+        } else if (beginRequest(entry, hashNewOrder(entry))) {
+            admission.admitNewOrder(entry);
+            publishOutcome(entry.strategyId);
         }
     }
 
-    public void applyCancel(CancelEntryDecoder entry) {
-        long hash = combineHash(hashType(CancelEntryDecoder.TEMPLATE_ID), entry.origClientOrderId());
-        if (beginRequest(entry.strategyId(), entry.logonNumber(), entry.clientOrderId(), hash)) {
+    public void applyCancel(RequestEntry entry) {
+        long hash = combineHash(hashType(CancelEntryDecoder.TEMPLATE_ID), entry.origClientOrderId);
+        if (beginRequest(entry, hash)) {
             amendment.cancelOrder(entry);
-            publishOutcome(entry.strategyId());
+            publishOutcome(entry.strategyId);
         }
     }
 
-    public void applyReplace(ReplaceEntryDecoder entry) {
-        long hash = combineHash(hashType(ReplaceEntryDecoder.TEMPLATE_ID), entry.origClientOrderId());
-        hash = combineHash(combineHash(hash, entry.quantity()), entry.price());
-        if (beginRequest(entry.strategyId(), entry.logonNumber(), entry.clientOrderId(), hash)) {
+    public void applyReplace(RequestEntry entry) {
+        long hash = combineHash(hashType(ReplaceEntryDecoder.TEMPLATE_ID), entry.origClientOrderId);
+        hash = combineHash(combineHash(hash, entry.quantity), entry.price);
+        if (beginRequest(entry, hash)) {
             amendment.replaceOrder(entry);
-            publishOutcome(entry.strategyId());
+            publishOutcome(entry.strategyId);
         }
     }
 
-    public void applyCancelAll(CancelAllEntryDecoder entry) {
-        if (beginRequest(
-                entry.strategyId(),
-                entry.logonNumber(),
-                entry.clientOrderId(),
-                hashType(CancelAllEntryDecoder.TEMPLATE_ID))) {
-            lifecycle.cancelStrategyOrders(entry.strategyId(), Reason.CANCEL_ALL);
-            publishOutcome(entry.strategyId());
+    public void applyCancelAll(RequestEntry entry) {
+        if (beginRequest(entry, hashType(CancelAllEntryDecoder.TEMPLATE_ID))) {
+            lifecycle.cancelStrategyOrders(entry.strategyId, Reason.CANCEL_ALL);
+            publishOutcome(entry.strategyId);
         }
     }
 
@@ -91,8 +85,10 @@ public final class RequestHandler {
     }
 
     /** Returns true if the request is new. Otherwise it was ignored or has been answered. */
-    private boolean beginRequest(int strategyId, int logonNumber, long clientOrderId, long fieldHash) {
-        if (!strategies.isCurrentLogon(strategyId, logonNumber)) {
+    private boolean beginRequest(RequestEntry entry, long fieldHash) {
+        int strategyId = entry.strategyId;
+        long clientOrderId = entry.clientOrderId;
+        if (!strategies.isCurrentLogon(strategyId, entry.logonNumber)) {
             return false;
         }
         if (!strategies.isSet(strategyId, StrategyTable.IS_INSTANCE_CONFIRMED)) {
@@ -136,12 +132,12 @@ public final class RequestHandler {
     }
 
     /** Uses name hashes instead of IDs, so that a retry still matches after its unknown name has been added. */
-    private long hashNewOrder(NewOrderEntryDecoder entry, long sendDeadlineNs) {
-        long names = ((long) state.accounts.getNameHash(entry.accountId()) << 32)
-                | state.symbols.getNameHash(entry.symbolId());
-        long codes = ((long) entry.venueId() << 16) | ((long) entry.sideRaw() << 8) | entry.timeInForceRaw();
+    private long hashNewOrder(RequestEntry entry) {
+        long names =
+                ((long) state.accounts.getNameHash(entry.accountId) << 32) | state.symbols.getNameHash(entry.symbolId);
+        long codes = ((long) entry.venueId << 16) | ((long) entry.sideCode << 8) | entry.timeInForceCode;
         long hash = combineHash(combineHash(hashType(NewOrderEntryDecoder.TEMPLATE_ID), names), codes);
-        return combineHash(combineHash(combineHash(hash, entry.quantity()), entry.price()), sendDeadlineNs);
+        return combineHash(combineHash(combineHash(hash, entry.quantity), entry.price), entry.sendDeadlineNs);
     }
 
     private static long hashType(int entryType) {

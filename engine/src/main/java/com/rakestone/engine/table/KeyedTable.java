@@ -15,6 +15,8 @@ public class KeyedTable extends SlotTable {
     /** Runs of 64 consecutive keys map to consecutive buckets, so increasing IDs rarely miss the cache. */
     private static final int KEY_RUN_SHIFT = 6;
 
+    private static final long OWNER_MULTIPLIER = 0xBF58476D1CE4E5B9L;
+
     /** Separate chaining, newest first: an insert reads no other row, and a recent row is found first. */
     private int[] buckets;
 
@@ -45,10 +47,9 @@ public class KeyedTable extends SlotTable {
 
     /** The caller guarantees that there is no such row yet. */
     public final int insertRow(int owner, long key) {
-        int row = allocateRow();
-        set(row, OWNER, owner);
-        set(row, KEY, key);
-        indexRow(row);
+        int row = reserveRow();
+        editRow(row).setFlag(IS_ALLOCATED, true).set(OWNER, owner).set(KEY, key);
+        indexRow(row, getBucket(owner, key));
         return row;
     }
 
@@ -89,7 +90,7 @@ public class KeyedTable extends SlotTable {
         } else {
             allocateIndex();
         }
-        forEachRow(this::indexRow);
+        forEachRow(row -> indexRow(row, getBucketOfRow(row)));
     }
 
     private void allocateIndex() {
@@ -98,8 +99,7 @@ public class KeyedTable extends SlotTable {
         nextInBucket = new int[capacity];
     }
 
-    private void indexRow(int row) {
-        int bucket = getBucketOfRow(row);
+    private void indexRow(int row, int bucket) {
         nextInBucket[row] = buckets[bucket];
         buckets[bucket] = row;
     }
@@ -121,7 +121,8 @@ public class KeyedTable extends SlotTable {
     }
 
     final int getBucket(int owner, long key) {
-        long runHash = Hashes.combineHash(owner * Hashes.MULTIPLIER, Hashes.foldBits(key >>> KEY_RUN_SHIFT));
-        return (int) (runHash + key) & (buckets.length - 1);
+        int mask = buckets.length - 1;
+        long runHash = (key >>> KEY_RUN_SHIFT) * Hashes.MULTIPLIER + owner * OWNER_MULTIPLIER;
+        return (int) ((runHash >>> Long.numberOfLeadingZeros(mask)) + key) & mask;
     }
 }

@@ -5,49 +5,62 @@ package com.rakestone.engine.table;
  * use, so a replica that loaded a snapshot allocates the same rows as one that replayed the whole journal.
  */
 final class RowAllocator {
-    private static final int LEVEL_COUNT = 3;
+
     private static final int WORD_SHIFT = 6;
 
-    /** Level 0 has a set bit for each row in use, and each higher level one for each full word of the level below. */
-    private final long[][] levels = new long[LEVEL_COUNT][];
+    private static final long FULL_WORD = -1L;
+
+    /** A set bit for each row in use. */
+    private final long[] leaves;
+
+    /** A set bit for each full word of {@link #leaves}. */
+    private final long[] branches;
+
+    /** A set bit for each full word of {@link #branches}. */
+    private final long[] roots;
 
     /** Rows 0 to {@code capacity}, both included, can be returned. */
     RowAllocator(int capacity) {
-        for (int level = 0; level < LEVEL_COUNT; level++) {
-            levels[level] = new long[(capacity >>> (WORD_SHIFT * (level + 1))) + 1];
-        }
+        leaves = new long[(capacity >>> WORD_SHIFT) + 1];
+        branches = new long[(capacity >>> (2 * WORD_SHIFT)) + 1];
+        roots = new long[(capacity >>> (3 * WORD_SHIFT)) + 1];
     }
 
     int findFreeRow() {
-        int index = 0;
-        while (levels[LEVEL_COUNT - 1][index] == -1L) {
-            index++;
+        int root = 0;
+        while (roots[root] == FULL_WORD) {
+            root++;
         }
-        for (int level = LEVEL_COUNT - 1; level >= 0; level--) {
-            index = (index << WORD_SHIFT) + Long.numberOfTrailingZeros(~levels[level][index]);
-        }
-        return index;
+        return findClearBit(leaves, findClearBit(branches, findClearBit(roots, root)));
     }
 
     void markUsed(int row) {
-        for (int level = 0, bit = row; level < LEVEL_COUNT; level++, bit >>>= WORD_SHIFT) {
-            if ((levels[level][bit >>> WORD_SHIFT] |= 1L << bit) != -1L) {
-                return;
-            }
+        if (setBit(leaves, row) && setBit(branches, row >>> WORD_SHIFT)) {
+            setBit(roots, row >>> (2 * WORD_SHIFT));
         }
     }
 
+    /** Clears all three levels, which costs less than a mispredicted branch. */
     void markFree(int row) {
-        for (int level = 0, bit = row; level < LEVEL_COUNT; level++, bit >>>= WORD_SHIFT) {
-            long word = levels[level][bit >>> WORD_SHIFT];
-            levels[level][bit >>> WORD_SHIFT] = word & ~(1L << bit);
-            if (word != -1L) {
-                return;
-            }
-        }
+        clearBit(leaves, row);
+        clearBit(branches, row >>> WORD_SHIFT);
+        clearBit(roots, row >>> (2 * WORD_SHIFT));
     }
 
     long touchRow(int row) {
-        return levels[0][row >>> WORD_SHIFT];
+        return leaves[row >>> WORD_SHIFT];
+    }
+
+    private static int findClearBit(long[] level, int word) {
+        return (word << WORD_SHIFT) + Long.numberOfTrailingZeros(~level[word]);
+    }
+
+    /** Returns whether the word of {@code bit} is now full. */
+    private static boolean setBit(long[] level, int bit) {
+        return (level[bit >>> WORD_SHIFT] |= 1L << bit) == FULL_WORD;
+    }
+
+    private static void clearBit(long[] level, int bit) {
+        level[bit >>> WORD_SHIFT] &= ~(1L << bit);
     }
 }

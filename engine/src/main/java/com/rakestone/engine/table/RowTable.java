@@ -3,26 +3,27 @@ package com.rakestone.engine.table;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.rakestone.protocol.LittleEndian;
 import java.util.Arrays;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
-import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Fixed-width rows in one {@code long[]}, addressed by row number. A row that was never written reads as zeros.
  *
- * <p>Every write goes through {@link #putWord}, which keeps the digest current and hands a row's old content to a
- * snapshot in progress. State that is kept in a table therefore needs no digest or snapshot code of its own.
+ * <p>Every write goes through {@link #editRow}, which hands a row's old content to a snapshot in progress and keeps the
+ * digest current. State that is kept in a table therefore needs no digest or snapshot code of its own.
  */
 public class RowTable {
+    /** A large array starts at a heap region and has a 16-byte header, so this aligns row 0 with a cache line. */
+    private static final int PADDING_WORD_COUNT = 6;
+
     private final int rowWidth;
+    private final RowEditor editor;
     private long[] words;
     private int rowLimit;
-
-    /** The XOR of the hashes of the non-zero words: a function of the content, whichever writes led to it. */
-    private long digest;
 
     /** The rows that the snapshot in progress has already written. */
     private long[] preservedRowBits;
@@ -36,12 +37,13 @@ public class RowTable {
     /** The table grows beyond {@code initialCapacity} rows by copying. */
     public RowTable(RowLayout layout, int initialCapacity) {
         rowWidth = layout.getWordCount();
-        words = new long[Math.multiplyExact(initialCapacity, rowWidth)];
+        words = new long[computeArrayLength(initialCapacity)];
+        editor = new RowEditor(words);
         preservedRowBits = new long[initialCapacity / Long.SIZE + 1];
     }
 
     public final long get(int row, Column column) {
-        return (words[row * rowWidth + column.word()] >>> column.shift()) & column.mask();
+        return column.extractValue(getWord(row, column.word()));
     }
 
     public final int getInt(int row, Column column) {
@@ -52,8 +54,14 @@ public class RowTable {
         return get(row, column) != 0;
     }
 
-    public final void set(int row, Column column, long value) {
-        putWord(row, column.word(), column.mask() << column.shift(), value << column.shift());
+    /** Prepares {@code row} for writing, once for any number of columns. */
+    public RowEditor editRow(int row) {
+        preserveRow(row);
+        return editor.selectRow(row, getRowOffset(row));
+    }
+
+    public void set(int row, Column column, long value) {
+        editRow(row).set(column, value);
     }
 
     public final void setFlag(int row, Column column, boolean value) {
@@ -67,21 +75,29 @@ public class RowTable {
         return sum;
     }
 
-    public final void getBytes(int row, BytesColumn column, MutableDirectBuffer target) {
+    public final long getElement(int row, BytesColumn column, int wordIndex) {
+        return getWord(row, column.firstWord() + wordIndex);
+    }
+
+    public final void setElement(int row, BytesColumn column, int wordIndex, long value) {
+        setWord(row, column.firstWord() + wordIndex, value);
+    }
+
+    public final void getBytes(int row, BytesColumn column, byte[] target, int offset) {
         for (int word = 0; word < column.wordCount(); word++) {
-            target.putLong(word * Long.BYTES, getWord(row, column.firstWord() + word), LITTLE_ENDIAN);
+            LittleEndian.putLong(target, offset + word * Long.BYTES, getElement(row, column, word));
         }
     }
 
     public final void setBytes(int row, BytesColumn column, DirectBuffer source, int offset) {
         for (int word = 0; word < column.wordCount(); word++) {
-            setWord(row, column.firstWord() + word, source.getLong(offset + word * Long.BYTES, LITTLE_ENDIAN));
+            setElement(row, column, word, source.getLong(offset + word * Long.BYTES, LITTLE_ENDIAN));
         }
     }
 
     public final String getText(int row, BytesColumn column) {
         byte[] bytes = new byte[column.getLength()];
-        getBytes(row, column, new UnsafeBuffer(bytes));
+        getBytes(row, column, bytes, 0);
         int length = bytes.length;
         while (length > 0 && bytes[length - 1] == 0) {
             length--;
@@ -107,8 +123,9 @@ public class RowTable {
     /** Makes {@code row} addressable. */
     public final void ensureRow(int row) {
         if (row >= rowLimit) {
-            if ((long) row * rowWidth >= words.length) {
-                words = Arrays.copyOf(words, Math.multiplyExact(row + row / 2 + 1, rowWidth));
+            if (row >= getCapacity()) {
+                words = Arrays.copyOf(words, computeArrayLength(row + row / 2 + 1));
+                editor.wrapWords(words, editor.getDigest());
                 rebuildIndexes();
             }
             rowLimit = row + 1;
@@ -116,49 +133,49 @@ public class RowTable {
     }
 
     public final void clearRow(int row) {
-        preserveRow(row);
-        long rowHash = 0;
-        for (int index = row * rowWidth, end = index + rowWidth; index != end; index++) {
-            rowHash ^= hashWord(index, words[index]);
-            words[index] = 0;
-        }
-        digest ^= rowHash;
+        editRow(row).clearWords(rowWidth);
     }
 
     /** Recomputes what a subclass derives from the rows, after the table has grown or has been loaded. */
     protected void rebuildIndexes() {}
 
     final int getCapacity() {
-        return words.length / rowWidth;
+        return (words.length - PADDING_WORD_COUNT) / rowWidth;
     }
 
     final int getRowWidth() {
         return rowWidth;
     }
 
-    public final long getDigest() {
-        return digest;
+    public long getDigest() {
+        return editor.getDigest();
     }
 
     /** Reads both ends of a row, which loads its cache lines. */
     final long touchRow(int row) {
-        return words[row * rowWidth] + words[(row + 1) * rowWidth - 1];
+        return getWord(row, 0) + getWord(row, rowWidth - 1);
     }
 
     final long getWord(int row, int word) {
-        return words[row * rowWidth + word];
+        return words[getRowOffset(row) + word];
     }
 
     final void setWord(int row, int word, long value) {
-        putWord(row, word, -1L, value);
+        editRow(row).setWord(word, value);
+    }
+
+    /** Bypasses the digest and copy-on-write; only for {@link SmallTable}. */
+    final void setUntracked(int row, Column column, long value) {
+        int index = getRowOffset(row) + column.word();
+        words[index] = column.insertValue(words[index], value);
     }
 
     final void clearRows() {
-        Arrays.fill(words, 0, rowLimit * rowWidth, 0);
-        digest = 0;
+        Arrays.fill(words, 0, getRowOffset(rowLimit), 0);
+        editor.wrapWords(words, 0);
     }
 
-    final void attachSnapshot(SnapshotCursor cursor, int tableId) {
+    void attachSnapshot(SnapshotCursor cursor, int tableId) {
         snapshot = cursor;
         snapshotTableId = tableId;
         snapshotRowLimit = rowLimit;
@@ -195,17 +212,11 @@ public class RowTable {
         }
     }
 
-    private void putWord(int row, int word, long mask, long bits) {
-        preserveRow(row);
-        int index = row * rowWidth + word;
-        long oldWord = words[index];
-        long newWord = (oldWord & ~mask) | (bits & mask);
-        words[index] = newWord;
-        digest ^= hashWord(index, newWord) ^ hashWord(index, oldWord);
+    private int getRowOffset(int row) {
+        return row * rowWidth + PADDING_WORD_COUNT;
     }
 
-    /** For each index, a bijection that maps 0 to 0. */
-    private static long hashWord(int index, long word) {
-        return word * ((2L * index + 1) * Hashes.MULTIPLIER);
+    private int computeArrayLength(int capacity) {
+        return Math.toIntExact((long) capacity * rowWidth + PADDING_WORD_COUNT);
     }
 }

@@ -1,7 +1,7 @@
 package com.rakestone.engine.table;
 
 /** A table of one row. */
-public class ScalarTable extends RowTable {
+public class ScalarTable extends SmallTable {
     protected static final int ROW = 0;
 
     public ScalarTable(RowLayout layout) {
@@ -29,7 +29,8 @@ public class ScalarTable extends RowTable {
         setFlag(ROW, column, value);
     }
 
-    public final void add(Column column, long increment) {
-        add(ROW, column, increment);
+    /** Returns the new value. */
+    public final long add(Column column, long increment) {
+        return add(ROW, column, increment);
     }
 }

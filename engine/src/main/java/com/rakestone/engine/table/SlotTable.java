@@ -9,7 +9,7 @@ public class SlotTable extends RowTable {
     public static final int NO_ROW = 0;
 
     private static final RowLayout HEADER = new RowLayout();
-    private static final Column IS_ALLOCATED = HEADER.addFlag();
+    static final Column IS_ALLOCATED = HEADER.addFlag();
 
     private RowAllocator allocator;
     private int size;
@@ -53,10 +53,16 @@ public class SlotTable extends RowTable {
     }
 
     protected final int allocateRow() {
+        int row = reserveRow();
+        setFlag(row, IS_ALLOCATED, true);
+        return row;
+    }
+
+    /** The caller sets {@link #IS_ALLOCATED} together with its other columns. */
+    final int reserveRow() {
         int row = allocator.findFreeRow();
         ensureRow(row);
         allocator.markUsed(row);
-        setFlag(row, IS_ALLOCATED, true);
         size++;
         return row;
     }

@@ -25,11 +25,13 @@ public final class SnapshotCursor implements AutoCloseable {
         this.digest = digest;
         blocks.writeNumber(SnapshotFormat.VERSION);
         blocks.writeNumber(tables.size());
-        for (int tableId = 0; tableId < tables.size(); tableId++) {
-            blocks.writeNumber(tables.get(tableId).getRowLimit());
-            tables.get(tableId).attachSnapshot(this, tableId);
+        for (RowTable table : tables) {
+            blocks.writeNumber(table.getRowLimit());
         }
         blocks.sealBlock();
+        for (int tableId = 0; tableId < tables.size(); tableId++) {
+            tables.get(tableId).attachSnapshot(this, tableId);
+        }
     }
 
     /** Writes the next bytes, at most {@code maxLength}, and returns their number. That can be 0 before the end. */

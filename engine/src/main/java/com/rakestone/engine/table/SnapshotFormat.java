@@ -19,7 +19,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * </pre>
  */
 final class SnapshotFormat {
-    static final int VERSION = 4;
+    static final int VERSION = 5;
     static final int END_MARKER = 0;
     static final int CHECKSUM_OFFSET = Integer.BYTES;
     static final int BLOCK_HEADER_LENGTH = 2 * Integer.BYTES;

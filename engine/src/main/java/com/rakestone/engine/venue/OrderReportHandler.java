@@ -17,7 +17,6 @@ import com.rakestone.engine.state.State;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.sbe.BreakCause;
 import com.rakestone.protocol.sbe.EventType;
-import com.rakestone.protocol.sbe.OrderReportEntryDecoder;
 import com.rakestone.protocol.sbe.Reason;
 
 /** Books a venue's answers and unsolicited cancels. A method returns false if the report contradicts the journal. */
@@ -42,40 +41,41 @@ public final class OrderReportHandler {
         alarms = components.alarms();
     }
 
-    public void applyReport(OrderReportEntryDecoder report) {
-        if (!sessionHandler.acceptReport(report.sessionId(), report.sequence())) {
+    public void applyReport(OrderReport report) {
+        if (!sessionHandler.acceptReport(report.sessionId, report.sequence)) {
             return;
         }
-        boolean isConsistent = report.tradingDay() == state.group.getTradingDay()
-                && (report.requestNumber() == 0 ? bookUnsolicitedCancel(report) : bookAnswer(report));
+        boolean isConsistent = report.tradingDay == state.group.getTradingDay()
+                && (report.requestNumber == 0 ? bookUnsolicitedCancel(report) : bookAnswer(report));
         if (!isConsistent) {
-            alarms.raiseBreak(report.sessionId(), BreakCause.CONTRADICTORY_REPORT, report.sequence());
+            alarms.raiseBreak(report.sessionId, BreakCause.CONTRADICTORY_REPORT, report.sequence);
         }
     }
 
-    private boolean bookUnsolicitedCancel(OrderReportEntryDecoder report) {
-        int order = orders.findRow(report.strategyId(), report.orderId());
-        return report.type() == EventType.CANCELED
-                && orders.getInt(order, OrderTable.SESSION_ID) == report.sessionId()
-                && endOrder(order, EventType.CANCELED, getReason(report));
+    private boolean bookUnsolicitedCancel(OrderReport report) {
+        int order = orders.findRow(report.strategyId, report.orderId);
+        return report.getType() == EventType.CANCELED
+                && orders.getInt(order, OrderTable.SESSION_ID) == report.sessionId
+                && endOrder(order, EventType.CANCELED, report.getReason());
     }
 
-    private boolean bookAnswer(OrderReportEntryDecoder report) {
-        int sessionId = report.sessionId();
-        long number = report.requestNumber();
+    private boolean bookAnswer(OrderReport report) {
+        EventType type = report.getType();
+        int sessionId = report.sessionId;
+        long number = report.requestNumber;
         int request = requests.findRow(sessionId, number);
         int order = requests.getInt(request, RequestTable.ORDER);
         if (request == NO_ROW
-                || orders.get(order, OrderTable.ORDER_ID) != report.orderId()
-                || orders.getInt(order, OrderTable.STRATEGY_ID) != report.strategyId()
-                || getAnsweredKind(report.type()) != requests.getInt(request, RequestTable.KIND)) {
+                || orders.get(order, OrderTable.ORDER_ID) != report.orderId
+                || orders.getInt(order, OrderTable.STRATEGY_ID) != report.strategyId
+                || getAnsweredKind(type) != requests.getInt(request, RequestTable.KIND)) {
             return false;
         }
         long lastAnsweredNumber = state.sessions.get(sessionId, SessionTable.LAST_ANSWERED_NUMBER);
         boolean isInRequestOrder = number == requests.findNextNumber(sessionId, lastAnsweredNumber);
-        boolean isConsistent = switch (report.type()) {
+        boolean isConsistent = switch (type) {
             case ACCEPTED, REPLACE_REJECTED -> publishAnswer(report, request);
-            case REJECTED -> endOrder(order, EventType.REJECTED, getReason(report));
+            case REJECTED -> endOrder(order, EventType.REJECTED, report.getReason());
             case CANCELED -> endOrder(order, EventType.CANCELED, orders.getCancelReason(order));
             case CANCEL_REJECTED -> rejectCancel(report, request, order);
             case REPLACED -> confirmReplace(requests.getInt(request, RequestTable.ARGUMENT), order);
@@ -86,10 +86,10 @@ public final class OrderReportHandler {
         return isConsistent && isInRequestOrder;
     }
 
-    private boolean publishAnswer(OrderReportEntryDecoder report, int request) {
+    private boolean publishAnswer(OrderReport report, int request) {
         events.publishEvent(
-                report.strategyId(),
-                events.prepareEvent(report.type(), state.getRequestId(request), getReason(report)));
+                report.strategyId,
+                events.prepareEvent(report.getType(), state.getRequestId(request), report.getReason()));
         return true;
     }
 
@@ -102,7 +102,7 @@ public final class OrderReportHandler {
     }
 
     /** The strategy is not told about a cancel that the gateway made itself. */
-    private boolean rejectCancel(OrderReportEntryDecoder report, int request, int order) {
+    private boolean rejectCancel(OrderReport report, int request, int order) {
         if (orders.isSet(order, IS_OPEN)) {
             orders.setCancelReason(order, Reason.NONE);
         }
@@ -158,11 +158,5 @@ public final class OrderReportHandler {
             case DAY_CLOSED -> RequestTable.END_OF_DAY;
             default -> 0;
         };
-    }
-
-    /** An unknown reason code does not keep a venue's fact from being booked. */
-    private static Reason getReason(OrderReportEntryDecoder report) {
-        Reason reason = report.reason();
-        return reason == Reason.SBE_UNKNOWN || reason == Reason.NULL_VAL ? Reason.NONE : reason;
     }
 }

@@ -1,6 +1,10 @@
 package com.rakestone.engine.venue;
 
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
+import static com.rakestone.protocol.Frame.HEADER_LENGTH;
+import static com.rakestone.protocol.LittleEndian.putInt;
+import static com.rakestone.protocol.LittleEndian.putLong;
+import static com.rakestone.protocol.LittleEndian.putShort;
 
 import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.engine.state.AliasTable;
@@ -14,7 +18,6 @@ import com.rakestone.protocol.sbe.VenueCancelOrderEncoder;
 import com.rakestone.protocol.sbe.VenueEndOfDayEncoder;
 import com.rakestone.protocol.sbe.VenueNewOrderEncoder;
 import com.rakestone.protocol.sbe.VenueReplaceOrderEncoder;
-import org.agrona.MutableDirectBuffer;
 
 /** Reads one session's requests from the tables. While the session is not in the topology, its queue is empty. */
 public final class SessionQueue implements VenueQueue {
@@ -22,10 +25,6 @@ public final class SessionQueue implements VenueQueue {
     private final OrderTable orders;
     private final RequestTable requests;
     private final int sessionId;
-    private final VenueNewOrderEncoder newOrder = new VenueNewOrderEncoder();
-    private final VenueCancelOrderEncoder cancel = new VenueCancelOrderEncoder();
-    private final VenueReplaceOrderEncoder replace = new VenueReplaceOrderEncoder();
-    private final VenueEndOfDayEncoder endOfDay = new VenueEndOfDayEncoder();
 
     public SessionQueue(State state, int sessionId) {
         this.state = state;
@@ -40,25 +39,19 @@ public final class SessionQueue implements VenueQueue {
     }
 
     @Override
-    public int encodeRequest(long requestNumber, MutableDirectBuffer buffer, int frameOffset) {
+    public int encodeRequest(long requestNumber, byte[] frame) {
         int request = requireRequest(requestNumber);
         int kind = requests.getInt(request, RequestTable.KIND);
-        int offset = frameOffset + Frame.HEADER_LENGTH;
+        // Every request starts with its number.
+        putLong(frame, HEADER_LENGTH + VenueNewOrderEncoder.requestNumberEncodingOffset(), requestNumber);
         int bodyLength = switch (kind) {
-            case RequestTable.NEW ->
-                encodeNewOrder(request, newOrder.wrap(buffer, offset).requestNumber(requestNumber));
-            case RequestTable.CANCEL ->
-                encodeCancel(request, cancel.wrap(buffer, offset).requestNumber(requestNumber));
-            case RequestTable.REPLACE ->
-                encodeReplace(request, replace.wrap(buffer, offset).requestNumber(requestNumber));
-            default ->
-                endOfDay.wrap(buffer, offset)
-                        .requestNumber(requestNumber)
-                        .tradingDay(state.group.getTradingDay())
-                        .encodedLength();
+            case RequestTable.NEW -> encodeNewOrder(request, frame);
+            case RequestTable.CANCEL -> encodeCancel(request, frame);
+            case RequestTable.REPLACE -> encodeReplace(request, frame);
+            default -> encodeEndOfDay(frame);
         };
-        Frame.putHeader(buffer, frameOffset, kind, bodyLength);
-        return Frame.HEADER_LENGTH + bodyLength;
+        Frame.putHeader(frame, 0, kind, bodyLength);
+        return HEADER_LENGTH + bodyLength;
     }
 
     @Override
@@ -92,41 +85,81 @@ public final class SessionQueue implements VenueQueue {
         return getSessionValue(SessionTable.IS_DOWN) != 0;
     }
 
-    private int encodeNewOrder(int request, VenueNewOrderEncoder encoder) {
+    private int encodeNewOrder(int request, byte[] frame) {
         int order = requests.getInt(request, RequestTable.ORDER);
         state.putNames(
                 orders.getInt(order, OrderTable.POSITION),
-                encoder.buffer(),
-                encoder.offset() + VenueNewOrderEncoder.accountEncodingOffset());
-        return encoder.clientOrderId(orders.get(order, OrderTable.ORDER_ID))
-                .quantity(orders.get(order, OrderTable.QUANTITY))
-                .price(orders.get(order, OrderTable.PRICE))
-                .tradingDay(state.group.getTradingDay())
-                .strategyId(orders.getInt(order, OrderTable.STRATEGY_ID))
-                .side(orders.getSide(order))
-                .timeInForce(orders.getTimeInForce(order))
-                .encodedLength();
+                frame,
+                HEADER_LENGTH + VenueNewOrderEncoder.accountEncodingOffset());
+        putLong(
+                frame,
+                HEADER_LENGTH + VenueNewOrderEncoder.clientOrderIdEncodingOffset(),
+                orders.get(order, OrderTable.ORDER_ID));
+        putLong(
+                frame,
+                HEADER_LENGTH + VenueNewOrderEncoder.quantityEncodingOffset(),
+                orders.get(order, OrderTable.QUANTITY));
+        putLong(frame, HEADER_LENGTH + VenueNewOrderEncoder.priceEncodingOffset(), orders.get(order, OrderTable.PRICE));
+        putInt(frame, HEADER_LENGTH + VenueNewOrderEncoder.tradingDayEncodingOffset(), state.group.getTradingDay());
+        putShort(
+                frame,
+                HEADER_LENGTH + VenueNewOrderEncoder.strategyIdEncodingOffset(),
+                orders.getInt(order, OrderTable.STRATEGY_ID));
+        frame[HEADER_LENGTH + VenueNewOrderEncoder.sideEncodingOffset()] =
+                (byte) orders.getSide(order).value();
+        frame[HEADER_LENGTH + VenueNewOrderEncoder.timeInForceEncodingOffset()] =
+                (byte) orders.getTimeInForce(order).value();
+        return VenueNewOrderEncoder.BLOCK_LENGTH;
     }
 
-    private int encodeCancel(int request, VenueCancelOrderEncoder encoder) {
+    private int encodeCancel(int request, byte[] frame) {
         int order = requests.getInt(request, RequestTable.ORDER);
-        return encoder.clientOrderId(state.getRequestId(request))
-                .orderId(orders.get(order, OrderTable.ORDER_ID))
-                .tradingDay(state.group.getTradingDay())
-                .strategyId(orders.getInt(order, OrderTable.STRATEGY_ID))
-                .encodedLength();
+        putLong(
+                frame,
+                HEADER_LENGTH + VenueCancelOrderEncoder.clientOrderIdEncodingOffset(),
+                state.getRequestId(request));
+        putLong(
+                frame,
+                HEADER_LENGTH + VenueCancelOrderEncoder.orderIdEncodingOffset(),
+                orders.get(order, OrderTable.ORDER_ID));
+        putInt(frame, HEADER_LENGTH + VenueCancelOrderEncoder.tradingDayEncodingOffset(), state.group.getTradingDay());
+        putShort(
+                frame,
+                HEADER_LENGTH + VenueCancelOrderEncoder.strategyIdEncodingOffset(),
+                orders.getInt(order, OrderTable.STRATEGY_ID));
+        return VenueCancelOrderEncoder.BLOCK_LENGTH;
     }
 
-    private int encodeReplace(int request, VenueReplaceOrderEncoder encoder) {
+    private int encodeReplace(int request, byte[] frame) {
         int order = requests.getInt(request, RequestTable.ORDER);
         int alias = requests.getInt(request, RequestTable.ARGUMENT);
-        return encoder.clientOrderId(state.getRequestId(request))
-                .orderId(orders.get(order, OrderTable.ORDER_ID))
-                .quantity(state.aliases.get(alias, AliasTable.QUANTITY))
-                .price(state.aliases.get(alias, AliasTable.PRICE))
-                .tradingDay(state.group.getTradingDay())
-                .strategyId(orders.getInt(order, OrderTable.STRATEGY_ID))
-                .encodedLength();
+        putLong(
+                frame,
+                HEADER_LENGTH + VenueReplaceOrderEncoder.clientOrderIdEncodingOffset(),
+                state.getRequestId(request));
+        putLong(
+                frame,
+                HEADER_LENGTH + VenueReplaceOrderEncoder.orderIdEncodingOffset(),
+                orders.get(order, OrderTable.ORDER_ID));
+        putLong(
+                frame,
+                HEADER_LENGTH + VenueReplaceOrderEncoder.quantityEncodingOffset(),
+                state.aliases.get(alias, AliasTable.QUANTITY));
+        putLong(
+                frame,
+                HEADER_LENGTH + VenueReplaceOrderEncoder.priceEncodingOffset(),
+                state.aliases.get(alias, AliasTable.PRICE));
+        putInt(frame, HEADER_LENGTH + VenueReplaceOrderEncoder.tradingDayEncodingOffset(), state.group.getTradingDay());
+        putShort(
+                frame,
+                HEADER_LENGTH + VenueReplaceOrderEncoder.strategyIdEncodingOffset(),
+                orders.getInt(order, OrderTable.STRATEGY_ID));
+        return VenueReplaceOrderEncoder.BLOCK_LENGTH;
+    }
+
+    private int encodeEndOfDay(byte[] frame) {
+        putInt(frame, HEADER_LENGTH + VenueEndOfDayEncoder.tradingDayEncodingOffset(), state.group.getTradingDay());
+        return VenueEndOfDayEncoder.BLOCK_LENGTH;
     }
 
     private int requireRequest(long requestNumber) {

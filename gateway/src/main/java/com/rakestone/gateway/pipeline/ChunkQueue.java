@@ -79,6 +79,11 @@ public final class ChunkQueue {
         return openChunk;
     }
 
+    /** Returns the array that {@link #getBuffer} wraps. */
+    public byte[] getBytes() {
+        return openChunk.byteArray();
+    }
+
     /** Makes the records visible to the consumer. The producer calls this in every duty cycle. */
     public void publish() {
         overflow.consumeRecords(overflowPublisher);

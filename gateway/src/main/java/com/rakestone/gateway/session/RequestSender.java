@@ -38,7 +38,7 @@ final class RequestSender {
         while (nextSendTimeNs <= nowNs) {
             long number = queue.findNextRequestNumber(lastSentNumber);
             if (number == VenueQueue.NO_REQUEST
-                    || !connection.offerFrames(frame, 0, queue.encodeRequest(number, frame, 0))) {
+                    || !connection.offerFrames(frame, 0, queue.encodeRequest(number, frame.byteArray()))) {
                 break;
             }
             lastSentNumber = number;

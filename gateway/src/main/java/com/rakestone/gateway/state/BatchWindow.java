@@ -1,6 +1,6 @@
 package com.rakestone.gateway.state;
 
-import com.rakestone.engine.Engine;
+import com.rakestone.engine.EntryPrefetcher;
 import com.rakestone.storage.journal.Batch;
 import com.rakestone.transport.FrameHandler;
 import com.rakestone.transport.FrameQueue;
@@ -9,15 +9,15 @@ import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Consecutive committed batches, with their entries made contiguous. A batch has only a few entries at the peak rate,
- * which is too few for their cache misses to overlap. See journal/order-path-latency.md.
+ * Consecutive committed batches, which are prefetched together. A batch has only a few entries at the peak rate, which
+ * is too few for their cache misses to overlap. See journal/order-path-latency.md.
  */
 final class BatchWindow implements FrameHandler {
     /** About 100 entries. A window always takes its first batch, however long. */
     private static final int TARGET_LENGTH = 4096;
 
     private final MutableDirectBuffer batches;
-    private final MutableDirectBuffer entries;
+
     private final Batch batch = new Batch();
     private int batchesLength;
     private int entriesLength;
@@ -25,7 +25,6 @@ final class BatchWindow implements FrameHandler {
 
     BatchWindow(int maxBatchLength) {
         batches = new UnsafeBuffer(new byte[Math.max(TARGET_LENGTH, maxBatchLength)]);
-        entries = new UnsafeBuffer(new byte[Math.max(TARGET_LENGTH, maxBatchLength)]);
     }
 
     /** Replaces the window with the next batches of {@code queue}. Returns false if there are none. */
@@ -43,16 +42,21 @@ final class BatchWindow implements FrameHandler {
         }
         batches.putBytes(batchesLength, buffer, offset, length);
         batchesLength += length;
-        entries.putBytes(entriesLength, buffer, offset + Batch.HEADER_LENGTH, length - Batch.HEADER_LENGTH);
+
         entriesLength += length - Batch.HEADER_LENGTH;
         return true;
     }
 
-    /** The engine prefetches within a batch by itself, so a window of one batch needs nothing. */
-    void prefetchEntries(Engine engine) {
-        if (batchesLength > entriesLength + Batch.HEADER_LENGTH) {
-            engine.prefetchEntries(entries, 0, entriesLength);
+    int getEntriesLength() {
+        return entriesLength;
+    }
+
+    void prefetchEntries(EntryPrefetcher prefetcher) {
+        for (int offset = 0; offset < batchesLength; offset += batch.getLength()) {
+            batch.wrap(batches, offset);
+            prefetcher.addEntries(batches, batch.getEntriesOffset(), batch.getLength() - Batch.HEADER_LENGTH);
         }
+        prefetcher.loadRows();
     }
 
     boolean hasNextBatch() {

@@ -6,8 +6,6 @@ import com.rakestone.gateway.pipeline.Pipeline;
 import com.rakestone.gateway.session.VenueSessions;
 import com.rakestone.replication.Takeover;
 import com.rakestone.storage.journal.Batch;
-import com.rakestone.transport.FrameHandler;
-import org.agrona.DirectBuffer;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
 
@@ -26,7 +24,7 @@ public final class EngineAgent implements Agent, AutoCloseable {
     private final CommitLatencyRecorder commitLatency;
     private final NanoClock clock;
     private final BatchWindow window;
-    private final FrameHandler prefetchHandler = this::onUncommittedEntries;
+    private final EarlyPrefetch earlyPrefetch;
     private long servingEpoch;
     private int cycleEntryCount;
 
@@ -43,6 +41,8 @@ public final class EngineAgent implements Agent, AutoCloseable {
         window = new BatchWindow(context.storage().getJournal().getMaxBatchLength());
         outputRouter = new OutputRouter(pipeline, venueSessions);
         state = new ReplicatedState(context, options, outputRouter);
+        earlyPrefetch =
+                new EarlyPrefetch(pipeline.uncommittedEntries, state.getEngine().getPrefetcher());
         localInputs = new LocalInputs(state, context.storage(), pipeline.engineEntries, clock.nanoTime());
     }
 
@@ -68,7 +68,7 @@ public final class EngineAgent implements Agent, AutoCloseable {
             localInputs.poll(nowNs);
         }
         pipeline.engineEntries.publish();
-        pipeline.uncommittedEntries.poll(prefetchHandler, Integer.MAX_VALUE);
+        earlyPrefetch.pollHints();
         commitLatency.endCycle();
         pipeline.engineTasks.runNextTask();
         return workCount + state.pollSnapshot();
@@ -89,9 +89,9 @@ public final class EngineAgent implements Agent, AutoCloseable {
                 && state.hasCapacity()
                 && outputRouter.hasCapacity()
                 && window.fillFrom(pipeline.committedBatches)) {
-            if (servingEpoch == 0) {
-                // A primary has prefetched these entries during their sync.
-                window.prefetchEntries(state.getEngine());
+
+            if (!earlyPrefetch.consumeEntries(window.getEntriesLength())) {
+                window.prefetchEntries(state.getEngine().getPrefetcher());
             }
             while (window.hasNextBatch()) {
                 applyBatch(window.takeNextBatch());
@@ -111,14 +111,6 @@ public final class EngineAgent implements Agent, AutoCloseable {
         updateServingEpoch();
     }
 
-    /** Uses the wait for the sync to take the cache misses of the entries. See journal/order-path-latency.md. */
-    private boolean onUncommittedEntries(int type, DirectBuffer buffer, int offset, int length) {
-        if (!isCycleFull()) {
-            state.getEngine().prefetchEntries(buffer, offset, length);
-        }
-        return true;
-    }
-
     private boolean isCycleFull() {
         return cycleEntryCount >= (servingEpoch != 0 ? MAX_ENTRIES_PER_CYCLE : MAX_STANDBY_ENTRIES_PER_CYCLE);
     }
@@ -131,6 +123,7 @@ public final class EngineAgent implements Agent, AutoCloseable {
         if (epoch != servingEpoch) {
             servingEpoch = epoch;
             pipeline.servingEpoch = epoch;
+            earlyPrefetch.discardHints();
             pipeline.engineEntries.setEpoch(epoch);
             outputRouter.setServingEpoch(epoch);
             venueSessions.setTakeover(activeTakeover, clock.nanoTime());

@@ -27,7 +27,7 @@ final class OutputRouter implements EngineOutput {
     private final Pipeline pipeline;
     private final VenueSessions venueSessions;
     private final ChunkQueue[] notificationQueues;
-    private final EventCodec eventCodec = new EventCodec();
+
     private final LogonAcceptedEncoder logonAcceptedEncoder = new LogonAcceptedEncoder();
     private long servingEpoch;
     private boolean isSnapshotRequested;
@@ -46,7 +46,7 @@ final class OutputRouter implements EngineOutput {
             ChunkQueue queue = pipeline.getChannel(strategyId).notifications;
             int frameOffset = claimNotification(
                     queue, Notification.createToken(strategyId, 0), 0, EventCodec.getFrameLength(event));
-            eventCodec.encodeFrame(event, queue.getBuffer(), frameOffset);
+            EventCodec.encodeFrame(event, queue.getBytes(), frameOffset);
         }
     }
 

@@ -24,7 +24,7 @@ final class EventStream {
     private long lastKnownSequence;
 
     // The history thread owns these fields while a disk read is pending.
-    private final EventCodec codec = new EventCodec();
+
     private final MutableDirectBuffer readFrames = new ExpandableArrayBuffer();
     private final Consumer<Event> frameEncoder = this::encodeFrame;
     private long lastSentSequence;
@@ -75,7 +75,9 @@ final class EventStream {
     }
 
     private void encodeFrame(Event event) {
-        readLength += codec.encodeFrame(event, readFrames, readLength);
+        // This grows the array.
+        readFrames.checkLimit(readLength + EventCodec.MAX_FRAME_LENGTH);
+        readLength += EventCodec.encodeFrame(event, readFrames.byteArray(), readLength);
         readCount++;
     }
 }

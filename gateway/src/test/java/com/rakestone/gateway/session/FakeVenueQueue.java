@@ -3,7 +3,7 @@ package com.rakestone.gateway.session;
 import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.VenueNewOrderEncoder;
-import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** Unanswered requests numbered from 1 to {@link #lastRequestNumber}. A request's body is its number. */
 final class FakeVenueQueue implements VenueQueue {
@@ -17,8 +17,9 @@ final class FakeVenueQueue implements VenueQueue {
     }
 
     @Override
-    public int encodeRequest(long requestNumber, MutableDirectBuffer buffer, int frameOffset) {
-        buffer.putLong(Frame.putHeader(buffer, frameOffset, REQUEST_TYPE, Long.BYTES), requestNumber);
+    public int encodeRequest(long requestNumber, byte[] frame) {
+        UnsafeBuffer buffer = new UnsafeBuffer(frame);
+        buffer.putLong(Frame.putHeader(buffer, 0, REQUEST_TYPE, Long.BYTES), requestNumber);
         return Frame.HEADER_LENGTH + Long.BYTES;
     }
 

@@ -37,17 +37,24 @@ final class EngineStageBenchmark {
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     private static final int MAX_JOURNAL_LENGTH = 256 << 20;
     private static final int SLICE_LENGTH = 256 << 10;
+
+    /** What one sync commits at the peak rate: about 130 entries. */
+    private static final int COMMIT_LENGTH = 7 << 10;
+
     private static final int QUEUE_CAPACITY = 512 << 10;
-    private static final int PASS_COUNT = 8;
+    private static final int PASS_COUNT = Integer.getInteger("passCount", 8);
     private static final int SESSION_COUNT = 4;
 
-    private final Pipeline pipeline = new Pipeline(2, QUEUE_CAPACITY, Batch.MAX_LENGTH, (stage, index) -> () -> {});
+    private final Pipeline pipeline =
+            new Pipeline(2, QUEUE_CAPACITY, 16 * Batch.MAX_LENGTH, (stage, index) -> () -> {});
     private final OutputRouter router;
     private final Engine engine;
     private final VenueQueue[] venueQueues;
     private final long[] lastSentNumbers = new long[SESSION_COUNT];
-    private final UnsafeBuffer venueFrame = new UnsafeBuffer(ByteBuffer.allocateDirect(VenueQueue.MAX_FRAME_LENGTH));
+    private final byte[] venueFrame = new byte[VenueQueue.MAX_FRAME_LENGTH];
     private final Batch batch = new Batch();
+    private final BatchWindow window = new BatchWindow(Batch.MAX_LENGTH);
+    private int batchCount;
 
     private EngineStageBenchmark(EventStore eventStore, TransportContext transport) {
         BufferSizes sizes = new BufferSizes(QUEUE_CAPACITY, QUEUE_CAPACITY);
@@ -98,12 +105,11 @@ final class EngineStageBenchmark {
         System.gc();
         long allocatedBytes = -THREADS.getCurrentThreadAllocatedBytes();
         long timeNs = -THREADS.getCurrentThreadCpuTime();
-        int batchCount = 0;
         for (int slice = 0, offset = 0; slice < minSliceTimesNs.length; slice++) {
             long startNs = THREADS.getCurrentThreadCpuTime();
-            for (; offset < Math.min((slice + 1) * SLICE_LENGTH, journal.capacity()); batchCount++) {
-                offset += batch.wrap(journal, offset).getLength();
-                applyBatch();
+            while (offset < Math.min((slice + 1) * SLICE_LENGTH, journal.capacity())) {
+                offset = commitBatches(journal, offset);
+                runDutyCycle();
             }
             minSliceTimesNs[slice] = Math.min(minSliceTimesNs[slice], THREADS.getCurrentThreadCpuTime() - startNs);
         }
@@ -120,10 +126,31 @@ final class EngineStageBenchmark {
                 Arrays.stream(minSliceTimesNs).sum() / entryCount);
     }
 
-    private void applyBatch() {
-        engine.beginBatch(batch.getEpoch(), batch.getJournalTimeNs(), batch.getWallClockTimeNs());
-        int offset = batch.getEntriesOffset();
-        engine.applyEntries(batch.getFirstIndex(), batch.getBuffer(), offset, batch.getEndOffset() - offset);
+    /** Returns the offset after the batches that were queued. */
+    private int commitBatches(UnsafeBuffer journal, int firstOffset) {
+        int offset = firstOffset;
+        while (offset < Math.min(firstOffset + COMMIT_LENGTH, journal.capacity())
+                && pipeline.committedBatches.offer(
+                        0, journal, offset, batch.wrap(journal, offset).getLength())) {
+            offset += batch.getLength();
+            batchCount++;
+        }
+        return offset;
+    }
+
+    private void applyBatch(Batch next) {
+        engine.beginBatch(next.getEpoch(), next.getJournalTimeNs(), next.getWallClockTimeNs());
+        int offset = next.getEntriesOffset();
+        engine.applyEntries(next.getFirstIndex(), next.getBuffer(), offset, next.getEndOffset() - offset);
+    }
+
+    private void runDutyCycle() {
+        while (window.fillFrom(pipeline.committedBatches)) {
+            window.prefetchEntries(engine.getPrefetcher());
+            while (window.hasNextBatch()) {
+                applyBatch(window.takeNextBatch());
+            }
+        }
         router.publish();
         for (int index = 0; index < pipeline.strategyChannels.size(); index++) {
             pipeline.getChannel(index).notifications.poll((epoch, buffer, start, end) -> end, Integer.MAX_VALUE);
@@ -137,7 +164,7 @@ final class EngineStageBenchmark {
         VenueQueue queue = venueQueues[sessionIndex];
         long number;
         while ((number = queue.findNextRequestNumber(lastSentNumbers[sessionIndex])) != VenueQueue.NO_REQUEST) {
-            queue.encodeRequest(number, venueFrame, 0);
+            queue.encodeRequest(number, venueFrame);
             lastSentNumbers[sessionIndex] = number;
         }
     }

@@ -178,7 +178,7 @@ final class StrategyFixture {
 
     private void notifyStage(Event event) {
         int frameOffset = claimNotification(Notification.createToken(STRATEGY_ID, 0), EventCodec.getFrameLength(event));
-        codec.encodeFrame(event, channel.notifications.getBuffer(), frameOffset);
+        EventCodec.encodeFrame(event, channel.notifications.getBytes(), frameOffset);
     }
 
     private int claimNotification(long token, int frameLength) {

@@ -1,0 +1,68 @@
+package com.rakestone.engine.strategy;
+
+import static com.rakestone.protocol.LittleEndian.getInt;
+import static com.rakestone.protocol.LittleEndian.getLong;
+import static com.rakestone.protocol.LittleEndian.getUnsignedByte;
+import static com.rakestone.protocol.LittleEndian.getUnsignedShort;
+
+import com.rakestone.protocol.sbe.CancelAllEntryDecoder;
+import com.rakestone.protocol.sbe.CancelEntryDecoder;
+import com.rakestone.protocol.sbe.DeadlineOrderEntryDecoder;
+import com.rakestone.protocol.sbe.NewOrderEntryDecoder;
+import com.rakestone.protocol.sbe.ReplaceEntryDecoder;
+
+/** The fields of a strategy's request. One instance is reused, so a field that the entry's type lacks is stale. */
+public final class RequestEntry {
+    public long clientOrderId;
+    public int strategyId;
+    public int logonNumber;
+    public long origClientOrderId;
+    public long quantity;
+    public long price;
+    public int accountId;
+    public int symbolId;
+    public int venueId;
+    public short sideCode;
+    public short timeInForceCode;
+
+    /** 0 for an order without a deadline. */
+    public long sendDeadlineNs;
+
+    /** Decodes the fields with which every request starts. A cancel-all has no others. */
+    public RequestEntry decodeCommonFields(byte[] bytes, int offset) {
+        clientOrderId = getLong(bytes, offset + CancelAllEntryDecoder.clientOrderIdEncodingOffset());
+        strategyId = getUnsignedShort(bytes, offset + CancelAllEntryDecoder.strategyIdEncodingOffset());
+        logonNumber = getUnsignedShort(bytes, offset + CancelAllEntryDecoder.logonNumberEncodingOffset());
+        return this;
+    }
+
+    public RequestEntry decodeNewOrder(byte[] bytes, int offset) {
+        accountId = getInt(bytes, offset + NewOrderEntryDecoder.accountIdEncodingOffset());
+        quantity = getLong(bytes, offset + NewOrderEntryDecoder.quantityEncodingOffset());
+        price = getLong(bytes, offset + NewOrderEntryDecoder.priceEncodingOffset());
+        symbolId = getInt(bytes, offset + NewOrderEntryDecoder.symbolIdEncodingOffset());
+        venueId = getUnsignedShort(bytes, offset + NewOrderEntryDecoder.venueIdEncodingOffset());
+        sideCode = getUnsignedByte(bytes, offset + NewOrderEntryDecoder.sideEncodingOffset());
+        timeInForceCode = getUnsignedByte(bytes, offset + NewOrderEntryDecoder.timeInForceEncodingOffset());
+        sendDeadlineNs = 0;
+        return decodeCommonFields(bytes, offset);
+    }
+
+    public RequestEntry decodeDeadlineOrder(byte[] bytes, int offset) {
+        decodeNewOrder(bytes, offset);
+        sendDeadlineNs = getLong(bytes, offset + DeadlineOrderEntryDecoder.sendDeadlineNsEncodingOffset());
+        return this;
+    }
+
+    public RequestEntry decodeCancel(byte[] bytes, int offset) {
+        origClientOrderId = getLong(bytes, offset + CancelEntryDecoder.origClientOrderIdEncodingOffset());
+        return decodeCommonFields(bytes, offset);
+    }
+
+    public RequestEntry decodeReplace(byte[] bytes, int offset) {
+        origClientOrderId = getLong(bytes, offset + ReplaceEntryDecoder.origClientOrderIdEncodingOffset());
+        quantity = getLong(bytes, offset + ReplaceEntryDecoder.quantityEncodingOffset());
+        price = getLong(bytes, offset + ReplaceEntryDecoder.priceEncodingOffset());
+        return decodeCommonFields(bytes, offset);
+    }
+}

@@ -1,0 +1,64 @@
+package com.rakestone.engine.table;
+
+import java.util.Arrays;
+
+/**
+ * A table with few rows in use, which nearly every entry writes. Its digest is computed on demand and a snapshot copies
+ * it at its start, so that a write is a plain store. See journal/engine-instruction-count.md.
+ */
+public class SmallTable extends RowTable {
+    /** Row numbers may be sparse IDs, so the digest and a snapshot visit only these rows. */
+    private boolean[] isWrittenByRow;
+
+    public SmallTable(RowLayout layout, int initialCapacity) {
+        super(layout, initialCapacity);
+        isWrittenByRow = new boolean[initialCapacity];
+    }
+
+    @Override
+    public final RowEditor editRow(int row) {
+        isWrittenByRow[row] = true;
+        return super.editRow(row);
+    }
+
+    @Override
+    public final void set(int row, Column column, long value) {
+        isWrittenByRow[row] = true;
+        setUntracked(row, column, value);
+    }
+
+    @Override
+    public final long getDigest() {
+        long digest = 0;
+        for (int row = 0; row < getRowLimit(); row++) {
+            if (isWrittenByRow[row]) {
+                digest += hashRow(row);
+            }
+        }
+        return digest;
+    }
+
+    @Override
+    protected final void rebuildIndexes() {
+        isWrittenByRow = Arrays.copyOf(isWrittenByRow, getCapacity());
+    }
+
+    @Override
+    final void attachSnapshot(SnapshotCursor cursor, int tableId) {
+        super.attachSnapshot(cursor, tableId);
+        for (int row = 0; row < getRowLimit(); row++) {
+            if (isWrittenByRow[row]) {
+                preserveRow(row);
+            }
+        }
+        detachSnapshot();
+    }
+
+    private long hashRow(int row) {
+        long sum = 0;
+        for (int word = 0; word < getRowWidth(); word++) {
+            sum += getWord(row, word) * RowEditor.getWordFactor(word);
+        }
+        return sum * RowEditor.getRowFactor(row);
+    }
+}
