@@ -41,5 +41,10 @@
       <artifactId>prometheus-metrics-instrumentation-jvm</artifactId>
       <version>${prometheus.version}</version>
     </dependency>
+    <dependency>
+      <groupId>net.openhft</groupId>
+      <artifactId>affinity</artifactId>
+      <version>2026.3</version>
+    </dependency>
   </dependencies>
 </project>

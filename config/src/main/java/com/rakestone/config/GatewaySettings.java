@@ -22,6 +22,7 @@ public record GatewaySettings(
         @Default("0") @Range(max = 64) int strategyThreads,
         @Default("'auto'") Toggle warmUp,
         @Default("'auto'") Toggle spin,
+        @Default("'auto'") Toggle journalAffinity,
         @Default("2_000_000") @Range(min = 1) long snapshotIntervalEntries,
         @Default("64") @Range(min = 1, max = 1024) int segmentSizeMib,
         @Default("'auto'") Toggle preallocation,

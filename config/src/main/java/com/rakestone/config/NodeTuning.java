@@ -11,7 +11,7 @@ public record NodeTuning(GatewaySettings settings, int coreCount) {
     private static final int MIN_CORES_TO_WARM_UP = 2;
     private static final int MIN_CORES_TO_SPIN = 4;
     private static final int MIN_CORES_TO_PIPELINE = 6;
-    private static final Duration FAILURE_TIMEOUT = Duration.ofMillis(75);
+    private static final Duration FAILURE_TIMEOUT = Duration.ofMillis(60);
 
     /** A thread that shares its core can wait several time slices, which must not look like a failure. */
     private static final Duration SHARED_CORE_FAILURE_TIMEOUT = Duration.ofMillis(200);
@@ -40,6 +40,11 @@ public record NodeTuning(GatewaySettings settings, int coreCount) {
     /** Returns how long a thread of the order path busy-waits after its last work. */
     public Duration getSpinDuration() {
         return settings.spin().resolve(coreCount >= MIN_CORES_TO_SPIN) ? SPIN_DURATION : Duration.ZERO;
+    }
+
+    /** Returns whether the journal thread runs on the CPU that handles its disk's interrupts. */
+    public boolean hasJournalAffinity() {
+        return settings.journalAffinity().resolve(coreCount >= MIN_CORES_TO_SPIN);
     }
 
     public Duration getFailureTimeout() {

@@ -57,7 +57,8 @@ public final class GatewayProcess implements AutoCloseable {
 
     public static GatewayProcess start(ClusterConfiguration configuration, int groupId, int replicaId) {
         GatewayIdentity identity = loadIdentity(configuration, groupId, replicaId);
-        GatewayThreads threads = new GatewayThreads(identity.getTuning());
+        GatewayThreads threads =
+                new GatewayThreads(identity.getTuning(), identity.getReplica().dataDirectory());
         Gateway gateway = null;
         try {
             gateway = Gateway.open(identity, GatewayOptions.create(identity), openEnvironment(identity, threads));

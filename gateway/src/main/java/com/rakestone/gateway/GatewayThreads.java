@@ -3,13 +3,16 @@ package com.rakestone.gateway;
 import com.rakestone.config.GatewaySettings.ThreadLayout;
 import com.rakestone.config.NodeTuning;
 import com.rakestone.gateway.pipeline.Stage;
+import com.rakestone.storage.disk.DiskInterrupts;
 import com.rakestone.transport.AgentThread;
 import com.rakestone.transport.TransportContext;
+import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalInt;
 import org.agrona.ErrorHandler;
 import org.agrona.concurrent.Agent;
 
@@ -25,8 +28,11 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
     private final Map<String, Worker> workers = new LinkedHashMap<>();
     private final NodeTuning tuning;
 
-    GatewayThreads(NodeTuning tuning) {
+    private final Path dataDirectory;
+
+    GatewayThreads(NodeTuning tuning, Path dataDirectory) {
         this.tuning = tuning;
+        this.dataDirectory = dataDirectory;
     }
 
     @Override
@@ -46,7 +52,7 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
                     .filter(agent ->
                             getWorker(agent.stage(), agent.instanceIndex()).equals(worker))
                     .sorted(Comparator.comparing(StageAgent::stage))
-                    .map(StageAgent::agent)
+                    .map(this::applyAffinity)
                     .toList();
             worker.thread().start(ownAgents, errorHandler);
         }
@@ -55,6 +61,15 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
     @Override
     public void close() {
         workers.values().forEach(worker -> worker.thread().close());
+    }
+
+    private Agent applyAffinity(StageAgent agent) {
+        OptionalInt cpuIndex = agent.stage() == Stage.JOURNAL && tuning.hasJournalAffinity()
+                ? new DiskInterrupts(Path.of("/")).findCompletionCpu(dataDirectory)
+                : OptionalInt.empty();
+        return cpuIndex.isPresent()
+                ? new PinnedJournalAgent(agent.agent(), cpuIndex.getAsInt(), tuning.getSpinDuration())
+                : agent.agent();
     }
 
     private Worker getWorker(Stage stage, int instanceIndex) {
