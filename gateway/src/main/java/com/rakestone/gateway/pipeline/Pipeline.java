@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class Pipeline {
+    public static final long NO_BACKLOG = Long.MAX_VALUE;
+
     /** Eight of the longest batches, or of the longest entries with their headers, must fit a queue. */
     private static final int BATCHES_PER_QUEUE = 8;
 
@@ -60,6 +62,9 @@ public final class Pipeline {
 
     /** The epoch in which this replica is the primary and has applied EpochStarted; otherwise 0. */
     public volatile long servingEpoch;
+
+    /** Since when committed batches have been waiting for the engine stage without a break, or {@link #NO_BACKLOG}. */
+    public volatile long backlogStartTimeNs = NO_BACKLOG;
 
     public volatile int reachableVenueCount;
     public volatile ReferenceSnapshot referenceData = ReferenceSnapshot.EMPTY;

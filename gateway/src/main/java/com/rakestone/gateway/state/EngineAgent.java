@@ -12,7 +12,7 @@ import org.agrona.concurrent.NanoClock;
 /** Applies committed batches and, on the primary, sends what they produce to the venues and the strategy stages. */
 public final class EngineAgent implements Agent, AutoCloseable {
     /** Bounds how long a backlog of batches delays the venue sockets. */
-    private static final int MAX_ENTRIES_PER_CYCLE = 1024;
+    private static final int MAX_ENTRIES_PER_CYCLE = 256;
 
     private static final int MAX_STANDBY_ENTRIES_PER_CYCLE = 8192;
 
@@ -59,6 +59,7 @@ public final class EngineAgent implements Agent, AutoCloseable {
         }
         cycleEntryCount = 0;
         applyCommittedBatches();
+        publishBacklog();
         // A standby that has no backlog reports no work, so that its thread does not spin.
         int workCount = servingEpoch != 0 || isCycleFull() ? cycleEntryCount : 0;
         outputRouter.publish();
@@ -71,7 +72,13 @@ public final class EngineAgent implements Agent, AutoCloseable {
         earlyPrefetch.pollHints();
         commitLatency.endCycle();
         pipeline.engineTasks.runNextTask();
-        return workCount + state.pollSnapshot();
+        int snapshotLength = state.pollSnapshot();
+        if (servingEpoch == 0 && snapshotLength > 0) {
+            // Another duty cycle follows at once, but no spin follows the snapshot's last step.
+            pipeline.committedBatches.wakeConsumer();
+            return workCount;
+        }
+        return workCount + snapshotLength;
     }
 
     @Override
@@ -109,6 +116,12 @@ public final class EngineAgent implements Agent, AutoCloseable {
             state.requestSnapshot();
         }
         updateServingEpoch();
+    }
+
+    private void publishBacklog() {
+        if (isCycleFull() != (pipeline.backlogStartTimeNs != Pipeline.NO_BACKLOG)) {
+            pipeline.backlogStartTimeNs = isCycleFull() ? clock.nanoTime() : Pipeline.NO_BACKLOG;
+        }
     }
 
     private boolean isCycleFull() {

@@ -13,7 +13,7 @@ final class StageState {
     final Pipeline pipeline;
     final StrategyChannel channel;
     final RequestJournal journal;
-    final int maxInFlightRequests;
+    final InFlightLimit inFlightLimit;
     final RoleAnnouncementEncoder announcementEncoder = new RoleAnnouncementEncoder();
 
     /** The strategies that hold an {@link ImagePermit}. */
@@ -28,10 +28,10 @@ final class StageState {
 
     private int logonSerial;
 
-    StageState(Pipeline pipeline, StrategyChannel channel, int maxInFlightRequests) {
+    StageState(Pipeline pipeline, StrategyChannel channel, InFlightLimit inFlightLimit) {
         this.pipeline = pipeline;
         this.channel = channel;
-        this.maxInFlightRequests = maxInFlightRequests;
+        this.inFlightLimit = inFlightLimit;
         journal = new RequestJournal(pipeline, channel.entries);
     }
 
@@ -48,6 +48,7 @@ final class StageState {
                 : new HistoryAccess(eventStore, pipeline.historyTasks, channel.wakeup);
         servingEpoch = history == null ? 0 : epoch;
         channel.entries.setEpoch(servingEpoch);
+
         return true;
     }
 

@@ -43,7 +43,7 @@ public final class StrategyAgent implements Agent, AutoCloseable {
         this.channel = channel;
         this.transport = transport;
         lastSendTimeNs = transport.clock().nanoTime();
-        stage = new StageState(pipeline, channel, maxInFlightRequests);
+        stage = new StageState(pipeline, channel, new InFlightLimit(maxInFlightRequests, lastSendTimeNs));
         timer = new IntervalTimer(TICK_INTERVAL_NS, transport.clock().nanoTime());
     }
 
@@ -53,11 +53,14 @@ public final class StrategyAgent implements Agent, AutoCloseable {
         int workCount = adoptConnection();
         if (stage.updateServingEpoch()) {
             sessions.forEach(StrategySession::onEpochChanged);
+            stage.inFlightLimit.onTakeover(transport.clock().nanoTime());
             workCount++;
         }
         workCount += receiveRequests();
         workCount += channel.notifications.poll(notificationHandler, CHUNK_LIMIT);
-        if (timer.pollTick(transport.clock().nanoTime())) {
+        long nowNs = transport.clock().nanoTime();
+        stage.inFlightLimit.adjustLimit(stage.pipeline.backlogStartTimeNs, nowNs);
+        if (timer.pollTick(nowNs)) {
             onTick();
         }
         return workCount + sendToSessions();

@@ -42,7 +42,7 @@ final class StrategyLogon {
 
     /** Returns false if this strategy must wait. Its later requests stay in the socket, in order. */
     boolean offerRequest(int type, DirectBuffer buffer, int offset) {
-        if (inFlightCount >= stage.maxInFlightRequests
+        if (inFlightCount >= stage.inFlightLimit.get()
                 || !outcomePrefetch.prepareLookup(RequestJournal.getClientOrderId(buffer, offset))) {
             return false;
         }

@@ -1,0 +1,50 @@
+package com.rakestone.gateway.strategy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rakestone.gateway.pipeline.Pipeline;
+import org.junit.jupiter.api.Test;
+
+class InFlightLimitTest {
+    private static final int MAX_LIMIT = 4096;
+
+    private final InFlightLimit limit = new InFlightLimit(MAX_LIMIT, 0);
+    private long nowNs;
+
+    @Test
+    void sustainedBacklogLowersLimitUntilItEnds() {
+        runIntervals(10, 0);
+        assertThat(limit.get()).isEqualTo(InFlightLimit.MIN_LIMIT);
+
+        runIntervals(20, Pipeline.NO_BACKLOG);
+        assertThat(limit.get()).isEqualTo(MAX_LIMIT);
+    }
+
+    @Test
+    void backlogShorterThanOneIntervalKeepsLimit() {
+        for (int index = 0; index < 10; index++) {
+            runIntervals(1, nowNs + 1);
+        }
+        assertThat(limit.get()).isEqualTo(MAX_LIMIT);
+    }
+
+    @Test
+    void limitGrowsDuringBacklogOfTakeover() {
+        limit.onTakeover(nowNs);
+        assertThat(limit.get()).isEqualTo(InFlightLimit.TAKEOVER_LIMIT);
+
+        runIntervals(30, 0);
+        assertThat(limit.get()).isEqualTo(MAX_LIMIT);
+
+        nowNs = InFlightLimit.TAKEOVER_DURATION_NS;
+        runIntervals(10, 0);
+        assertThat(limit.get()).isEqualTo(InFlightLimit.MIN_LIMIT);
+    }
+
+    private void runIntervals(int intervalCount, long backlogStartTimeNs) {
+        for (int index = 0; index < intervalCount; index++) {
+            nowNs += InFlightLimit.ADJUSTMENT_INTERVAL_NS;
+            limit.adjustLimit(backlogStartTimeNs, nowNs);
+        }
+    }
+}
