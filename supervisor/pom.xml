@@ -30,6 +30,7 @@
         <targetPath>com/rakestone/supervisor</targetPath>
         <includes>
           <include>*.jvm.options</include>
+          <include>*.glibc.tunables</include>
         </includes>
       </resource>
     </resources>

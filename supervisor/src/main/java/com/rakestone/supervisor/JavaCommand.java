@@ -38,7 +38,7 @@ public final class JavaCommand {
                 Objects.requireNonNull(JavaCommand.class.getResourceAsStream(resourceName), resourceName)) {
             return new String(resource.readAllBytes(), StandardCharsets.UTF_8)
                     .lines()
-                    .filter(line -> line.startsWith("-"))
+                    .filter(line -> !line.isBlank() && !line.startsWith("#"))
                     .toList();
         } catch (IOException cause) {
             throw new UncheckedIOException("cannot read " + resourceName, cause);

@@ -98,9 +98,12 @@ public final class LocalNode {
             command.add("--warm-up-first");
         }
         FileTrees.createDirectories(getLogFile().resolveSibling(""));
-        child = ChildProcess.start(new ProcessBuilder(command)
+        ProcessBuilder builder = new ProcessBuilder(command)
                 .redirectErrorStream(true)
-                .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile())));
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()));
+        builder.environment()
+                .putIfAbsent("GLIBC_TUNABLES", String.join(":", JavaCommand.readOptions("node.glibc.tunables")));
+        child = ChildProcess.start(builder);
         TextFiles.write(getPidFile(), getPid() + "\n");
     }
 
