@@ -57,6 +57,7 @@ def format_gateway_report(report: Report) -> str:
         f"lag_p99={report['send_lag_us']['p99']:.0f}",
         f"cores={report['gateway_cpu_cores']:.1f}",
         f"bytes={report['bytes_written_per_request']['gateways']:.0f}",
+        f"steal_ms_per_s={statistics.mean(report['host_steal_ms']):.0f}",
         f"epochs={report['epoch_changes']}",
         f"violations={sum(report['violation_counts'].values())}",
     ]

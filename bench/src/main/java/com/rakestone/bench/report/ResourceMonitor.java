@@ -3,6 +3,10 @@ package com.rakestone.bench.report;
 import com.rakestone.bench.cluster.BenchCluster;
 import com.rakestone.bench.cluster.GatewayNode;
 import com.rakestone.supervisor.LocalNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,10 +15,15 @@ import java.util.function.ToDoubleFunction;
 
 /** Samples the CPU time, memory and disk writes of every process of a run. One thread uses it. */
 public final class ResourceMonitor {
+    private static final int STEAL_FIELD_INDEX = 8;
+    private static final long MS_PER_CLOCK_TICK = 10;
+
     private final List<NodeUsage> gateways;
     private final Map<String, List<NodeUsage>> nodesByKind = new LinkedHashMap<>();
     private final long startTimeNs = System.nanoTime();
+    private final List<Long> stealMsSeries = new ArrayList<>();
     private long lastSampleTimeNs;
+    private long lastStealMs = readStealMs();
 
     public ResourceMonitor(BenchCluster cluster, List<ProcessHandle> strategyProcesses) {
         gateways = trackNodes(
@@ -29,6 +38,9 @@ public final class ResourceMonitor {
     public void addSamples() {
         nodesByKind.values().forEach(nodes -> nodes.forEach(NodeUsage::addSample));
         lastSampleTimeNs = System.nanoTime();
+        long stealMs = readStealMs();
+        stealMsSeries.add(stealMs - lastStealMs);
+        lastStealMs = stealMs;
     }
 
     ResourceReport createReport(long requestCount) {
@@ -44,7 +56,17 @@ public final class ResourceMonitor {
                         / elapsedNs),
                 sumByKind(node -> node.cpuTimeNs / elapsedNs),
                 sumByKind(node -> (double) node.writtenBytes / requestCount),
-                anonymousMib);
+                anonymousMib,
+                stealMsSeries);
+    }
+
+    private static long readStealMs() {
+        try {
+            return Long.parseLong(Files.readString(Path.of("/proc/stat")).split("\\s+", -1)[STEAL_FIELD_INDEX])
+                    * MS_PER_CLOCK_TICK;
+        } catch (IOException notLinux) {
+            return 0;
+        }
     }
 
     private Map<String, Double> sumByKind(ToDoubleFunction<NodeUsage> figure) {
