@@ -35,7 +35,14 @@ final class StrategyJoin {
     }
 
     JoinOutput joinRecords() {
-        records.forEachTraceRow(this::addRequest);
+        List<TraceRow> cancelAllRows = new ArrayList<>();
+        records.forEachTraceRow(row -> {
+            addRequest(row, Objects.requireNonNull(groupByVenue.get(row.venue)));
+            if (row.action == Action.CANCEL_ALL) {
+                cancelAllRows.add(new TraceRow().copyFrom(row));
+            }
+        });
+        cancelAllRows.forEach(this::addToOtherGroups);
         records.forEachEventRow(this::joinEvent);
         retries.matchAnswers();
         JoinOutput output = new JoinOutput();
@@ -56,8 +63,16 @@ final class StrategyJoin {
         return output;
     }
 
-    private void addRequest(TraceRow row) {
-        int groupId = Objects.requireNonNull(groupByVenue.get(row.venue));
+    /** A client sends a cancel-all to every group of its strategy, whether or not the trace has a row for each. */
+    private void addToOtherGroups(TraceRow cancelAll) {
+        for (int groupId : records.getGroupIds()) {
+            if (context.requests().findRequest(groupId, cancelAll.clientOrderId) == null) {
+                addRequest(cancelAll, groupId);
+            }
+        }
+    }
+
+    private void addRequest(TraceRow row, int groupId) {
         Request request = new Request(row, groupId, context.run().metadata.toIntendedTimeNs(row));
         requests.add(request);
         Request original = context.requests().findRequest(groupId, row.clientOrderId);

@@ -106,6 +106,20 @@ class NoLossTest {
         assertThat(history.checkHistory().violations()).isEmpty();
     }
 
+    @Test
+    void cancelAllNeedsAnOutcomeFromEveryGroup() {
+        history.usePerVenueLayout();
+        history.metadata.groupByVenue(Map.of("ALPHA", 1, "BRAVO", 2));
+        history.receiveDenial(history.sendNew(1, "BRAVO", Side.BUY, 100), Reason.HALTED);
+        TraceRow cancelAll = history.receiveAck(history.sendNew(2));
+        cancelAll.action = Action.CANCEL_ALL;
+        assertThat(history.getFailedChecks()).containsExactly(Check.UNANSWERED);
+
+        history.groupRouter = request -> 2;
+        history.receiveAck(cancelAll);
+        assertThat(history.checkHistory().violations()).isEmpty();
+    }
+
     static List<Consumer<VenueRow>> getArrivalMutations() {
         return List.of(
                 row -> row.quantity++,
