@@ -143,6 +143,17 @@ groups:
           summary: "An account of group {{ $labels.group }} uses over 90% of its gross notional limit."
           runbook: docs/runbooks.md#rakestonenotionalnearlimit
 
+      - alert: RakestoneFirmNotionalNearLimit
+        expr: >
+          max by (job) (sum by (job, pseudonym) (
+            max by (job, group, pseudonym) (rakestone_shared_limit_use_ratio{limit="gross_notional"})
+          )) > 0.9
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "Over all its groups, an account uses over 90% of its gross notional limit."
+          runbook: docs/runbooks.md#rakestonefirmnotionalnearlimit
+
       - alert: RakestoneLimitCutPending
         expr: min by (job, group) (rakestone_allocation_pending_cuts) > 0
         for: 10s

@@ -246,6 +246,23 @@ tests:
         expr: *firing
         exp_samples: [{ labels: '{alertname="RakestoneNotionalNearLimit"}', value: 1 }]
 
+  - name: the use of a shared limit is summed over groups, but not over replicas or accounts
+    interval: 5s
+    input_series:
+      - series: rakestone_shared_limit_use_ratio{group="1", replica="0", pseudonym="a1", limit="gross_notional"}
+        values: 0.5x40
+      - series: rakestone_shared_limit_use_ratio{group="1", replica="1", pseudonym="a1", limit="gross_notional"}
+        values: 0.5x40
+      - series: rakestone_shared_limit_use_ratio{group="2", replica="0", pseudonym="a1", limit="gross_notional"}
+        values: 0.3x20 0.45x20
+      - series: rakestone_shared_limit_use_ratio{group="2", replica="0", pseudonym="b2", limit="gross_notional"}
+        values: 0.6x40
+    promql_expr_test:
+      - { eval_time: 90s, exp_samples: [], expr: *firing }
+      - eval_time: 3m
+        expr: *firing
+        exp_samples: [{ labels: '{alertname="RakestoneFirmNotionalNearLimit"}', value: 1 }]
+
   - name: a halt fires at once
     interval: 5s
     input_series:

@@ -1,8 +1,13 @@
 package com.rakestone.cli;
 
 import com.rakestone.config.ClusterBuilder;
+import com.rakestone.config.KeyDirectory;
 import com.rakestone.config.TextFiles;
 import com.rakestone.supervisor.LocalCluster;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -30,6 +35,9 @@ abstract class ClusterTestBase {
             "capacities.max_replace_aliases=10000",
             "capacities.max_positions=50000",
             "capacities.max_orders_per_second=200000");
+
+    private final HttpClient httpClient =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
     Path directory;
     LocalCluster cluster;
@@ -86,5 +94,20 @@ abstract class ClusterTestBase {
     Path writeFile(String name, String text) {
         TextFiles.write(directory.resolve(name), text);
         return directory.resolve(name);
+    }
+
+    HttpResponse<String> sendGet(String url, String... headers) {
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url)).timeout(TIMEOUT);
+        if (headers.length > 0) {
+            request.headers(headers);
+        }
+        return httpClient
+                .sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
+                .join();
+    }
+
+    String readKey(String name) {
+        return TextFiles.read(new KeyDirectory(cluster.getConfiguration()).getAdminKeyFile(name))
+                .strip();
     }
 }

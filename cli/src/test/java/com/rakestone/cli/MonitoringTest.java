@@ -4,12 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.rakestone.config.ClusterBuilder;
-import com.rakestone.config.KeyDirectory;
 import com.rakestone.config.Layout;
 import com.rakestone.config.TextFiles;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.List;
@@ -25,9 +21,6 @@ import org.junit.jupiter.api.TestMethodOrder;
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class MonitoringTest extends ClusterTestBase {
     private static final String MARKUP = "<img src=x onerror=document.body.remove()>";
-
-    private final HttpClient httpClient =
-            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
     @Override
     ClusterBuilder configureCluster(ClusterBuilder builder) {
@@ -72,7 +65,8 @@ class MonitoringTest extends ClusterTestBase {
 
         assertThat(findMatches(
                         "rakestone_\\w+", sendGet(getPrimaryUrl() + "/metrics").body()))
-                .containsAll(findMatches("rakestone_\\w+", rules));
+                // PerVenueCommandsTest checks the metric that only its layout exports.
+                .containsAll(findMatches("rakestone_(?!shared_limit_use_ratio)\\w+", rules));
         assertThat(findMatches("(?<=# )Rakestone\\w+", TextFiles.read(Path.of("../docs/runbooks.md"))))
                 .containsExactlyInAnyOrderElementsOf(findMatches("(?<=alert: )\\w+", rules));
     }
@@ -159,21 +153,6 @@ class MonitoringTest extends ClusterTestBase {
         browser.awaitText(".group-2 .limits", "ACCOUNT2");
         browser.awaitText(".group-1 .halts", "ACCOUNT3-desk\\s+" + Pattern.quote(MARKUP));
         assertThat(browser.evaluateScript("document.images.length")).isEqualTo("0");
-    }
-
-    private HttpResponse<String> sendGet(String url, String... headers) {
-        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url)).timeout(TIMEOUT);
-        if (headers.length > 0) {
-            request.headers(headers);
-        }
-        return httpClient
-                .sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
-                .join();
-    }
-
-    private String readKey(String name) {
-        return TextFiles.read(new KeyDirectory(cluster.getConfiguration()).getAdminKeyFile(name))
-                .strip();
     }
 
     private String getPrimaryUrl() {

@@ -1,13 +1,17 @@
 package com.rakestone.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.rakestone.config.ClusterBuilder;
 import com.rakestone.config.Layout;
+import com.rakestone.config.TextFiles;
+import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
-/** Admin commands in the per-venue layout, in which group 1 serves ALPHA and is the home group. */
+/** Admin commands, monitoring and audit in the per-venue layout, in which group 1 serves ALPHA and is the home group. */
 class PerVenueCommandsTest extends ClusterTestBase {
     private static final String SUBMIT = "order submit --strategy 1 --symbol SYM2 --side BUY --price 95 --wait 30";
 
@@ -17,21 +21,72 @@ class PerVenueCommandsTest extends ClusterTestBase {
         return builder.layout(Layout.PER_VENUE).addOverrides(List.of("capacities.max_allocation_wait_ms=8000"));
     }
 
-    @Test
-    void limitsAndExposureAreFirmWide() {
-        run("limits set --account ACCOUNT1 --max-long-position 400")
+    /** Each group then uses 47.5% of the gross notional limit. */
+    @BeforeAll
+    void tradeAtBothVenues() {
+        run("limits set --account ACCOUNT1 --max-long-position 400 --max-gross-notional 70000")
                 .expectDone()
                 .expectOutput("limit_state: CONFIRMED");
         run("positions load", writeFile("positions.csv", "account,symbol,position\nACCOUNT1,SYM2,50\n"))
                 .expectDone();
 
-        run(SUBMIT + " --venue BRAVO --quantity 350").expectDone().expectOutput("ACKED", "group=2");
-        run(SUBMIT + " --venue ALPHA --quantity 1").expectRefusal("POSITION_LIMIT limit=400 used=400 requested=1");
+        run(SUBMIT + " --venue BRAVO --id 1 --quantity 350").expectDone().expectOutput("ACKED", "group=2");
+        run(SUBMIT + " --venue ALPHA --id 1 --quantity 1")
+                .expectRefusal("POSITION_LIMIT limit=400 used=400 requested=1");
 
+        run(SUBMIT.replace("SYM2", "SYM3") + " --venue ALPHA --id 2 --quantity 350")
+                .expectDone();
+    }
+
+    @Test
+    void exposureIsFirmWide() {
         CommandRun exposure = run("exposure --account ACCOUNT1 --json").expectDone();
-        assertThat(exposure.getJson("/positions").size()).isEqualTo(1);
-        assertThat(exposure.getJson("/positions/0/position").asLong()).isEqualTo(50);
-        assertThat(exposure.getJson("/positions/0/long_headroom").asLong()).isZero();
+        assertThat(exposure.getJson("/positions").findValuesAsString("symbol")).containsExactly("SYM3", "SYM2");
+        assertThat(exposure.getJson("/positions/1/position").asLong()).isEqualTo(50);
+        assertThat(exposure.getJson("/positions/1/long_headroom").asLong()).isZero();
         assertThat(exposure.getJson("/allocations/0/home_group").asInt()).isEqualTo(1);
+    }
+
+    @Test
+    void groupsExportAnAccountsUseUnderOnePseudonym() {
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(findUsedSeries(1)).hasSize(1).isEqualTo(findUsedSeries(2)));
+        assertThat(sendGet(getUrl(1) + "/metrics").body()).doesNotContain("ACCOUNT1");
+    }
+
+    @Test
+    void pageShowsFirmWideLimitUse() {
+        try (Browser browser = new Browser()) {
+            browser.openPage(getUrl(1));
+            browser.awaitText(".group-2 .limits", "Enter the view key");
+            browser.submitText("#key-input", readKey("view"));
+            browser.awaitText(".group-2 .limits", "ACCOUNT1\\s.*95.0%.*summed over 2 of 2 groups");
+        }
+    }
+
+    @Test
+    void auditCoversEveryGroup() {
+        run("reconcile").expectDone().expectOutput("break_count: 0", "ALPHA", "BRAVO");
+        run("order explain --strategy 1 --id 1")
+                .expectDone()
+                .expectOutput("POSITION_LIMIT", "limit 400, used 400, requested 1", "ACCEPTED");
+
+        Path export = directory.resolve("audit.csv");
+        run("audit export", "--output=" + export).expectDone();
+        assertThat(TextFiles.read(export))
+                .containsSubsequence("LOAD_POSITIONS", "POSITION_LIMIT", "LOAD_POSITIONS", "ACCEPTED");
+    }
+
+    private List<String> findUsedSeries(int groupId) {
+        return sendGet(getUrl(groupId) + "/metrics")
+                .body()
+                .lines()
+                .filter(line -> line.startsWith("rakestone_shared_limit_use_ratio") && line.endsWith(" 0.475"))
+                .map(line -> line.replace("group=\"" + groupId + "\"", ""))
+                .toList();
+    }
+
+    private String getUrl(int groupId) {
+        return cluster.getConfiguration().getGroup(groupId).getReplica(0).getPageUrl();
     }
 }

@@ -151,6 +151,7 @@ public final class Gateway implements AutoCloseable {
                 identity.replicaId(),
                 () -> statusCollector.collectSample(commitLatency),
                 authorizer::isViewKey,
+                identity.secret()::derivePseudonym,
                 sampleTimeout);
     }
 

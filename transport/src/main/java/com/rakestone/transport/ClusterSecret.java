@@ -47,4 +47,9 @@ public final class ClusterSecret {
         String label = principal.role() + ":" + principal.id() + ":" + principal.keyGeneration();
         return new Credential(clusterId, principal, secret.derive(label.getBytes(US_ASCII)));
     }
+
+    /** Returns an alias of {@code name} that is equal on every gateway, and that only a holder of the secret can compute. */
+    public String derivePseudonym(String name) {
+        return HexFormat.of().formatHex(secret.computeMac(("pseudonym:" + name).getBytes(US_ASCII)), 0, Long.BYTES);
+    }
 }

@@ -19,12 +19,13 @@ import java.util.stream.Stream;
 final class MetricsExporter {
     private final PrometheusRegistry jvmRegistry = new PrometheusRegistry();
     private final PrometheusTextFormatWriter writer = PrometheusTextFormatWriter.create();
-    private final int groupId;
+    private final MonitoringOptions options;
     private final Labels commonLabels;
 
-    MetricsExporter(int groupId, int replicaId) {
-        this.groupId = groupId;
-        commonLabels = Labels.of("group", Integer.toString(groupId), "replica", Integer.toString(replicaId));
+    MetricsExporter(MonitoringOptions options) {
+        this.options = options;
+        commonLabels = Labels.of(
+                "group", Integer.toString(options.groupId()), "replica", Integer.toString(options.replicaId()));
         // JvmThreadsMetrics is omitted: its deadlock detection stops every thread at a safepoint.
         JvmGarbageCollectorMetrics.builder().register(jvmRegistry);
         JvmMemoryMetrics.builder().register(jvmRegistry);
@@ -35,7 +36,7 @@ final class MetricsExporter {
     Response exportMetrics(Sample sample) {
         MetricSet metrics = new MetricSet(commonLabels);
         ReplicationMetrics.addMetrics(metrics, sample);
-        TradingMetrics.addMetrics(metrics, sample, groupId);
+        TradingMetrics.addMetrics(metrics, sample, options.groupId(), options.pseudonymizer());
         MetricSnapshots snapshots =
                 new MetricSnapshots(Stream.concat(metrics.buildSnapshots(), jvmRegistry.scrape().stream())
                         .toList());

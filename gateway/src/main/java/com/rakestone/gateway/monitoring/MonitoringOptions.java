@@ -7,11 +7,13 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /**
  * What one replica's {@link MonitoringServer} serves.
  *
  * @param isViewKey whether a text is an unrevoked view key; called on HTTP threads
+ * @param pseudonymizer replaces an account name in a metric label
  * @param sampleTimeout how long the stages may take to answer before the replica counts as not live
  */
 public record MonitoringOptions(
@@ -20,6 +22,7 @@ public record MonitoringOptions(
         int replicaId,
         Supplier<CompletableFuture<Sample>> sampleCollector,
         Predicate<String> isViewKey,
+        UnaryOperator<String> pseudonymizer,
         Duration sampleTimeout) {
 
     InetSocketAddress resolveBindAddress() {

@@ -52,7 +52,7 @@ record ReplicaView(
 
     record HaltView(HaltScope scope, boolean isKill) {}
 
-    /** {@code limitUses} holds the accounts that are closest to a limit. */
+    /** {@code limitUses} holds the accounts that are closest to a limit, or all if the page must sum them over groups. */
     record Restricted(
             String detail,
             List<String> reasons,
@@ -103,7 +103,7 @@ record ReplicaView(
                 sample.exposures().stream()
                         .map(LimitUse::fromExposure)
                         .sorted(LimitUse.HIGHEST_FIRST)
-                        .limit(MAX_ACCOUNT_COUNT)
+                        .limit(sample.hasSharedAccounts() ? Long.MAX_VALUE : MAX_ACCOUNT_COUNT)
                         .toList());
     }
 

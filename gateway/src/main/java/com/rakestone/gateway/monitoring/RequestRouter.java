@@ -32,7 +32,7 @@ final class RequestRouter implements HttpHandler {
         samples = new SampleCache(options.sampleCollector(), System::nanoTime, options.sampleTimeout());
         cluster = ClusterView.fromConfiguration(options.configuration());
         browserPolicy = new BrowserPolicy(cluster);
-        metricsExporter = new MetricsExporter(options.groupId(), options.replicaId());
+        metricsExporter = new MetricsExporter(options);
     }
 
     @Override

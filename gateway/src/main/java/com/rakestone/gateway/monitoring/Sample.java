@@ -22,4 +22,8 @@ public record Sample(
     GroupStatus evaluateGroup(int groupId) {
         return GroupStatus.evaluate(groupId, List.of(status));
     }
+
+    boolean hasSharedAccounts() {
+        return !getEngine().allocations().peers().isEmpty();
+    }
 }

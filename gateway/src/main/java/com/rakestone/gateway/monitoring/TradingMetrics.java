@@ -12,12 +12,13 @@ import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /** The metrics of orders, venue sessions and risk controls. A scrape needs no key, so none names an account. */
 final class TradingMetrics {
     private TradingMetrics() {}
 
-    static void addMetrics(MetricSet metrics, Sample sample, int groupId) {
+    static void addMetrics(MetricSet metrics, Sample sample, int groupId, UnaryOperator<String> pseudonymizer) {
         EngineSummary engine = sample.getEngine();
         metrics.addGauge("trading", "1 on a primary that admits new orders.")
                 .addFlag(sample.evaluateGroup(groupId).state() != TradingState.NOT_TRADING);
@@ -30,8 +31,10 @@ final class TradingMetrics {
         addSessions(metrics, engine.sessions());
         addControls(metrics, engine);
         addAllocations(metrics, engine.allocations());
-        addLimitUse(
-                metrics, sample.exposures().stream().map(LimitUse::fromExposure).toList());
+        List<LimitUse> uses =
+                sample.exposures().stream().map(LimitUse::fromExposure).toList();
+        addLimitUse(metrics, uses);
+        addSharedLimitUse(metrics, sample.hasSharedAccounts() ? uses : List.of(), pseudonymizer);
     }
 
     private static void addCounters(MetricSet metrics, EngineSummary.Counters counters) {
@@ -107,6 +110,16 @@ final class TradingMetrics {
                 "limit_use_max_ratio", "The highest use of a limit among the accounts; 1 at the limit.");
         ratio.addValue(uses.stream().mapToDouble(LimitUse::notionalRatio).max().orElse(0), "limit", "gross_notional");
         ratio.addValue(uses.stream().mapToDouble(LimitUse::rateRatio).max().orElse(0), "limit", "order_rate");
+    }
+
+    /** Only a sum over the groups gives the firm-wide use, so each account needs a series of its own. */
+    private static void addSharedLimitUse(MetricSet metrics, List<LimitUse> uses, UnaryOperator<String> pseudonymizer) {
+        Family ratio = metrics.addGauge("shared_limit_use_ratio", "This group's use of an account's firm-wide limit.");
+        for (LimitUse use : uses) {
+            String pseudonym = pseudonymizer.apply(use.exposure().account());
+            ratio.addValue(use.notionalRatio(), "limit", "gross_notional", "pseudonym", pseudonym);
+            ratio.addValue(use.rateRatio(), "limit", "order_rate", "pseudonym", pseudonym);
+        }
     }
 
     private static String[] createSessionLabels(int sessionId, String venue) {

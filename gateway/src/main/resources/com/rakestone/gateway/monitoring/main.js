@@ -19,11 +19,12 @@ let isRenderScheduled = false;
 const awaitDelay = (delayMs) => new Promise((resolve) => setTimeout(resolve, delayMs));
 
 function renderPage() {
-  const states = new Set([...groups.values()].map((group) => group.getState()));
+  const allGroups = [...groups.values()];
+  const states = new Set(allGroups.map((group) => group.getState()));
   const state = states.size === 1 ? [...states][0] : "DEGRADED";
   document.title = `${state} · Rakestone`;
   document.getElementById("cluster-state").replaceChildren(createBadge(state));
-  const articles = [...groups.values()].map((group) => renderGroup(group, performance.now()));
+  const articles = allGroups.map((group) => renderGroup(group, allGroups, performance.now()));
   document.getElementById("groups").replaceChildren(...articles);
 }
 

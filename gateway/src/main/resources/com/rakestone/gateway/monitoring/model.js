@@ -2,6 +2,7 @@
 
 export const HISTORY_DURATION_MS = 120_000;
 const MAX_TAKEOVER_COUNT = 6;
+const MAX_ACCOUNT_COUNT = 10;
 
 const sumValues = (values) => values.reduce((sum, value) => sum + value, 0);
 
@@ -53,6 +54,32 @@ function listPublicReasons({ engine }) {
     engine.allocations.peers.some((peer) => peer.has_pending_cut) && "a limit cut is PENDING",
     ...engine.alarms.map((kind) => `alarm ${kind}`),
   ].filter(Boolean);
+}
+
+function sumLimitUses(uses) {
+  const sumField = (getValue) => sumValues(uses.map(getValue));
+  return {
+    exposure: {
+      ...uses[0].exposure,
+      working_notional: sumField((use) => use.exposure.working_notional),
+      filled_notional: sumField((use) => use.exposure.filled_notional),
+      is_over_limit: uses.some((use) => use.exposure.is_over_limit),
+    },
+    notional_ratio: sumField((use) => use.notional_ratio),
+    rate_ratio: sumField((use) => use.rate_ratio),
+  };
+}
+
+/** Sums each account's use over `groups`, and returns the accounts that are closest to a limit. */
+export function computeFirmLimitUses(groups) {
+  const usesByAccount = new Map();
+  for (const use of groups.flatMap((group) => group.findLatestView()?.restricted?.limit_uses ?? [])) {
+    usesByAccount.set(use.exposure.account, [...(usesByAccount.get(use.exposure.account) ?? []), use]);
+  }
+  const getRatio = (use) => Math.max(use.notional_ratio, use.rate_ratio);
+  const compareUses = (first, second) =>
+    second.exposure.is_over_limit - first.exposure.is_over_limit || getRatio(second) - getRatio(first);
+  return [...usesByAccount.values()].map(sumLimitUses).sort(compareUses).slice(0, MAX_ACCOUNT_COUNT);
 }
 
 export class Group {

@@ -13,6 +13,7 @@ import {
   formatGibibytes,
   formatInteger,
 } from "./elements.js";
+import { computeFirmLimitUses } from "./model.js";
 
 const NOTIONAL_SCALE = 10_000;
 const WARNING_RATIO = 0.8;
@@ -78,13 +79,17 @@ function createMeter(ratio) {
   return createElement("span", "meter", bar, `${(100 * ratio).toFixed(1)}%`);
 }
 
-function createLimitTable(view) {
+function createLimitTable(view, allGroups) {
   const restricted = view?.restricted;
   if (!restricted) {
     return [createNote(view ? "Enter the view key to see accounts." : NO_VALUE)];
   }
   const formatNotional = (amount) => (amount < 0 ? NO_VALUE : formatCompact(amount / NOTIONAL_SCALE));
-  const rows = restricted.limit_uses.map(({ exposure, notional_ratio, rate_ratio }) => [
+  const isShared = view.engine.allocations.peers.length > 0;
+  const groupCount = allGroups.filter((group) => group.findLatestView()?.restricted).length;
+  const scope = isShared ? `, summed over ${groupCount} of ${allGroups.length} groups` : "";
+  const uses = isShared ? computeFirmLimitUses(allGroups) : restricted.limit_uses;
+  const rows = uses.map(({ exposure, notional_ratio, rate_ratio }) => [
     createElement("span", "", exposure.account, " ", exposure.is_over_limit ? createBadge("OVER") : ""),
     formatNotional(exposure.working_notional),
     formatNotional(exposure.filled_notional),
@@ -94,7 +99,7 @@ function createLimitTable(view) {
   ]);
   return [
     createTable(["Account", "#Working", "#Filled", "#Limit", "Gross notional", "Order rate"], rows),
-    createNote(`The ${rows.length} of ${restricted.account_count} accounts that are closest to a limit.`),
+    createNote(`The ${rows.length} of ${restricted.account_count} accounts that are closest to a limit${scope}.`),
   ];
 }
 
@@ -154,7 +159,7 @@ function createReasonList(reasons) {
   return createElement("ul", "reasons", ...lines.map((line) => createElement("li", "", line)));
 }
 
-export function renderGroup(group, nowMs) {
+export function renderGroup(group, allGroups, nowMs) {
   const view = group.findLatestView();
   const rateLabels = { ackedRate: "acked", deniedRate: "denied", fillRate: "fills" };
   const latencyLabels = { medianUs: "p50", p99Us: "p99" };
@@ -168,7 +173,7 @@ export function renderGroup(group, nowMs) {
     createPanel("latency", "Commit latency", ...createChart(group.points, latencyLabels, formatDuration, nowMs)),
     createPanel("replicas", "Replicas", createReplicaTable(group)),
     createPanel("sessions", "Venue sessions", createSessionTable(group)),
-    createPanel("limits", "Limit use", ...createLimitTable(view)),
+    createPanel("limits", "Limit use", ...createLimitTable(view, allGroups)),
     createPanel("halts", "Halts", createHaltTable(view)),
     createPanel("takeovers", "Recent takeovers", createTakeoverTable(group.takeovers)),
   );
