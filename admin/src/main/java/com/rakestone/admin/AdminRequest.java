@@ -34,7 +34,8 @@ public sealed interface AdminRequest {
                 Command.SetLimits.class,
                 Command.ApplyLimits.class,
                 Command.ApplySymbols.class,
-                Command.LoadPositions.class);
+                Command.LoadPositions.class,
+                Command.PackedFile.class);
 
         @Override
         public AdminRole getRequiredRole() {

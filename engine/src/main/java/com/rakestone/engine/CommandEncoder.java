@@ -11,16 +11,28 @@ import com.rakestone.protocol.sbe.CommandEntryEncoder;
 import com.rakestone.protocol.sbe.CommandType;
 import com.rakestone.protocol.sbe.HaltScope;
 import com.rakestone.protocol.sbe.Role;
+import com.rakestone.protocol.sbe.StageBeginEntryEncoder;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Turns a {@link Command} into journal entries. */
 public final class CommandEncoder {
+    private static final Set<CommandType> FILE_TYPES = EnumSet.of(
+            CommandType.APPLY_SYMBOLS,
+            CommandType.APPLY_LIMITS,
+            CommandType.QUERY_LIMIT_CHANGES,
+            CommandType.LOAD_POSITIONS);
+
     private final StagedRows rows = new StagedRows();
     private final CommandEntryEncoder entry = new CommandEntryEncoder()
             .wrap(new UnsafeBuffer(new byte[StagedRows.MAX_FRAME_LENGTH]), 0)
             .scope(HaltScope.NULL_VAL)
             .role(Role.NULL_VAL);
+
+    private int rowCount;
 
     private CommandEncoder() {}
 
@@ -32,17 +44,54 @@ public final class CommandEncoder {
      * @throws IllegalArgumentException if a name, ID or text does not fit its field, or a row is repeated
      */
     public static List<byte[]> encodeFrames(long commandId, String author, String reason, Command command) {
+        return streamFrames(commandId, author, reason, command).toList();
+    }
+
+    /** Converts a command with a file's rows to a {@link Command.PackedFile}. Returns any other command unchanged. */
+    public static Command packFile(Command command) {
+        CommandEncoder encoder = new CommandEncoder();
+        CommandType type = encoder.encodeArguments(command);
+        return FILE_TYPES.contains(type)
+                ? new Command.PackedFile(
+                        type, encoder.rows.getRowCount(), PackedFrames.packFrames(encoder.rows.listFrames(type)))
+                : command;
+    }
+
+    /** As {@link #encodeFrames}, and unpacks each frame of a packed file only when it is consumed. */
+    public static Stream<byte[]> streamFrames(long commandId, String author, String reason, Command command) {
         requireLength("author", author, Attribution.MAX_AUTHOR_BYTES);
         requireLength("reason", reason, Attribution.MAX_REASON_BYTES);
         CommandEncoder encoder = new CommandEncoder();
-        CommandType type = encoder.encodeArguments(command);
-        encoder.entry
+        Stream<byte[]> rowFrames =
+                command instanceof Command.PackedFile file ? encoder.unpackFile(file) : encoder.encodeRows(command);
+        byte[] commandFrame = StagedRows.toFrame(encoder.entry
                 .commandId(commandId)
-                .rowCount(encoder.rows.getRowCount())
-                .type(type)
+                .rowCount(encoder.rowCount)
                 .author(author)
-                .reason(reason);
-        return encoder.rows.completeFrames(commandId, type == CommandType.QUERY_LIMIT_CHANGES, encoder.entry);
+                .reason(reason));
+        if (encoder.rowCount == 0) {
+            return Stream.of(commandFrame);
+        }
+        byte[] beginFrame = StagedRows.toFrame(new StageBeginEntryEncoder()
+                .wrap(new UnsafeBuffer(new byte[StageBeginEntryEncoder.BLOCK_LENGTH]), 0)
+                .commandId(commandId));
+        return Stream.concat(Stream.of(beginFrame), Stream.concat(rowFrames, Stream.of(commandFrame)));
+    }
+
+    private Stream<byte[]> unpackFile(Command.PackedFile file) {
+        if (!FILE_TYPES.contains(file.type())) {
+            throw new IllegalArgumentException("type " + file.type() + " is not one of " + FILE_TYPES);
+        }
+        entry.type(file.type());
+        rowCount = file.rowCount();
+        return PackedFrames.unpackFrames(file.frames());
+    }
+
+    private Stream<byte[]> encodeRows(Command command) {
+        CommandType type = encodeArguments(command);
+        entry.type(type);
+        rowCount = rows.getRowCount();
+        return rows.listFrames(type).stream();
     }
 
     private CommandType encodeArguments(Command command) {

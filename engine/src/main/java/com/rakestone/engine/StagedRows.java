@@ -3,13 +3,13 @@ package com.rakestone.engine;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.Topology;
+import com.rakestone.engine.state.StagingTable;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.NameTable;
 import com.rakestone.protocol.Names;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.reference.SymbolDefinition;
-import com.rakestone.protocol.sbe.CommandEntryEncoder;
-import com.rakestone.protocol.sbe.StageBeginEntryEncoder;
+import com.rakestone.protocol.sbe.CommandType;
 import com.rakestone.protocol.sbe.StagePrepareEntryEncoder;
 import com.rakestone.protocol.sbe.StagedAccountGroupEncoder;
 import com.rakestone.protocol.sbe.StagedLimitsEncoder;
@@ -23,6 +23,7 @@ import com.rakestone.protocol.sbe.StagedSymbolEncoder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.agrona.collections.Hashing;
 import org.agrona.collections.LongHashSet;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -47,18 +48,13 @@ final class StagedRows {
         return frames.size();
     }
 
-    /** Returns the entries that stage and prepare the rows, if there are any, and then {@code commandEntry}. */
-    List<byte[]> completeFrames(long commandId, boolean isDryRun, CommandEntryEncoder commandEntry) {
-        if (!frames.isEmpty()) {
-            frames.add(0, toFrame(new StageBeginEntryEncoder().wrap(buffer, 0).commandId(commandId)));
-        }
-        if (!isDryRun) {
-            byte[] prepareFrame =
-                    toFrame(new StagePrepareEntryEncoder().wrap(buffer, 0).rowCount(ROWS_PER_PREPARE_ENTRY));
-            frames.addAll(Collections.nCopies(fileRowKeys.size() / ROWS_PER_PREPARE_ENTRY, prepareFrame));
-        }
-        frames.add(toFrame(commandEntry));
-        return frames;
+    /** Returns the entries of the rows and, unless {@code type} is a dry run, those that prepare them. */
+    List<byte[]> listFrames(CommandType type) {
+        int prepareCount = type == CommandType.QUERY_LIMIT_CHANGES ? 0 : fileRowKeys.size() / ROWS_PER_PREPARE_ENTRY;
+        byte[] prepareFrame =
+                toFrame(new StagePrepareEntryEncoder().wrap(buffer, 0).rowCount(ROWS_PER_PREPARE_ENTRY));
+        return Stream.concat(frames.stream(), Collections.nCopies(prepareCount, prepareFrame).stream())
+                .toList();
     }
 
     void stageTopology(Topology topology) {
@@ -165,6 +161,10 @@ final class StagedRows {
     }
 
     private void stageRow(MessageEncoderFlyweight row) {
+        if (frames.size() == StagingTable.MAX_ROW_COUNT) {
+            throw new IllegalArgumentException(
+                    "a command can have at most " + StagingTable.MAX_ROW_COUNT + " rows in a group");
+        }
         frames.add(toFrame(row));
     }
 

@@ -5,6 +5,7 @@ import static com.rakestone.engine.EventAssertions.assertDenied;
 import static com.rakestone.engine.EventAssertions.assertEvents;
 import static com.rakestone.engine.TestOrder.buy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.rakestone.engine.api.Attribution;
 import com.rakestone.engine.api.Capacities;
@@ -18,8 +19,10 @@ import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.LimitTable;
+import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.reference.SymbolLimits;
+import com.rakestone.protocol.sbe.CommandType;
 import com.rakestone.protocol.sbe.Reason;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -170,6 +173,27 @@ class CommandTest {
         assertThat(fixture.sendCommand(new Command.SetLimits(LimitValues.of("MIAN", "*", type -> 1)))
                         .detail())
                 .isEqualTo("unknown account 'MIAN'");
+    }
+
+    @Test
+    void packedFileCarriesNoOtherCommand() {
+        String frames = PackedFrames.packFrames(CommandEncoder.encodeFrames(8, "ana", "", new Command.CloseDay()));
+        for (String text : List.of(frames, "AAAA")) {
+            assertThat(fixture.sendCommand(new Command.PackedFile(CommandType.APPLY_LIMITS, 1, text))
+                            .detail())
+                    .isEqualTo("0 of 1 rows are staged");
+        }
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> fixture.sendCommand(new Command.PackedFile(CommandType.CLOSE_DAY, 0, "")));
+        assertAcked(fixture.submitOrder(buy(1, 10, 20)));
+    }
+
+    @Test
+    void repeatedRowIsNotEncoded() {
+        OpeningPosition row = new OpeningPosition("MAIN", "XYZ", 1);
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> fixture.sendCommand(new Command.LoadPositions(List.of(row, row))))
+                .withMessage("account 'MAIN', symbol 'XYZ': duplicate row");
     }
 
     @Test

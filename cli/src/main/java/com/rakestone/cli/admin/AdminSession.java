@@ -13,6 +13,7 @@ import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.GroupConfiguration;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.Routes;
+import com.rakestone.engine.CommandEncoder;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import java.nio.file.Path;
@@ -39,7 +40,7 @@ public record AdminSession(ClusterConfiguration configuration, AdminClient clien
         for (GroupConfiguration group : configuration.groups()) {
             GroupCommands commands = new GroupCommands(configuration, group.id());
             if (commands.servesTarget(target)) {
-                requests.put(group.id(), new AdminRequest.Execute(origin, commandFactory.apply(commands)));
+                requests.put(group.id(), new AdminRequest.Execute(origin, packFile(commandFactory.apply(commands))));
             }
         }
         if (requests.isEmpty()) {
@@ -81,5 +82,13 @@ public record AdminSession(ClusterConfiguration configuration, AdminClient clien
                 .ifPresent(account -> {
                     throw new InvalidInputException(file + ": no session routes account '" + account + "'");
                 });
+    }
+
+    private static Command packFile(Command command) {
+        try {
+            return CommandEncoder.packFile(command);
+        } catch (IllegalArgumentException cause) {
+            throw new InvalidInputException(String.valueOf(cause.getMessage()));
+        }
     }
 }

@@ -3,6 +3,7 @@ package com.rakestone.engine.api;
 import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.reference.SymbolDefinition;
+import com.rakestone.protocol.sbe.CommandType;
 import com.rakestone.protocol.sbe.Role;
 import java.util.List;
 
@@ -28,6 +29,14 @@ public sealed interface Command {
 
     /** Sets these opening positions and keeps the others. The day's fills stay booked on top of them. */
     record LoadPositions(List<OpeningPosition> positions) implements Command {}
+
+    /**
+     * A command with symbols, limits or positions, whose entries the client has encoded. A gateway journals them as it
+     * reads them, without holding an object for each row.
+     *
+     * @param frames the frames of the rows and of their preparation, compressed with zlib, in Base64
+     */
+    record PackedFile(CommandType type, int rowCount, String frames) implements Command {}
 
     /** Denies new orders and replaces. */
     record Halt(HaltTarget target) implements Command {}

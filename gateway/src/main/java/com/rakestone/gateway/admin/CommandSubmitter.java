@@ -9,6 +9,7 @@ import com.rakestone.transport.IntervalTimer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -36,7 +37,18 @@ final class CommandSubmitter {
     private long epoch;
     private int remainingBurstCount = STAGED_ENTRIES_PER_BURST;
 
-    private record Submission(long commandId, Queue<byte[]> unsentFrames, CompletableFuture<AdminReply> reply) {}
+    private static final class Submission {
+        final long commandId;
+        final Iterator<byte[]> laterFrames;
+        final CompletableFuture<AdminReply> reply = new CompletableFuture<>();
+        byte[] nextFrame;
+
+        Submission(long commandId, Iterator<byte[]> frames) {
+            this.commandId = commandId;
+            nextFrame = frames.next();
+            laterFrames = frames;
+        }
+    }
 
     CommandSubmitter(GatewayControl control, long nowNs) {
         burstTimer = new IntervalTimer(BURST_INTERVAL_NS, nowNs);
@@ -54,15 +66,16 @@ final class CommandSubmitter {
             return CompletableFuture.completedFuture(
                     AdminReply.ofUnknownOutcome(pendingCount + " commands are waiting for the journal"));
         }
-        List<byte[]> frames;
+        Iterator<byte[]> frames;
         try {
-            frames = CommandEncoder.encodeFrames(origin.commandId(), origin.author(), origin.reason(), command);
+            frames = CommandEncoder.streamFrames(origin.commandId(), origin.author(), origin.reason(), command)
+                    .iterator();
         } catch (IllegalArgumentException cause) {
             return CompletableFuture.completedFuture(AdminReply.ofRefusal(String.valueOf(cause.getMessage())));
         }
-        Submission submission = new Submission(origin.commandId(), new ArrayDeque<>(frames), new CompletableFuture<>());
-        (frames.size() == 1 ? unsentSingles : unsentStaged).add(submission);
-        return submission.reply();
+        Submission submission = new Submission(origin.commandId(), frames);
+        (frames.hasNext() ? unsentStaged : unsentSingles).add(submission);
+        return submission.reply;
     }
 
     int receiveResults() {
@@ -97,13 +110,14 @@ final class CommandSubmitter {
     private int sendFrames(Queue<Submission> submissions, int maxFrameCount) {
         int frameCount = 0;
         while (frameCount < maxFrameCount && !submissions.isEmpty()) {
-            Queue<byte[]> frames = submissions.element().unsentFrames();
-            if (!control.offerEntry(epoch, frames.element())) {
+            Submission submission = submissions.element();
+            if (!control.offerEntry(epoch, submission.nextFrame)) {
                 break;
             }
             frameCount++;
-            frames.remove();
-            if (frames.isEmpty()) {
+            if (submission.laterFrames.hasNext()) {
+                submission.nextFrame = submission.laterFrames.next();
+            } else {
                 sent.add(submissions.remove());
             }
         }
@@ -112,8 +126,8 @@ final class CommandSubmitter {
 
     private void completeSubmission(CommandResult result) {
         for (int index = 0; index < sent.size(); index++) {
-            if (sent.get(index).commandId() == result.commandId()) {
-                sent.remove(index).reply().complete(AdminReply.ofResult(result));
+            if (sent.get(index).commandId == result.commandId()) {
+                sent.remove(index).reply.complete(AdminReply.ofResult(result));
                 return;
             }
         }
@@ -122,7 +136,7 @@ final class CommandSubmitter {
     private void abandonSubmissions() {
         AdminReply reply = AdminReply.ofUnknownOutcome("epoch " + epoch + " ended before the command was applied");
         for (Collection<Submission> submissions : List.of(unsentSingles, unsentStaged, sent)) {
-            submissions.forEach(submission -> submission.reply().complete(reply));
+            submissions.forEach(submission -> submission.reply.complete(reply));
             submissions.clear();
         }
     }

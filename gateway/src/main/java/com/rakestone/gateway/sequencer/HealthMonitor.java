@@ -15,7 +15,7 @@ final class HealthMonitor {
     /** A stage is stuck after this many failure timeouts without a duty cycle. One large command may take one. */
     private static final int STUCK_TIMEOUT_MULTIPLE = 4;
 
-    /** The admin stage parses a whole limits file in one duty cycle. A command's default timeout is twice as long. */
+    /** The admin stage reads a new group's files in one duty cycle. A command's default timeout is twice as long. */
     private static final long ADMIN_STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
     private final Replica replica;

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.admin.AdminReply;
 import com.rakestone.admin.AdminRequest;
+import com.rakestone.admin.CommandOrigin;
 import com.rakestone.admin.Outcome;
 import com.rakestone.admin.status.ReplicaStatus;
+import com.rakestone.engine.CommandEncoder;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.CommandResult;
@@ -170,6 +172,24 @@ class AdminAgentTest {
     @Test
     void viewKeyCannotWrapAChangeInAPageQuery() {
         assertRefused(fixture.connect(Role.ADMIN_VIEW).executeCommand(new Command.QueryPage(KILL, 0)), "not a query");
+    }
+
+    @Test
+    void packedFileIsTheSameCommandAsItsRows() {
+        Command command = new Command.ApplySymbols(AdminFixture.createSymbols(200));
+        CommandOrigin origin = fixture.createOrigin();
+        Client client = fixture.connect(Role.ADMIN_RISK);
+
+        CommandResult result = client.sendRequest(new AdminRequest.Execute(origin, CommandEncoder.packFile(command)))
+                .result()
+                .orElseThrow();
+
+        assertThat(result.affectedCount()).isEqualTo(200);
+        assertThat(client.sendRequest(new AdminRequest.Execute(origin, command))
+                        .result()
+                        .orElseThrow()
+                        .isRetry())
+                .isTrue();
     }
 
     @Test
