@@ -32,7 +32,7 @@ public record EventStoreOptions(
 
     /** Returns the production sizes, which take 145 MiB of heap. */
     public static EventStoreOptions defaults() {
-        return new EventStoreOptions(4096, 65_536, 16, 8192, 4096, 1 << 21);
+        return new EventStoreOptions(4096, 65_536, 64, 8192, 4096, 1 << 21);
     }
 
     /** Returns sizes at which a few hundred events reach every code path. They need sectors of at most 256 bytes. */

@@ -7,6 +7,7 @@ import com.rakestone.storage.disk.StorageException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.util.Objects;
 import net.jpountz.lz4.LZ4Factory;
 import net.jpountz.lz4.LZ4FrameOutputStream;
 import net.jpountz.xxhash.XXHashFactory;
@@ -15,16 +16,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes one {@link ArchiveSource} file at a time, under a temporary name until it is complete. */
 final class ArchiveWriter implements AutoCloseable {
-    private static final String TEMPORARY_NAME = "archive.tmp";
+
     private static final long UNKNOWN_CONTENT_LENGTH = -1;
 
     private final Disk disk;
     private final ByteBuffer chunk;
     private final ExpandableArrayBuffer batchBytes = new ExpandableArrayBuffer();
     private @Nullable OpenArchive archive;
-    private long lastIndex;
 
-    private record OpenArchive(long firstIndex, DiskOutputStream file, OutputStream compressor) {}
+    private record OpenArchive(DiskOutputStream file, OutputStream compressor) {}
 
     ArchiveWriter(Disk disk) {
         this.disk = disk;
@@ -35,24 +35,26 @@ final class ArchiveWriter implements AutoCloseable {
         return chunk.capacity();
     }
 
-    /** Appends the next batch, starting an archive if none is open. */
+    boolean isOpen() {
+        return archive != null;
+    }
+
+    void openFile(String temporaryName) {
+        archive = IoCalls.call("open", temporaryName, () -> openArchive(temporaryName));
+    }
+
     void append(Batch batch) {
         try {
-            if (archive == null) {
-                archive = openArchive(batch.getFirstIndex());
-            }
             batchBytes.putBytes(0, batch.getBuffer(), batch.getOffset(), batch.getLength());
-            archive.compressor().write(batchBytes.byteArray(), 0, batch.getLength());
-            lastIndex = batch.getLastIndex();
+            Objects.requireNonNull(archive).compressor().write(batchBytes.byteArray(), 0, batch.getLength());
         } catch (IOException e) {
             throw new StorageException("Cannot compress the batch at index " + batch.getFirstIndex(), e);
         }
     }
 
-    private OpenArchive openArchive(long firstIndex) throws IOException {
-        DiskOutputStream file = new DiskOutputStream(disk, TEMPORARY_NAME, chunk);
+    private OpenArchive openArchive(String name) throws IOException {
+        DiskOutputStream file = new DiskOutputStream(disk, name, chunk);
         return new OpenArchive(
-                firstIndex,
                 file,
                 new LZ4FrameOutputStream(
                         file,
@@ -63,14 +65,17 @@ final class ArchiveWriter implements AutoCloseable {
                         LZ4FrameOutputStream.FLG.Bits.BLOCK_INDEPENDENCE));
     }
 
-    /** Makes the open archive, if there is one, durable under its final name. */
-    void finishArchive() {
-        if (archive != null) {
-            IoCalls.run("finish", TEMPORARY_NAME, archive.compressor()::close);
-            disk.rename(TEMPORARY_NAME, ArchiveSource.getName(archive.firstIndex(), lastIndex));
-            disk.syncDirectory();
-            archive = null;
-        }
+    /** Syncs and closes the open file. */
+    void finishFile() {
+        IoCalls.run(
+                "finish an archive in", disk, Objects.requireNonNull(archive).compressor()::close);
+        archive = null;
+    }
+
+    /** Durably gives a finished file its final name. */
+    void publishFile(String temporaryName, long firstIndex, long lastIndex) {
+        disk.rename(temporaryName, ArchiveSource.getName(firstIndex, lastIndex));
+        disk.syncDirectory();
     }
 
     @Override

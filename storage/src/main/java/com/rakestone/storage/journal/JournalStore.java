@@ -17,6 +17,7 @@ public final class JournalStore implements AutoCloseable {
     private final DiskSpaceMonitor diskSpace;
     private final SegmentPreparer preparer;
     private final Prefetcher prefetcher;
+    private final StreamingArchiver archiver;
     private final SegmentRetention retention;
     private final JournalWriter writer;
     private final Journal journal;
@@ -34,8 +35,9 @@ public final class JournalStore implements AutoCloseable {
                 segments.getActive().getNumber() + 1,
                 () -> segments.getActive().getReadableLength());
         prefetcher = new Prefetcher(context);
-        retention = new SegmentRetention(context, preparer, prefetcher, diskSpace);
-        writer = new JournalWriter(context, ring, preparer, scan.getEnd());
+        archiver = new StreamingArchiver(environment.archiveDisk(), options);
+        retention = new SegmentRetention(context, preparer, prefetcher, diskSpace, archiver);
+        writer = new JournalWriter(context, ring, preparer, archiver, scan.getEnd());
         journal = new Journal(context, ring, scan, prefetcher);
         if (scan.getEnd().damage() != null) {
             // Intact blocks follow the damaged one, so its segment must not be written again.
@@ -95,7 +97,7 @@ public final class JournalStore implements AutoCloseable {
     }
 
     public List<Agent> getBackgroundAgents() {
-        return List.of(preparer, prefetcher, retention);
+        return List.of(preparer, prefetcher, archiver, retention);
     }
 
     public DiskSpaceMonitor getDiskSpace() {
@@ -104,6 +106,6 @@ public final class JournalStore implements AutoCloseable {
 
     @Override
     public void close() {
-        CloseHelper.closeAll(writer, preparer, prefetcher, retention);
+        CloseHelper.closeAll(writer, preparer, prefetcher, archiver, retention);
     }
 }

@@ -12,6 +12,7 @@ final class JournalWriter implements Agent, AutoCloseable {
     private final JournalContext context;
     private final RecordRing ring;
     private final SegmentPreparer preparer;
+    private final StreamingArchiver archiver;
     private final BlockBuilder block;
     private final Batch batch = new Batch();
     private final EpochTable segmentEpochs;
@@ -21,7 +22,13 @@ final class JournalWriter implements Agent, AutoCloseable {
     private long lastJournalTimeNs;
     private boolean failed;
 
-    JournalWriter(JournalContext context, RecordRing ring, SegmentPreparer preparer, SegmentEnd end) {
+    JournalWriter(
+            JournalContext context,
+            RecordRing ring,
+            SegmentPreparer preparer,
+            StreamingArchiver archiver,
+            SegmentEnd end) {
+        this.archiver = archiver;
         this.context = context;
         this.ring = ring;
         this.preparer = preparer;
@@ -84,6 +91,7 @@ final class JournalWriter implements Agent, AutoCloseable {
             return false;
         }
         block.append(batch.getBuffer(), batch.getOffset(), batch.getLength());
+        archiver.offerBatch(segment.getNumber(), batch);
         segmentEpochs.recordBatch(batch.getEpoch(), batch.getFirstIndex());
         lastIndex = batch.getLastIndex();
         lastJournalTimeNs = batch.getJournalTimeNs();

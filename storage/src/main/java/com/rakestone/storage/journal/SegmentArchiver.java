@@ -9,9 +9,13 @@ import org.slf4j.LoggerFactory;
 final class SegmentArchiver implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentArchiver.class);
 
+    private static final String TEMPORARY_NAME = "archive.tmp";
+
     private final SegmentReader reader;
     private final ArchiveWriter writer;
     private long lastIndex;
+    private long firstArchivedIndex;
+    private long lastArchivedIndex;
     private boolean active;
 
     SegmentArchiver(Disk disk, Disk archiveDisk) {
@@ -35,7 +39,7 @@ final class SegmentArchiver implements AutoCloseable {
             active = archiveBatch() && reader.getLastIndex() < lastIndex;
         }
         if (!active) {
-            writer.finishArchive();
+            finishArchive();
             reader.close();
         }
         return (int) (reader.getNextBlockOffset() - startOffset);
@@ -45,12 +49,24 @@ final class SegmentArchiver implements AutoCloseable {
     private boolean archiveBatch() {
         Batch batch = reader.readBatch();
         if (batch != null) {
+            if (!writer.isOpen()) {
+                writer.openFile(TEMPORARY_NAME);
+                firstArchivedIndex = batch.getFirstIndex();
+            }
             writer.append(batch);
+            lastArchivedIndex = batch.getLastIndex();
             return true;
         }
         LOG.error("The archives will have a gap; copy that range from another replica: {}", reader.describeDamage());
-        writer.finishArchive();
+        finishArchive();
         return reader.skipToLaterBlock();
+    }
+
+    private void finishArchive() {
+        if (writer.isOpen()) {
+            writer.finishFile();
+            writer.publishFile(TEMPORARY_NAME, firstArchivedIndex, lastArchivedIndex);
+        }
     }
 
     @Override

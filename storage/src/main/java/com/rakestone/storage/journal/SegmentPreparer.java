@@ -76,7 +76,8 @@ final class SegmentPreparer implements Agent, AutoCloseable {
             return 1;
         }
         // Zeroing follows the writer's progress, so it runs at the journal's rate instead of in bursts.
-        return recycledNames.isEmpty() ? zeroChunks(activeSegmentLength.getAsLong()) : 0;
+        boolean isZeroingNeeded = spares.size() <= SPARE_COUNT && recycledNames.isEmpty();
+        return isZeroingNeeded ? zeroChunks(activeSegmentLength.getAsLong()) : 0;
     }
 
     /** Zeroing under load delays journal writes, so enough is zeroed in advance to last until segments are recycled. */

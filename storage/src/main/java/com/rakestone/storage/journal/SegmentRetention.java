@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The background agent that archives the oldest segment and then recycles or deletes it, once both kept snapshots
- * cover it and no cursor pins it. A snapshot covers only committed entries, so archives hold no others.
+ * cover it and no cursor pins it. A snapshot covers only committed entries, so archives hold no others. It reads the
+ * segment only if {@link StreamingArchiver} has no copy.
  */
 final class SegmentRetention implements Agent, AutoCloseable {
     private static final long MIN_ARCHIVE_BYTES_PER_SECOND = 16L << 20;
@@ -17,6 +18,7 @@ final class SegmentRetention implements Agent, AutoCloseable {
     private final SegmentPreparer preparer;
     private final Prefetcher prefetcher;
     private final DiskSpaceMonitor diskSpace;
+    private final StreamingArchiver streamingArchiver;
     private final SegmentArchiver archiver;
     private final NanoClock clock;
     private final IoRateLimiter rateLimiter;
@@ -25,7 +27,12 @@ final class SegmentRetention implements Agent, AutoCloseable {
     private long sampledJournalLength;
 
     SegmentRetention(
-            JournalContext context, SegmentPreparer preparer, Prefetcher prefetcher, DiskSpaceMonitor diskSpace) {
+            JournalContext context,
+            SegmentPreparer preparer,
+            Prefetcher prefetcher,
+            DiskSpaceMonitor diskSpace,
+            StreamingArchiver streamingArchiver) {
+        this.streamingArchiver = streamingArchiver;
         this.context = context;
         this.preparer = preparer;
         this.prefetcher = prefetcher;
@@ -80,7 +87,9 @@ final class SegmentRetention implements Agent, AutoCloseable {
     private void selectOldestSegment() {
         SegmentRange oldest = context.segments().listRanges().get(0);
         currentRange = oldest.lastIndex() <= getPrunableIndex() ? oldest : null;
-        if (currentRange != null && !context.options().areArchivesDiscarded()) {
+        if (currentRange != null
+                && !context.options().areArchivesDiscarded()
+                && !streamingArchiver.tryPublishArchive(currentRange)) {
             archiver.start(currentRange);
         }
     }

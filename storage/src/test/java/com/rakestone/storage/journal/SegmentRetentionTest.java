@@ -25,7 +25,8 @@ class SegmentRetentionTest {
         appendAndSnapshot(1);
 
         assertThat(fixture.getJournal().getFirstIndex()).isEqualTo(125);
-        assertThat(archiveDisk.list("")).containsExactly(ArchiveSource.getName(1, 62), ArchiveSource.getName(63, 124));
+        assertThat(archiveDisk.list("archive"))
+                .containsExactly(ArchiveSource.getName(1, 62), ArchiveSource.getName(63, 124));
     }
 
     @Test
@@ -79,8 +80,38 @@ class SegmentRetentionTest {
     }
 
     @Test
+    void segmentIsArchivedFromMemory() {
+        appendAndSnapshot(1);
+        disk.flipBit(SegmentNames.getName(1), 5300, 0);
+        appendAndSnapshot(1);
+
+        assertHistoryIsComplete();
+    }
+
+    @Test
+    void truncatedEntriesAreNotArchived() {
+        batches.addAll(fixture.appendSynced(1, 20).subList(0, 10));
+        assertThat(fixture.getJournal().truncateAfter(20)).isTrue();
+        appendAndSnapshot(2);
+
+        assertThat(archiveDisk.list("")).contains(ArchiveSource.getName(1, 20)).doesNotContain("pending-archive-1");
+        assertHistoryIsComplete();
+    }
+
+    @Test
+    void segmentsOfEarlierProcessAreArchivedFromDisk() {
+        appendAndSnapshot(1);
+        fixture.reopen();
+        assertThat(archiveDisk.list("pending-archive-")).isEmpty();
+        appendAndSnapshot(3);
+
+        assertHistoryIsComplete();
+    }
+
+    @Test
     void damagedSegmentIsArchivedAroundTheDamage() {
         appendAndSnapshot(1);
+        fixture.reopen();
         disk.flipBit(SegmentNames.getName(1), 5300, 0);
         appendAndSnapshot(1);
 
@@ -114,6 +145,12 @@ class SegmentRetentionTest {
         });
 
         assertThat(summary.problems()).isEmpty();
+        assertThat(readBatches).isEqualTo(batches);
+    }
+
+    private void assertHistoryIsComplete() {
+        List<TestBatch> readBatches = new ArrayList<>();
+        assertThat(fixture.readOffline(readBatches).problems()).isEmpty();
         assertThat(readBatches).isEqualTo(batches);
     }
 
