@@ -152,7 +152,7 @@ public final class GatewayClient implements AutoCloseable {
 
     /**
      * Delivers received events, maintains the connections and sends queued requests. While answers take over 2 ms, it
-     * coalesces the requests of up to 5 ms into one write. Returns 0 if there was nothing to do.
+     * coalesces the requests of up to 10 ms into one write. Returns 0 if there was nothing to do.
      */
     public int poll() {
         return pollAt(context.clock().nanoTime());

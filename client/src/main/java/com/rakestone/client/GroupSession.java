@@ -7,6 +7,7 @@ import com.rakestone.protocol.sbe.LogoutDecoder;
 import com.rakestone.protocol.sbe.LogoutReason;
 import com.rakestone.protocol.sbe.RefusalReason;
 import com.rakestone.transport.TransportContext;
+import com.rakestone.transport.WritePacer;
 import org.jspecify.annotations.Nullable;
 
 /** A strategy's session with one group. It follows the primary, delivers events in sequence and resends requests. */
@@ -48,7 +49,7 @@ final class GroupSession implements AutoCloseable {
         identity =
                 new SessionIdentity(options, route.groupId(), context.random().nextLong(1, Long.MAX_VALUE));
         pendingRequests = new PendingRequests(options.maxPendingRequests());
-        writePacer = new WritePacer(pendingRequests);
+        writePacer = new WritePacer(context.clock());
     }
 
     /** Handles inbound frames and timers, and returns the number of frames. */
@@ -62,14 +63,18 @@ final class GroupSession implements AutoCloseable {
         if (state != State.CLOSED) {
             followPrimary();
         }
-        writePacer.sampleLatency(nowNs);
+
         return frameCount;
     }
 
     /** Sends what the sockets accept, and returns the number of writes. */
     int flush(long nowNs) {
-        if (state == State.READY && logonLink != null && pendingRequests.sendFrames(logonLink.getConnection())) {
-            writePacer.onRequestsSent(nowNs);
+        if (state == State.READY && logonLink != null) {
+            int requestCount = pendingRequests.sendFrames(logonLink.getConnection());
+            if (requestCount > 0) {
+                writePacer.onRequests(requestCount);
+                writePacer.onWrite(nowNs);
+            }
         }
         return replicas.flush();
     }
@@ -190,6 +195,7 @@ final class GroupSession implements AutoCloseable {
         logonSequence = reply.lastSequence();
         highestClientOrderId = reply.highestClientOrderId();
         pendingRequests.rewindSendPosition();
+        writePacer.discardRequests();
         if (identity.needsStateImage()) {
             state = State.RECEIVING_IMAGE;
             imageBuilder = new StateImageBuilder(route);
@@ -223,6 +229,7 @@ final class GroupSession implements AutoCloseable {
         }
         if (event.isOutcome() || event.type == EventType.ID_CONFLICT) {
             pendingRequests.completeRequest(event.clientOrderId);
+            writePacer.onAnswer();
         }
         listener.onEvent(route.groupId(), event);
     }

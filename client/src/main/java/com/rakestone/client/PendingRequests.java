@@ -92,26 +92,14 @@ final class PendingRequests {
         sendPosition = oldestPosition;
     }
 
-    boolean hasRequestInFlight() {
-        return oldestPosition < sendPosition;
-    }
-
     boolean hasUnsentRequest() {
         return sendPosition < endPosition;
     }
 
-    long getLastSentPosition() {
-        return sendPosition - 1;
-    }
-
-    boolean isAnswered(long position) {
-        return position < oldestPosition || nextPositionWithSameId[getSlot(position)] == NO_POSITION;
-    }
-
-    /** Appends unsent requests, in order, until the connection's send buffer is full. Returns whether it appended any. */
-    boolean sendFrames(Connection connection) {
-        long startPosition = skipAnswered(Math.max(sendPosition, oldestPosition));
-        sendPosition = startPosition;
+    /** Appends unsent requests, in order, until the connection's send buffer is full. Returns their number. */
+    int sendFrames(Connection connection) {
+        int requestCount = 0;
+        sendPosition = skipAnswered(Math.max(sendPosition, oldestPosition));
         while (sendPosition < endPosition) {
             int frameOffset = getSlot(sendPosition) * SLOT_LENGTH;
             if (!connection.offerFrames(frames, frameOffset, Frame.getFrameLength(frames, frameOffset))) {
@@ -119,13 +107,14 @@ final class PendingRequests {
             }
             firstNeverSentPosition = Math.max(firstNeverSentPosition, sendPosition + 1);
             sendPosition = skipAnswered(sendPosition + 1);
+            requestCount++;
         }
-        return sendPosition > startPosition;
+        return requestCount;
     }
 
     private long skipAnswered(long startPosition) {
         long position = startPosition;
-        while (position < endPosition && isAnswered(position)) {
+        while (position < endPosition && nextPositionWithSameId[getSlot(position)] == NO_POSITION) {
             position++;
         }
         return position;

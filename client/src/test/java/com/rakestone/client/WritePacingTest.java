@@ -27,10 +27,10 @@ class WritePacingTest {
     }
 
     @Test
-    void slowAnswersCoalesceRequestsForAtMostFiveMilliseconds() {
+    void slowAnswersCoalesceRequestsForAtMostTenMilliseconds() {
         deferSecondRequest();
 
-        fixture.advanceTime(1, Duration.ofMillis(4));
+        fixture.advanceTime(1, Duration.ofMillis(9));
         fixture.sendCancels(203);
         assertThat(primary.takeRequests()).isEmpty();
 

@@ -49,9 +49,13 @@ final class EventStream {
         }
     }
 
+    boolean isBehind() {
+        return lastSentSequence < lastKnownSequence;
+    }
+
     /** Sends the next stored events if the stream is behind. */
     void replayEvents() {
-        if (lastSentSequence >= lastKnownSequence || diskRead.isPending()) {
+        if (!isBehind() || diskRead.isPending()) {
             return;
         }
         if (readCount == 0) {

@@ -62,6 +62,10 @@ final class FrameOutbox {
         }
     }
 
+    int flush() {
+        return connection.flush();
+    }
+
     void drainBacklog() {
         backlog.consumeRecords(backlogSender);
     }

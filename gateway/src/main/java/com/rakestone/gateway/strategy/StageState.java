@@ -6,6 +6,7 @@ import com.rakestone.gateway.pipeline.Pipeline;
 import com.rakestone.gateway.pipeline.StrategyChannel;
 import com.rakestone.protocol.sbe.RoleAnnouncementEncoder;
 import org.agrona.collections.IntHashSet;
+import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 
 /** What the sessions of one strategy stage share. It changes only between their duty cycles. */
@@ -13,6 +14,7 @@ final class StageState {
     final Pipeline pipeline;
     final StrategyChannel channel;
     final RequestJournal journal;
+    final NanoClock clock;
     final InFlightLimit inFlightLimit;
     final RoleAnnouncementEncoder announcementEncoder = new RoleAnnouncementEncoder();
 
@@ -28,7 +30,8 @@ final class StageState {
 
     private int logonSerial;
 
-    StageState(Pipeline pipeline, StrategyChannel channel, InFlightLimit inFlightLimit) {
+    StageState(Pipeline pipeline, StrategyChannel channel, NanoClock clock, InFlightLimit inFlightLimit) {
+        this.clock = clock;
         this.pipeline = pipeline;
         this.channel = channel;
         this.inFlightLimit = inFlightLimit;

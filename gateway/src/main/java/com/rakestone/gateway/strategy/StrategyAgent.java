@@ -43,7 +43,8 @@ public final class StrategyAgent implements Agent, AutoCloseable {
         this.channel = channel;
         this.transport = transport;
         lastSendTimeNs = transport.clock().nanoTime();
-        stage = new StageState(pipeline, channel, new InFlightLimit(maxInFlightRequests, lastSendTimeNs));
+        stage = new StageState(
+                pipeline, channel, transport.clock(), new InFlightLimit(maxInFlightRequests, lastSendTimeNs));
         timer = new IntervalTimer(TICK_INTERVAL_NS, transport.clock().nanoTime());
     }
 
@@ -119,11 +120,12 @@ public final class StrategyAgent implements Agent, AutoCloseable {
      * journal/thread-layout.md.
      */
     private int sendToSessions() {
-        long writeLimit = 1 + (transport.clock().nanoTime() - lastSendTimeNs) / SOCKET_WRITE_DURATION_NS;
+        long nowNs = transport.clock().nanoTime();
+        long writeLimit = 1 + (nowNs - lastSendTimeNs) / SOCKET_WRITE_DURATION_NS;
         int writeCount = 0;
         for (int remainingCount = sessions.size(); remainingCount > 0 && writeCount < writeLimit; remainingCount--) {
             nextSendIndex = nextSendIndex < sessions.size() ? nextSendIndex : 0;
-            writeCount += sessions.get(nextSendIndex++).send() ? 1 : 0;
+            writeCount += sessions.get(nextSendIndex++).send(nowNs) ? 1 : 0;
         }
         lastSendTimeNs = transport.clock().nanoTime();
         return writeCount;

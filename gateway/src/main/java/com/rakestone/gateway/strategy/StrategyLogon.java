@@ -4,6 +4,7 @@ import com.rakestone.protocol.Event;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.EventFieldsDecoder;
 import com.rakestone.protocol.sbe.LogonAcceptedDecoder;
+import com.rakestone.transport.WritePacer;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
 
@@ -15,7 +16,7 @@ final class StrategyLogon {
     private final EventStream events;
     private final OutcomePrefetch outcomePrefetch;
     private final EventFieldsDecoder eventFields = new EventFieldsDecoder();
-    private int inFlightCount;
+    private final WritePacer writePacer;
 
     /** Events are sent from {@code resumeSequence + 1}. Those up to {@code accepted.lastSequence()} are in the history. */
     StrategyLogon(
@@ -27,6 +28,7 @@ final class StrategyLogon {
         this.stage = stage;
         this.scope = scope;
         this.outbox = outbox;
+        writePacer = new WritePacer(stage.clock);
         HistoryAccess history = Objects.requireNonNull(stage.history);
         events = new EventStream(history, scope, outbox, resumeSequence, accepted.lastSequence());
         outcomePrefetch = new OutcomePrefetch(history, scope, accepted.highestClientOrderId());
@@ -42,12 +44,12 @@ final class StrategyLogon {
 
     /** Returns false if this strategy must wait. Its later requests stay in the socket, in order. */
     boolean offerRequest(int type, DirectBuffer buffer, int offset) {
-        if (inFlightCount >= stage.inFlightLimit.get()
+        if (writePacer.getInFlightCount() >= stage.inFlightLimit.get()
                 || !outcomePrefetch.prepareLookup(RequestJournal.getClientOrderId(buffer, offset))) {
             return false;
         }
         stage.journal.appendRequest(scope, type, buffer, offset);
-        inFlightCount++;
+        writePacer.onRequests(1);
         return true;
     }
 
@@ -65,12 +67,19 @@ final class StrategyLogon {
             outbox.sendFrame(buffer, frameOffset);
         }
         if (sequence == 0 || Event.isOutcome(eventFields.type())) {
-            inFlightCount--;
+            writePacer.onAnswer();
         }
     }
 
-    void replayEvents() {
+    /** Writes to the socket unless the {@link WritePacer} defers that, and returns the number of bytes. */
+    int sendEvents(long nowNs) {
         events.replayEvents();
+        int byteCount =
+                writePacer.isWriteDeferred(nowNs) && !events.isBehind() && !outbox.hasBacklog() ? 0 : outbox.flush();
+        if (byteCount > 0) {
+            writePacer.onWrite(nowNs);
+        }
+        return byteCount;
     }
 
     void journalDisconnect() {

@@ -75,7 +75,7 @@ final class StrategySession implements FrameHandler, AutoCloseable {
     }
 
     /** Returns whether it wrote more than a heartbeat to the socket. */
-    boolean send() {
+    boolean send(long nowNs) {
         if (isAnnouncementDue) {
             announceRole();
         }
@@ -83,10 +83,7 @@ final class StrategySession implements FrameHandler, AutoCloseable {
         if (imagePermit.isHeld() && !outbox.isImagePending() && !outbox.hasBacklog()) {
             imagePermit.release();
         }
-        if (logon != null) {
-            logon.replayEvents();
-        }
-        int byteCount = connection.flush();
+        int byteCount = logon == null ? connection.flush() : logon.sendEvents(nowNs);
         hasSentSinceTick |= byteCount > 0;
         if (byteCount > 0 && outbox.hasBacklog()) {
             // The strategy is reading, although its heartbeats may be waiting behind a request.

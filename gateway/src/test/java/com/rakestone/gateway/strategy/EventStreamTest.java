@@ -39,6 +39,31 @@ class EventStreamTest {
         assertReceivedRange(1, 3_000);
     }
 
+    @Test
+    void slowCommitsCoalesceEventsOnlyWhileRequestIsInFlight() {
+        fixture.logOn(0);
+        for (int round = 0; round < 50; round++) {
+            fixture.sendRequests(1);
+            fixture.runCycles(30);
+            fixture.publishOutcomes(1);
+            fixture.runCycles(1);
+        }
+        fixture.sendRequests(3);
+        fixture.runCycles(30);
+        for (int round = 0; round < 2; round++) {
+            fixture.publishOutcomes(1);
+            fixture.runCycles(1);
+        }
+        assertReceivedRange(1, 51);
+
+        fixture.runCycles(10);
+        assertReceivedRange(1, 52);
+
+        fixture.publishOutcomes(1);
+        fixture.runCycles(1);
+        assertReceivedRange(1, 53);
+    }
+
     private void assertReceivedRange(long firstSequence, long lastSequence) {
         assertThat(fixture.receivedSequences)
                 .isEqualTo(LongStream.rangeClosed(firstSequence, lastSequence)
