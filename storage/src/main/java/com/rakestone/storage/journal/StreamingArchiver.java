@@ -2,6 +2,7 @@ package com.rakestone.storage.journal;
 
 import com.rakestone.storage.StorageOptions;
 import com.rakestone.storage.disk.Disk;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import org.agrona.BitUtil;
@@ -43,7 +44,8 @@ final class StreamingArchiver implements Agent, AutoCloseable {
         disk = archiveDisk;
         isEnabled = !options.areArchivesDiscarded();
         int capacity = BitUtil.findNextPositivePowerOfTwo(QUEUE_CAPACITY_BATCHES * options.getMaxBatchLength());
-        queue = new OneToOneRingBuffer(new UnsafeBuffer(new byte[capacity + RingBufferDescriptor.TRAILER_LENGTH]));
+        queue = new OneToOneRingBuffer(
+                new UnsafeBuffer(ByteBuffer.allocateDirect(capacity + RingBufferDescriptor.TRAILER_LENGTH)));
         writer = new ArchiveWriter(disk);
         disk.list(TEMPORARY_PREFIX).forEach(disk::delete);
     }
