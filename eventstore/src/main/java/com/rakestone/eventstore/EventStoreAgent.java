@@ -8,7 +8,7 @@ import org.agrona.concurrent.NanoClock;
  * are omitted only when a backlog would otherwise stall the engine.
  */
 public final class EventStoreAgent implements Agent {
-    private static final long LOG_WRITE_INTERVAL_NS = 500_000;
+    private static final long LOG_WRITE_INTERVAL_NS = 1_500_000;
     private static final long INDEX_STEP_INTERVAL_NS = 1_500_000;
 
     private final StoreResources resources;

@@ -14,6 +14,9 @@ import org.agrona.CloseHelper;
 final class PageLogFiles implements AutoCloseable {
     private static final String NAME_PREFIX = "events-";
 
+    /** A short write delays the journal's next one least. Under load, writes grow to a whole chunk. */
+    private static final int MIN_WRITE_PAGE_COUNT = 8;
+
     private final StoreResources resources;
     private final PageLog log;
     private final int segmentPageCount;
@@ -56,10 +59,11 @@ final class PageLogFiles implements AutoCloseable {
         readChunk.readPage(getSegment(pageNumber / segmentPageCount), (int) (pageNumber % segmentPageCount), target);
     }
 
-    /** Writes a full chunk, or a partial one that a capture waits for. Returns whether there was one. */
+    /** Writes up to a chunk, once enough pages are full or a capture waits for them. Returns whether it wrote. */
     boolean writeNextChunk() {
         int chunkPageCount = resources.options.chunkPageCount();
-        if (!log.hasUnwrittenCapture() && log.getUnwrittenPageCount() < chunkPageCount) {
+        if (!log.hasUnwrittenCapture()
+                && log.getUnwrittenPageCount() < Math.min(MIN_WRITE_PAGE_COUNT, chunkPageCount)) {
             return false;
         }
         long firstPageNumber = log.getWrittenPageCount();

@@ -37,9 +37,18 @@ public final class DiskOutputStream extends OutputStream {
 
     private void writeChunkIfFull() {
         if (!chunk.hasRemaining()) {
-            file.write(chunkOffset, chunk.flip());
-            chunkOffset += chunk.limit();
-            chunk.clear();
+            writeFullSectors();
+        }
+    }
+
+    /** Writes the buffered sectors that are complete, without waiting for a whole chunk. */
+    public void writeFullSectors() {
+        int bufferedLength = chunk.position();
+        int length = bufferedLength & -sectorLength;
+        if (length > 0) {
+            file.write(chunkOffset, chunk.flip().limit(length));
+            chunkOffset += length;
+            chunk.limit(bufferedLength).compact();
         }
     }
 

@@ -65,6 +65,13 @@ final class ArchiveWriter implements AutoCloseable {
                         LZ4FrameOutputStream.FLG.Bits.BLOCK_INDEPENDENCE));
     }
 
+    /** Writes the LZ4 blocks that are complete. Each is about 30 KiB. */
+    void writeCompressedBlocks() {
+        if (archive != null) {
+            archive.file().writeFullSectors();
+        }
+    }
+
     /** Syncs and closes the open file. */
     void finishFile() {
         IoCalls.run(

@@ -62,8 +62,13 @@ final class StreamingArchiver implements Agent, AutoCloseable {
 
     @Override
     public int doWork() {
+        if (queue.read(batchHandler, MAX_BATCHES_PER_CYCLE) == MAX_BATCHES_PER_CYCLE) {
+            return 1;
+        }
+        // A short write delays the journal's next one least. Under load, writes grow to a whole chunk.
+        writer.writeCompressedBlocks();
         // Only a backlog counts as work, so that the thread does not run a duty cycle for each journal write.
-        return queue.read(batchHandler, MAX_BATCHES_PER_CYCLE) / MAX_BATCHES_PER_CYCLE;
+        return 0;
     }
 
     /** Makes the segment's file its durable archive if it holds exactly {@code range}. Otherwise deletes the file. */
