@@ -26,13 +26,14 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * The deterministic state machine. Its state and its outputs are a function of the committed journal alone: it reads no
  * clock, socket, random source or configuration. No entry makes it throw. One thread at a time may use it.
  */
 public final class Engine {
-    private final FrameArray frames = new FrameArray();
+    private final UnsafeBuffer frames = new UnsafeBuffer();
     private final State state;
     private final EntryContext context;
     private final EngineOutput output;
@@ -74,13 +75,16 @@ public final class Engine {
     }
 
     /** Applies the complete frames in {@code length} bytes. {@link #getPrefetcher} should have seen them. */
-    public void applyEntries(long firstIndex, DirectBuffer buffer, int firstFrameOffset, int length) {
-        byte[] bytes = frames.copyFrames(buffer, firstFrameOffset, length);
+    public void applyEntries(long firstIndex, byte[] bytes, int firstFrameOffset, int length) {
+
         long index = firstIndex;
-        for (int offset = 0; offset < length; offset += Frame.HEADER_LENGTH + Frame.getBodyLength(bytes, offset)) {
+        for (int offset = firstFrameOffset;
+                offset < firstFrameOffset + length;
+                offset += Frame.HEADER_LENGTH + Frame.getBodyLength(bytes, offset)) {
             beginEntry(index++);
             if (!dispatcher.tryDispatchFastPath(bytes, offset)) {
-                dispatcher.dispatchEntry(buffer, firstFrameOffset + offset);
+                frames.wrap(bytes);
+                dispatcher.dispatchEntry(frames, offset);
             }
         }
     }

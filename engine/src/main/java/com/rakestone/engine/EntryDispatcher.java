@@ -38,11 +38,12 @@ import com.rakestone.protocol.sbe.StageBeginEntryDecoder;
 import com.rakestone.protocol.sbe.StagePrepareEntryDecoder;
 import com.rakestone.protocol.sbe.TickEntryDecoder;
 import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
 
 /** Passes each entry to the handler of its type. */
 final class EntryDispatcher implements RequestProcessor {
     private final EntryDecoders decoders = new EntryDecoders();
-    private final FrameArray frame = new FrameArray();
+    private final ExpandableArrayBuffer body = new ExpandableArrayBuffer();
     private final RequestEntry request = new RequestEntry();
     private final OrderReport orderReport = new OrderReport();
     private final Staging staging;
@@ -129,8 +130,8 @@ final class EntryDispatcher implements RequestProcessor {
     }
 
     private void dispatchValidEntry(DirectBuffer buffer, int frameOffset) {
-        byte[] bytes = frame.copyFrames(buffer, frameOffset, Frame.getFrameLength(buffer, frameOffset));
-        if (!tryDispatchOrderEntry(Frame.getType(bytes, 0), bytes, Frame.HEADER_LENGTH)) {
+        body.putBytes(0, buffer, frameOffset + Frame.HEADER_LENGTH, Frame.getBodyLength(buffer, frameOffset));
+        if (!tryDispatchOrderEntry(Frame.getType(buffer, frameOffset), body.byteArray(), 0)) {
             dispatchOtherEntry(buffer, frameOffset);
         }
     }

@@ -7,7 +7,6 @@ import static com.rakestone.protocol.LittleEndian.getUnsignedShort;
 
 import com.rakestone.engine.state.AliasTable;
 import com.rakestone.engine.state.OrderTable;
-import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.LookupBatch;
 import com.rakestone.protocol.EventHistory;
@@ -19,7 +18,6 @@ import com.rakestone.protocol.sbe.ExecutionReportEntryDecoder;
 import com.rakestone.protocol.sbe.NewOrderEntryDecoder;
 import com.rakestone.protocol.sbe.OrderReportEntryDecoder;
 import com.rakestone.protocol.sbe.ReplaceEntryDecoder;
-import org.agrona.DirectBuffer;
 
 /**
  * Loads the rows that the next entries will need into the cache. It changes no state, so the entries may be
@@ -39,18 +37,18 @@ public final class EntryPrefetcher {
     private final LookupBatch newOrders;
     private final LookupBatch newAliases;
 
-    /** Orders of which only the row itself is needed. */
-    private final LookupBatch orders;
+    private final LookupBatch acceptedOrders;
+    private final LookupBatch cancelTargets;
 
     /** Orders that may finish or change their reservation. */
     private final LookupBatch changingOrders;
 
+    /** The cancel targets that are not order IDs. */
     private final LookupBatch aliases;
-    private final LookupBatch positions;
-    private final LookupBatch requests;
-    private final LookupBatch[] batches;
 
-    private final FrameArray frames = new FrameArray();
+    private final LookupBatch positions;
+
+    private final LookupBatch[] batches;
 
     private int entryCount;
 
@@ -60,19 +58,21 @@ public final class EntryPrefetcher {
         requestIds = new LookupBatch(state.orders, WINDOW_ENTRY_COUNT);
         newOrders = new LookupBatch(state.orders, WINDOW_ENTRY_COUNT);
         newAliases = new LookupBatch(state.aliases, WINDOW_ENTRY_COUNT);
-        orders = new LookupBatch(state.orders, WINDOW_ENTRY_COUNT);
+        acceptedOrders = new LookupBatch(state.orders, WINDOW_ENTRY_COUNT);
+        cancelTargets = new LookupBatch(state.orders, WINDOW_ENTRY_COUNT);
         changingOrders = new LookupBatch(state.orders, WINDOW_ENTRY_COUNT);
         aliases = new LookupBatch(state.aliases, WINDOW_ENTRY_COUNT);
         positions = new LookupBatch(state.positions, WINDOW_ENTRY_COUNT);
-        requests = new LookupBatch(state.requests, WINDOW_ENTRY_COUNT);
-        batches = new LookupBatch[] {newOrders, newAliases, orders, changingOrders, aliases, positions, requests};
+
+        batches = new LookupBatch[] {
+            newOrders, newAliases, acceptedOrders, cancelTargets, changingOrders, aliases, positions
+        };
     }
 
     /** Adds the complete frames in {@code length} bytes. Their rows are loaded at the latest by {@link #loadRows}. */
-    public void addEntries(DirectBuffer buffer, int firstFrameOffset, int length) {
-        byte[] bytes = frames.copyFrames(buffer, firstFrameOffset, length);
-        int offset = 0;
-        while (offset < length) {
+    public void addEntries(byte[] bytes, int firstFrameOffset, int length) {
+        int offset = firstFrameOffset;
+        while (offset < firstFrameOffset + length) {
             int bodyLength = Frame.getBodyLength(bytes, offset);
             collectKeys(Frame.getType(bytes, offset), bytes, offset + Frame.HEADER_LENGTH, bodyLength);
             offset += Frame.HEADER_LENGTH + bodyLength;
@@ -102,23 +102,24 @@ public final class EntryPrefetcher {
 
     private void prefetchRows() {
         changingOrders.prefetchRows();
-        aliases.prefetchRows();
+        cancelTargets.prefetchRows();
         positions.prefetchRows();
-        orders.prefetchRows();
-        requests.prefetchRows();
+        acceptedOrders.prefetchRows();
+        positions.prefetchRowsByKey(state.symbols);
+        changingOrders.resolveRows();
+        cancelTargets.resolveRows();
+        positions.resolveRows();
     }
 
     private void prefetchReferences() {
-        changingOrders.resolveRows();
-        aliases.resolveRows();
-        positions.resolveRows();
         changingOrders.prefetchReferences(OrderTable.SETTLED_ALIASES, state.aliases);
+        cancelTargets.copyUnresolvedKeys(aliases);
+        aliases.prefetchBuckets();
         changingOrders.prefetchReferences(OrderTable.POSITION, state.positions);
-        changingOrders.prefetchReferences(OrderTable.OLDER_ORDER, state.orders);
-        changingOrders.prefetchReferences(OrderTable.NEWER_ORDER, state.orders);
-        aliases.prefetchReferences(AliasTable.ORDER, state.orders);
-        positions.prefetchReferences(PositionTable.SYMBOL_ID, state.symbols);
+        aliases.prefetchRows();
+        state.orderScopes.prefetchRemovals(changingOrders);
         changingOrders.prefetchReferencedBuckets(OrderTable.SETTLED_ALIASES, state.aliases);
+        aliases.prefetchReferences(AliasTable.ORDER, state.orders);
     }
 
     private void collectKeys(int type, byte[] bytes, int offset, int length) {
@@ -133,8 +134,7 @@ public final class EntryPrefetcher {
                     getInt(bytes, offset + NewOrderEntryDecoder.symbolIdEncodingOffset()));
         } else if (type == CancelEntryDecoder.TEMPLATE_ID && length >= CancelEntryDecoder.BLOCK_LENGTH) {
             collectOwnId(bytes, offset, requestIds);
-            collectTargetId(bytes, offset, orders);
-            collectTargetId(bytes, offset, aliases);
+            collectTargetId(bytes, offset, cancelTargets);
         } else if (type == ReplaceEntryDecoder.TEMPLATE_ID && length >= ReplaceEntryDecoder.BLOCK_LENGTH) {
             collectOwnId(bytes, offset, requestIds);
             collectOwnId(bytes, offset, newAliases);
@@ -148,12 +148,10 @@ public final class EntryPrefetcher {
     }
 
     private void collectReportKeys(byte[] bytes, int offset) {
-        requests.addKey(
-                getUnsignedShort(bytes, offset + OrderReportEntryDecoder.sessionIdEncodingOffset()),
-                getLong(bytes, offset + OrderReportEntryDecoder.requestNumberEncodingOffset()));
+
         boolean isAccepted = getUnsignedByte(bytes, offset + OrderReportEntryDecoder.typeEncodingOffset())
                 == EventType.ACCEPTED.value();
-        (isAccepted ? orders : changingOrders)
+        (isAccepted ? acceptedOrders : changingOrders)
                 .addKey(
                         getUnsignedShort(bytes, offset + OrderReportEntryDecoder.strategyIdEncodingOffset()),
                         getLong(bytes, offset + OrderReportEntryDecoder.orderIdEncodingOffset()));

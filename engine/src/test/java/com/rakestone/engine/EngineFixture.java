@@ -47,6 +47,14 @@ final class EngineFixture {
             engine.beginBatch(epoch, journalTimeNs, wallClockNs);
             engine.apply(index, frame, 0);
         }
+
+        /** Takes the path of a gateway. */
+        void applyAsBatch(Engine engine) {
+            engine.getPrefetcher().addEntries(frame.byteArray(), 0, frame.capacity());
+            engine.getPrefetcher().loadRows();
+            engine.beginBatch(epoch, journalTimeNs, wallClockNs);
+            engine.applyEntries(index, frame.byteArray(), 0, frame.capacity());
+        }
     }
 
     final MemoryHistory history = new MemoryHistory();

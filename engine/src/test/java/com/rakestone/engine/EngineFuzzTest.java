@@ -47,7 +47,7 @@ class EngineFuzzTest {
         int snapshotIndex = journal.size() * 3 / 4;
         journal.subList(0, snapshotIndex).forEach(entry -> entry.applyTo(source));
         restored.loadSnapshot(new ByteArrayInputStream(Snapshots.takeSnapshot(source)));
-        journal.subList(snapshotIndex, journal.size()).forEach(entry -> entry.applyTo(restored));
+        journal.subList(snapshotIndex, journal.size()).forEach(entry -> entry.applyAsBatch(restored));
         assertThat(restored.getSummary()).isEqualTo(mutator.fixture.engine.getSummary());
     }
 

@@ -16,6 +16,8 @@ import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.sbe.DiskSpaceEntryEncoder;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -104,6 +106,30 @@ class RequestTest {
         assertAcked(fixture.cancelAll(1, 5));
         assertEvents(venue.confirmRequests(), "CANCELED 2 CANCEL_REQUESTED", "CANCELED 1 CANCEL_ALL");
         assertThat(fixture.engine.getSummary().openOrderCount()).isEqualTo(1);
+    }
+
+    @Test
+    void cancelAllCancelsAgainAfterRejectedCancel() {
+        fixture.openOrder(buy(1, 10, 20));
+        fixture.cancelAll(1, 2);
+        venue.answerRequest(false);
+        fixture.cancelAll(1, 3);
+        assertEvents(venue.confirmRequests(), "CANCELED 1 CANCEL_ALL");
+    }
+
+    @Test
+    void cancelAllFindsInterleavedOrdersOfLoadedSnapshot() throws IOException {
+        for (int id = 1; id <= 300; id++) {
+            fixture.openOrder(buy(id, 10, 20).withStrategy(id % 3 == 0 ? 1 : 2));
+        }
+        Engine restored = new Engine(Capacities.MINIMAL, fixture.history.copy(), new RecordingOutput());
+        restored.loadSnapshot(new ByteArrayInputStream(Snapshots.takeSnapshot(fixture.engine)));
+
+        fixture.cancelAll(1, 301);
+        fixture.journal.get(fixture.journal.size() - 1).applyAsBatch(restored);
+
+        assertThat(restored.getDigest()).isEqualTo(fixture.engine.getDigest());
+        assertThat(venue.confirmRequests()).hasSize(100).allMatch(event -> event.clientOrderId % 3 == 0);
     }
 
     @Test

@@ -46,7 +46,7 @@ class SnapshotTest {
 
         restored.loadSnapshot(new ByteArrayInputStream(snapshot));
         assertThat(restored.getAppliedIndex()).isEqualTo(snapshotIndex);
-        fixture.journal.stream().skip(snapshotIndex).forEach(entry -> entry.applyTo(restored));
+        fixture.journal.stream().skip(snapshotIndex).forEach(entry -> entry.applyAsBatch(restored));
 
         assertThat(restored.getSummary()).isEqualTo(fixture.engine.getSummary());
         assertThat(restoredOutput.events)

@@ -22,6 +22,7 @@ import com.rakestone.protocol.sbe.VenueNewOrderEncoder;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
@@ -36,6 +37,12 @@ final class SyntheticLoad extends RecordingOutput implements EventHistory {
     private static final int RECENT_ORDER_COUNT = 4096;
     private static final long BATCH_INTERVAL_NS = 160_000;
     static final long PRICE = 1_000_000;
+
+    /** Receives each batch before it is applied. */
+    @FunctionalInterface
+    interface BatchListener {
+        void onBatch(long journalTimeNs, DirectBuffer entries, int length);
+    }
 
     final Engine engine;
     long applyTimeNs;
@@ -53,6 +60,8 @@ final class SyntheticLoad extends RecordingOutput implements EventHistory {
     private final long[] workingOrderIds;
     private final byte[] workingStrategyIds;
     private final int activeStrategyCount;
+    private final boolean hasRandomIds;
+    private final BatchListener listener;
     private int batchLength;
     private long journalTimeNs;
 
@@ -61,9 +70,27 @@ final class SyntheticLoad extends RecordingOutput implements EventHistory {
     }
 
     SyntheticLoad(Capacities preallocation, int workingOrderCount, int activeStrategyCount) {
+        this(preallocation, workingOrderCount, activeStrategyCount, false, (timeNs, entries, length) -> {});
+    }
+
+    SyntheticLoad(int workingOrderCount, boolean hasRandomIds, BatchListener listener) {
+        this(Capacities.DEFAULTS, workingOrderCount, STRATEGY_COUNT, hasRandomIds, listener);
+    }
+
+    private SyntheticLoad(
+            Capacities preallocation,
+            int workingOrderCount,
+            int activeStrategyCount,
+            boolean hasRandomIds,
+            BatchListener listener) {
+        this.hasRandomIds = hasRandomIds;
+        this.listener = listener;
         this.activeStrategyCount = activeStrategyCount;
         engine = new Engine(preallocation, this, this);
-        createBootstrapJournal().forEach(entry -> entry.applyTo(engine));
+        for (EngineFixture.JournalEntry entry : createBootstrapJournal()) {
+            listener.onBatch(entry.journalTimeNs(), entry.frame(), Frame.getFrameLength(entry.frame(), 0));
+            entry.applyTo(engine);
+        }
         queues = IntStream.rangeClosed(1, 4).mapToObj(engine::getVenueQueue).toArray(VenueQueue[]::new);
         workingOrderIds = new long[workingOrderCount];
         workingStrategyIds = new byte[workingOrderCount];
@@ -83,7 +110,7 @@ final class SyntheticLoad extends RecordingOutput implements EventHistory {
                 appendEntry(replace)
                         .strategyId(strategyId)
                         .logonNumber(1)
-                        .clientOrderId(++lastIds[strategyId])
+                        .clientOrderId(generateId(strategyId))
                         .origClientOrderId(workingOrderIds[index])
                         .quantity(200)
                         .price(PRICE);
@@ -91,7 +118,7 @@ final class SyntheticLoad extends RecordingOutput implements EventHistory {
             appendEntry(cancel)
                     .strategyId(strategyId)
                     .logonNumber(1)
-                    .clientOrderId(++lastIds[strategyId])
+                    .clientOrderId(generateId(strategyId))
                     .origClientOrderId(workingOrderIds[index]);
             appendNewOrder(index);
             if (step % ORDERS_PER_BATCH == 0) {
@@ -112,16 +139,24 @@ final class SyntheticLoad extends RecordingOutput implements EventHistory {
 
     @Override
     public long findOutcome(int strategyId, long clientOrderId, Event outcome) {
-        throw new AssertionError("lookup of increasing clientOrderId " + clientOrderId);
+        if (!hasRandomIds) {
+            throw new AssertionError("lookup of increasing clientOrderId " + clientOrderId);
+        }
+        return NOT_FOUND;
     }
 
     @Override
     public void startDay(int tradingDay) {}
 
+    private long generateId(int strategyId) {
+        lastIds[strategyId] = hasRandomIds ? random.nextLong(1, Long.MAX_VALUE) : lastIds[strategyId] + 1;
+        return lastIds[strategyId];
+    }
+
     private void appendNewOrder(int index) {
         int strategyId = 1 + drawSkewed(activeStrategyCount);
         workingStrategyIds[index] = (byte) strategyId;
-        workingOrderIds[index] = ++lastIds[strategyId];
+        workingOrderIds[index] = generateId(strategyId);
         appendEntry(newOrder)
                 .strategyId(strategyId)
                 .logonNumber(1)
@@ -137,11 +172,12 @@ final class SyntheticLoad extends RecordingOutput implements EventHistory {
 
     private void applyBatch() {
         journalTimeNs += BATCH_INTERVAL_NS;
+        listener.onBatch(journalTimeNs, batch, batchLength);
         long startNs = System.nanoTime();
-        engine.getPrefetcher().addEntries(batch, 0, batchLength);
+        engine.getPrefetcher().addEntries(batch.byteArray(), 0, batchLength);
         engine.getPrefetcher().loadRows();
         engine.beginBatch(1, journalTimeNs, journalTimeNs);
-        engine.applyEntries(engine.getAppliedIndex() + 1, batch, 0, batchLength);
+        engine.applyEntries(engine.getAppliedIndex() + 1, batch.byteArray(), 0, batchLength);
         applyTimeNs += System.nanoTime() - startNs;
         batchLength = 0;
         for (int sessionId = 1; sessionId <= queues.length; sessionId++) {

@@ -2,6 +2,7 @@ package com.rakestone.eventstore;
 
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.Varints;
+import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 
 /**
@@ -53,7 +54,8 @@ final class EventPageEncoder {
                 || (freeLength >= MAX_BASE_LENGTH && !hasDetails(event));
     }
 
-    void appendEvent(Event event, long fingerprint) {
+    /** Returns the page's used length. */
+    int appendEvent(Event event, long fingerprint) {
         boolean hasDetails = hasDetails(event);
         int offset = page.getUsedLength();
         bytes[offset++] = (byte) (event.type.value() | (hasDetails ? DETAILS_FLAG : 0));
@@ -64,8 +66,10 @@ final class EventPageEncoder {
             page.putLong(offset, fingerprint);
             offset += Long.BYTES;
         }
-        page.setUsedLength(hasDetails ? putDetails(offset, event) : offset);
+        int usedLength = hasDetails ? putDetails(offset, event) : offset;
+        page.setUsedLength(usedLength);
         updateDeltas(event);
+        return usedLength;
     }
 
     private void updateDeltas(Event event) {
@@ -83,11 +87,10 @@ final class EventPageEncoder {
     }
 
     private static long getTypeSpecificDetail(Event event) {
-        return switch (event.type) {
-            case REPLACED -> event.orderId;
-            case DENIED -> event.isNotional ? 1 : 0;
-            default -> event.executionId;
-        };
+        if (event.type == EventType.DENIED) {
+            return event.isNotional ? 1 : 0;
+        }
+        return event.type == EventType.REPLACED ? event.orderId : event.executionId;
     }
 
     private int putDetails(int maskOffset, Event event) {

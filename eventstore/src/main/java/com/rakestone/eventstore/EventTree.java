@@ -80,8 +80,7 @@ final class EventTree {
             publishedLength = eventPage.getUsedLength();
             version.incrementAndGet();
         }
-        encoder.appendEvent(event, fingerprint);
-        PUBLISHED_LENGTH.lazySet(this, eventPage.getUsedLength());
+        PUBLISHED_LENGTH.lazySet(this, encoder.appendEvent(event, fingerprint));
     }
 
     /** Copies the last event page whose {@code key} is at most {@code maxKey}. Returns false if {@code loader} does. */

@@ -91,12 +91,14 @@ public final class EventCodec {
     }
 
     private static int getFrameType(EventType type) {
-        return switch (type) {
-            case DENIED -> DenialEventEncoder.TEMPLATE_ID;
-            case FILLED, BUSTED -> ExecutionEventEncoder.TEMPLATE_ID;
-            case REPLACED -> ReplaceEventEncoder.TEMPLATE_ID;
-            default -> OrderEventEncoder.TEMPLATE_ID;
-        };
+        // Comparisons with constants, because a switch on an enum loads its ordinal and a lookup table.
+        if (type == EventType.FILLED || type == EventType.BUSTED) {
+            return ExecutionEventEncoder.TEMPLATE_ID;
+        }
+        if (type == EventType.REPLACED) {
+            return ReplaceEventEncoder.TEMPLATE_ID;
+        }
+        return type == EventType.DENIED ? DenialEventEncoder.TEMPLATE_ID : OrderEventEncoder.TEMPLATE_ID;
     }
 
     private static int getBodyLength(int frameType) {

@@ -11,8 +11,6 @@ import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventHistory;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
-import java.util.EnumMap;
-import java.util.Objects;
 
 /** Sequences strategy events, stores them in the history and emits them. */
 public final class EventPublisher {
@@ -21,8 +19,8 @@ public final class EventPublisher {
     private final EventHistory history;
     private final EngineOutput output;
 
-    /** One instance per type, so that {@link Event#reset} rarely stores a reference. */
-    private final EnumMap<EventType, Event> reusedEvents = new EnumMap<>(EventType.class);
+    /** One instance per type code, so that {@link Event#reset} rarely stores a reference. */
+    private final Event[] reusedEvents = new Event[1 << Byte.SIZE];
 
     EventPublisher(State state, EntryContext context, EventHistory history, EngineOutput output) {
         this.state = state;
@@ -30,7 +28,7 @@ public final class EventPublisher {
         this.history = history;
         this.output = output;
         for (EventType type : EventType.values()) {
-            reusedEvents.put(type, new Event());
+            reusedEvents[type.value()] = new Event();
         }
     }
 
@@ -40,7 +38,7 @@ public final class EventPublisher {
 
     /** Returns an event to fill in and publish. It is valid until the next call. */
     public Event prepareEvent(EventType type, long clientOrderId, Reason reason) {
-        return Objects.requireNonNull(reusedEvents.get(type)).reset(type, clientOrderId, reason);
+        return reusedEvents[type.value()].reset(type, clientOrderId, reason);
     }
 
     public void publishEvent(int strategyId, Event event) {
@@ -84,11 +82,11 @@ public final class EventPublisher {
                 | ((long) event.venueId << 16)
                 | ((long) event.type.value() << 8)
                 | event.reason.value();
-        // Three short chains instead of one long one, so that the multiplications overlap.
-        long identity = combineHash(combineHash(combineHash(0, codes), event.clientOrderId), event.journalIndex);
-        long execution = combineHash(combineHash(combineHash(0, event.quantity), event.price), event.executionId);
+        // Independent products with odd factors: a change of any one field changes the sum.
+        long identity = codes * 0x2545F491 + event.clientOrderId * 0x4F6CDD1D + event.journalIndex * 0x6C8E9CF5;
+        long execution = event.quantity * 0x5851F42D + event.price * 0x4C957F2D + event.executionId * 0x27BB2EE7;
         long denial =
-                combineHash(combineHash(combineHash(0, event.limitAmount), event.usedAmount), event.requestedAmount);
-        return identity + 3 * execution + 5 * denial;
+                event.limitAmount * 0x369DEA0F + event.usedAmount * 0x31848BAB + event.requestedAmount * 0x7FEB352D;
+        return identity + Long.rotateLeft(execution, 21) + Long.rotateLeft(denial, 42);
     }
 }

@@ -10,13 +10,14 @@ import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.sbe.EventType;
-import com.rakestone.protocol.sbe.HaltScope;
 import com.rakestone.protocol.sbe.Reason;
+import java.util.function.ObjIntConsumer;
 
 /** The transitions of an admitted order: queueing its venue requests, canceling it and finishing it. */
 public final class OrderLifecycle {
-    /** Above this many orders, a scan is faster than one dependent cache miss for each element of a list. */
-    private static final int MAX_LIST_WALK_LENGTH = 4096;
+
+    @SuppressWarnings("UnnecessaryLambda") // A lambda at the call would be allocated for each cancel-all.
+    private final ObjIntConsumer<Reason> cancelAction = (reason, order) -> tryCancelOrder(order, reason);
 
     private final State state;
     private final OrderTable orders;
@@ -41,7 +42,7 @@ public final class OrderLifecycle {
 
     /** The order must be cancelable. {@code clientOrderId} is 0 for a cancel that the gateway makes itself. */
     public void queueCancel(int order, long clientOrderId, Reason reason) {
-        orders.setCancelReason(order, reason);
+        orders.set(order, OrderTable.CANCEL_REASON, reason.value());
         queueRequest(order, RequestTable.CANCEL, clientOrderId);
     }
 
@@ -54,18 +55,14 @@ public final class OrderLifecycle {
         return isCancelable;
     }
 
-    /** Newest first, so that a repeated call stops before it reaches the orders that are already being canceled. */
     public void cancelStrategyOrders(int strategyId, Reason reason) {
-        if (state.strategies.get(strategyId, StrategyTable.CANCELABLE_COUNT) > MAX_LIST_WALK_LENGTH) {
-            state.orderScopes.findOpenOrders(HaltScope.STRATEGY, strategyId).stream()
-                    .forEach(order -> tryCancelOrder(order, reason));
-            return;
-        }
-        int order = state.strategies.getInt(strategyId, StrategyTable.NEWEST_ORDER);
-        while (state.strategies.isSet(strategyId, StrategyTable.CANCELABLE_COUNT)) {
-            tryCancelOrder(order, reason);
-            order = orders.getInt(order, OrderTable.OLDER_ORDER);
-        }
+        state.cancelableOrders.drainOrders(strategyId, reason, cancelAction);
+    }
+
+    /** Makes an open order cancelable again, after the venue has rejected its cancel. */
+    public void clearPendingCancel(int order) {
+        orders.set(order, OrderTable.CANCEL_REASON, Reason.NONE.value());
+        state.cancelableOrders.addOrder(orders.getInt(order, OrderTable.STRATEGY_ID), order);
     }
 
     /** Finishes an open order with a CANCELED or REJECTED event. */
@@ -82,7 +79,8 @@ public final class OrderLifecycle {
     public void finishOrder(int order) {
         images.preserveOrder(order);
         exposure.setReservation(order, 0, 0);
-        orders.markFinished(order);
+        orders.setFlag(order, OrderTable.IS_OPEN, false);
+        state.strategies.add(orders.getInt(order, OrderTable.STRATEGY_ID), StrategyTable.OPEN_ORDER_COUNT, -1);
         state.orderScopes.removeOrder(order);
         state.group.add(GroupTable.OPEN_ORDER_COUNT, -1);
         deleteIfUnreferenced(order);

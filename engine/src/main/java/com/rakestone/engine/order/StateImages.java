@@ -29,7 +29,7 @@ public final class StateImages {
     /** The gateway requests one image of a strategy at a time, so the connection of an earlier one is gone. */
     public void startImage(int strategyId, long connectionToken) {
         unfinishedImages.removeIf(image -> image.strategyId() == strategyId);
-        BitSet orders = state.strategies.isSet(strategyId, StrategyTable.NEWEST_ORDER)
+        BitSet orders = state.strategies.isSet(strategyId, StrategyTable.OPEN_ORDER_COUNT)
                 ? state.orderScopes.findOpenOrders(HaltScope.STRATEGY, strategyId)
                 : new BitSet();
         Image image = new Image(strategyId, connectionToken, orders);

@@ -5,7 +5,6 @@ import com.rakestone.engine.table.BytesColumn;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.RowLayout;
 import com.rakestone.protocol.Names;
-import java.util.stream.Stream;
 
 /** Accounts, by the ID of their name. */
 public final class AccountTable extends NamedTable {
@@ -33,8 +32,7 @@ public final class AccountTable extends NamedTable {
     public static final Column FILLED_NOTIONAL = LAYOUT.addLong();
 
     /** By the ordinal of {@link LimitType}. Read and written only by {@link Limits}. */
-    static final Column[] LIMITS =
-            Stream.of(LimitType.values()).map(type -> LAYOUT.addLong()).toArray(Column[]::new);
+    static final BytesColumn LIMITS = LAYOUT.addBytes(LimitType.ALL.size() * Long.BYTES);
 
     private static final BytesColumn NAME = LAYOUT.addBytes(Names.LENGTH);
 

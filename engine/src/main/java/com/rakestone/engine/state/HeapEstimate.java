@@ -48,7 +48,9 @@ public final class HeapEstimate {
             capacities.maxReplaceAliases() * SAMPLE.aliases.getBytesPerRow(),
             capacities.maxAccounts() * (SAMPLE.accounts.getBytesPerRow() + BYTES_PER_NAME),
             capacities.maxSymbols() * (SAMPLE.symbols.getBytesPerRow() + BYTES_PER_NAME),
-            capacities.maxStrategies() * SAMPLE.strategies.getBytesPerRow(),
+            capacities.maxStrategies()
+                    * (SAMPLE.strategies.getBytesPerRow()
+                            + CancelableOrderIndex.getBytesPerStrategy(capacities.maxOpenOrders())),
             capacities.maxPositions() * SAMPLE.positions.getBytesPerRow(),
             countFileRows(capacities)
                     * (SAMPLE.staging.getBytesPerRow() + 2 * SAMPLE.limits.firstOverrides.getBytesPerRow()),

@@ -23,7 +23,7 @@ public final class Limits {
     }
 
     public long getAccountLimit(int accountId, LimitType type) {
-        return accounts.get(accountId, AccountTable.LIMITS[type.getIndex()]) + UNSET;
+        return accounts.getElement(accountId, AccountTable.LIMITS, type.getIndex()) + UNSET;
     }
 
     /** Returns the override of {@code position}, which may be {@code NO_ROW}, or else the account's default. */
@@ -45,7 +45,7 @@ public final class Limits {
     }
 
     public void setAccountLimit(int accountId, LimitType type, long value) {
-        accounts.set(accountId, AccountTable.LIMITS[type.getIndex()], value - UNSET);
+        accounts.setElement(accountId, AccountTable.LIMITS, type.getIndex(), value - UNSET);
     }
 
     public OverrideTable getActiveOverrides() {

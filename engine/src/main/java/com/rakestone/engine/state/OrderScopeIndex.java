@@ -1,5 +1,6 @@
 package com.rakestone.engine.state;
 
+import com.rakestone.engine.table.LookupBatch;
 import com.rakestone.protocol.sbe.HaltScope;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -23,15 +24,16 @@ public final class OrderScopeIndex {
         tagsByOrder = new long[initialCapacity + 1];
     }
 
-    /** The order's row must be complete. */
-    public void addOrder(int order) {
+    void addOrder(int order, int accountId, int strategyId, int venueId, int symbolId) {
         if (order >= tagsByOrder.length) {
             tagsByOrder = Arrays.copyOf(tagsByOrder, order + order / 2 + 1);
         }
-        tagsByOrder[order] = getTag(order, HaltScope.ACCOUNT)
-                | getTag(order, HaltScope.STRATEGY)
-                | getTag(order, HaltScope.VENUE)
-                | getTag(order, HaltScope.SYMBOL);
+        tagsByOrder[order] = createTag(accountId, strategyId, venueId, symbolId);
+    }
+
+    /** Loads what finishing the orders of {@code batch} modifies outside their rows. */
+    public void prefetchRemovals(LookupBatch batch) {
+        batch.prefetchDeletions(tagsByOrder);
     }
 
     public void removeOrder(int order) {
@@ -68,7 +70,7 @@ public final class OrderScopeIndex {
     }
 
     /** Returns a bit for each of 64 rows. The JIT compiles a method with such a short loop early in its first scan. */
-    private long matchOrders(HaltScope scope, int targetId, int firstRow) {
+    long matchOrders(HaltScope scope, int targetId, int firstRow) {
         long mask = toTag(scope, ID_MASK);
         long expectedTag = toTag(scope, targetId);
         boolean isExact = hasExactTags();
@@ -87,17 +89,8 @@ public final class OrderScopeIndex {
         return Math.max(state.accounts.size(), state.symbols.size()) <= ID_MASK + 1;
     }
 
-    void rebuildIndex() {
+    void clear() {
         Arrays.fill(tagsByOrder, 0);
-        state.orders.forEachRow(order -> {
-            if (state.orders.isSet(order, OrderTable.IS_OPEN)) {
-                addOrder(order);
-            }
-        });
-    }
-
-    private long getTag(int order, HaltScope scope) {
-        return toTag(scope, getTargetId(order, scope));
     }
 
     private int getTargetId(int order, HaltScope scope) {
@@ -112,11 +105,18 @@ public final class OrderScopeIndex {
 
     private static long toTag(HaltScope scope, long id) {
         return switch (scope) {
-            case ACCOUNT -> id & ID_MASK;
-            case STRATEGY -> (id & ID_MASK) << ID_BITS;
-            case VENUE -> (id & ID_MASK) << (2 * ID_BITS);
-            case SYMBOL -> (id & ID_MASK) << (3 * ID_BITS);
+            case ACCOUNT -> createTag(id, 0, 0, 0);
+            case STRATEGY -> createTag(0, id, 0, 0);
+            case VENUE -> createTag(0, 0, id, 0);
+            case SYMBOL -> createTag(0, 0, 0, id);
             default -> 0;
         };
+    }
+
+    private static long createTag(long accountId, long strategyId, long venueId, long symbolId) {
+        return (accountId & ID_MASK)
+                | (strategyId & ID_MASK) << ID_BITS
+                | (venueId & ID_MASK) << (2 * ID_BITS)
+                | symbolId << (3 * ID_BITS);
     }
 }

@@ -48,21 +48,13 @@ public final class OrderTable extends KeyedTable {
     public static final Column POSITION = LAYOUT.addRowNumber();
     public static final Column ACCOUNT_ID = LAYOUT.addRowNumber();
 
-    /** The doubly linked list of a strategy's open orders. */
-    public static final Column OLDER_ORDER = LAYOUT.addRowNumber();
-
-    public static final Column NEWER_ORDER = LAYOUT.addRowNumber();
-
     /** The heads of the order's two lists in the {@link AliasTable}, newest first. */
     public static final Column PENDING_ALIASES = LAYOUT.addRowNumber();
 
     public static final Column SETTLED_ALIASES = LAYOUT.addRowNumber();
 
-    private final StrategyTable strategies;
-
-    OrderTable(int initialCapacity, StrategyTable strategies) {
+    OrderTable(int initialCapacity) {
         super(LAYOUT, initialCapacity);
-        this.strategies = strategies;
     }
 
     public boolean isCancelable(int order) {
@@ -83,42 +75,5 @@ public final class OrderTable extends KeyedTable {
 
     public Reason getCancelReason(int order) {
         return Reason.get((short) get(order, CANCEL_REASON));
-    }
-
-    /** Marks a cancel of an open order as pending, or with {@link Reason#NONE} as no longer pending. */
-    public void setCancelReason(int order, Reason reason) {
-        set(order, CANCEL_REASON, reason.value());
-        strategies.add(getInt(order, STRATEGY_ID), StrategyTable.CANCELABLE_COUNT, reason == Reason.NONE ? 1 : -1);
-    }
-
-    public int insertOpenOrder(int strategyId, long orderId) {
-        int order = insertRow(strategyId, orderId);
-        int older = strategies.getInt(strategyId, StrategyTable.NEWEST_ORDER);
-        editRow(order).setFlag(IS_OPEN, true).set(CURRENT_ID, orderId).set(OLDER_ORDER, older);
-        if (older != NO_ROW) {
-
-            set(older, NEWER_ORDER, order);
-        }
-        strategies.set(strategyId, StrategyTable.NEWEST_ORDER, order);
-        strategies.add(strategyId, StrategyTable.CANCELABLE_COUNT, 1);
-        return order;
-    }
-
-    public void markFinished(int order) {
-        int strategyId = getInt(order, STRATEGY_ID);
-        int older = getInt(order, OLDER_ORDER);
-        int newer = getInt(order, NEWER_ORDER);
-        if (older != NO_ROW) {
-            set(older, NEWER_ORDER, newer);
-        }
-        if (newer != NO_ROW) {
-            set(newer, OLDER_ORDER, older);
-        } else {
-            strategies.set(strategyId, StrategyTable.NEWEST_ORDER, older);
-        }
-        if (isCancelable(order)) {
-            strategies.add(strategyId, StrategyTable.CANCELABLE_COUNT, -1);
-        }
-        setFlag(order, IS_OPEN, false);
     }
 }

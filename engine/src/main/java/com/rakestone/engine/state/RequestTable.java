@@ -3,24 +3,33 @@ package com.rakestone.engine.state;
 import static com.rakestone.engine.state.SessionTable.FIRST_UNANSWERED_NUMBER;
 import static com.rakestone.engine.state.SessionTable.LAST_UNANSWERED_NUMBER;
 import static com.rakestone.engine.state.SessionTable.UNANSWERED_COUNT;
+import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.KeyedTable;
 import com.rakestone.engine.table.RowLayout;
+import com.rakestone.engine.table.RowTable;
 import com.rakestone.protocol.sbe.VenueCancelOrderEncoder;
 import com.rakestone.protocol.sbe.VenueEndOfDayEncoder;
 import com.rakestone.protocol.sbe.VenueNewOrderEncoder;
 import com.rakestone.protocol.sbe.VenueReplaceOrderEncoder;
 
 /**
- * The unanswered venue requests of all sessions, keyed by (session ID, request number). The sessions share one table
- * because any one of them may have to hold a cancel for every open order.
+ * The unanswered venue requests of all sessions. The sessions share one table because any one of them may have to hold
+ * a cancel for every open order. Consecutive request numbers share a page of rows, so that only a page is allocated
+ * and indexed. Page 0 is never allocated, so a request in an absent page reads as an empty row.
  */
-public final class RequestTable extends KeyedTable {
-    private static final RowLayout LAYOUT = createKeyedLayout();
+public final class RequestTable extends RowTable {
+    private static final int PAGE_SHIFT = 4;
+    private static final int SLOT_MASK = (1 << PAGE_SHIFT) - 1;
 
-    /** The values of {@link #KIND}. */
+    /** The first and the last page of a session may be partly used. */
+    private static final int PARTIAL_PAGE_COUNT = 2 * State.PREALLOCATED_SESSION_COUNT;
+
+    private static final RowLayout LAYOUT = new RowLayout();
+
+    /** The values of {@link #KIND}, which is 0 in an empty row. */
     public static final int NEW = VenueNewOrderEncoder.TEMPLATE_ID;
 
     public static final int CANCEL = VenueCancelOrderEncoder.TEMPLATE_ID;
@@ -35,11 +44,31 @@ public final class RequestTable extends KeyedTable {
     /** NEW: the send deadline. CANCEL: the client order ID. REPLACE: the row in the {@link AliasTable}. */
     public static final Column ARGUMENT = LAYOUT.addLong();
 
+    /** The pages that have a request, keyed by (session ID, request number without its slot bits). */
+    final KeyedTable pages;
+
     private final SessionTable sessions;
 
     RequestTable(int initialCapacity, SessionTable sessions) {
-        super(LAYOUT, initialCapacity);
+        super(LAYOUT, (countPages(initialCapacity) + 1) << PAGE_SHIFT);
         this.sessions = sessions;
+        pages = new KeyedTable(KeyedTable.createKeyedLayout(), countPages(initialCapacity));
+        ensureRow(toRow(NO_ROW, SLOT_MASK));
+    }
+
+    public boolean isEmpty() {
+        return pages.size() == 0;
+    }
+
+    @Override
+    public long getBytesPerRow() {
+        return super.getBytesPerRow() + (pages.getBytesPerRow() >>> PAGE_SHIFT) + 1;
+    }
+
+    /** Returns {@code NO_ROW} unless the request is unanswered. */
+    public int findRow(int sessionId, long number) {
+        int request = toRow(pages.findRow(sessionId, number >>> PAGE_SHIFT), number);
+        return isSet(request, KIND) ? request : NO_ROW;
     }
 
     public static boolean isExpired(long sendDeadlineNs, long wallClockNs) {
@@ -48,8 +77,9 @@ public final class RequestTable extends KeyedTable {
 
     public void enqueueRequest(int sessionId, int kind, int order, long argument) {
         long number = sessions.add(sessionId, SessionTable.LAST_REQUEST_NUMBER, 1);
-        int request = insertRow(sessionId, number);
-        editRow(request).set(KIND, kind).set(ORDER, order).set(ARGUMENT, argument);
+        int page = pages.findOrInsertRow(sessionId, number >>> PAGE_SHIFT);
+        ensureRow(toRow(page, SLOT_MASK));
+        editRow(toRow(page, number)).set(KIND, kind).set(ORDER, order).set(ARGUMENT, argument);
         sessions.set(sessionId, LAST_UNANSWERED_NUMBER, number);
         if (sessions.add(sessionId, UNANSWERED_COUNT, 1) == 1) {
             sessions.set(sessionId, FIRST_UNANSWERED_NUMBER, number);
@@ -57,9 +87,14 @@ public final class RequestTable extends KeyedTable {
     }
 
     public void removeRequest(int request) {
-        int sessionId = getInt(request, OWNER);
-        long number = get(request, KEY);
-        deleteRow(request);
+        int page = request >>> PAGE_SHIFT;
+        int sessionId = pages.getInt(page, KeyedTable.OWNER);
+        long number = (pages.get(page, KeyedTable.KEY) << PAGE_SHIFT) | (request & SLOT_MASK);
+        editRow(request).set(KIND, 0).set(ORDER, NO_ROW).set(ARGUMENT, 0);
+        // Answers come in order, so the next slot usually shows that the page is in use.
+        if (!isSet(toRow(page, number + 1), KIND) && isPageEmpty(page)) {
+            pages.deleteRow(page);
+        }
         if (sessions.get(sessionId, UNANSWERED_COUNT) > 1) {
             if (number == sessions.get(sessionId, FIRST_UNANSWERED_NUMBER)) {
                 sessions.set(sessionId, FIRST_UNANSWERED_NUMBER, skipGap(sessionId, number, 1));
@@ -77,6 +112,23 @@ public final class RequestTable extends KeyedTable {
         }
         long first = sessions.get(sessionId, FIRST_UNANSWERED_NUMBER);
         return number < first ? first : skipGap(sessionId, number, 1);
+    }
+
+    private boolean isPageEmpty(int page) {
+        for (int slot = 0; slot <= SLOT_MASK; slot++) {
+            if (isSet(toRow(page, slot), KIND)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static int toRow(int page, long number) {
+        return (page << PAGE_SHIFT) | ((int) number & SLOT_MASK);
+    }
+
+    private static int countPages(int requestCount) {
+        return (requestCount >>> PAGE_SHIFT) + PARTIAL_PAGE_COUNT;
     }
 
     /** An unanswered request must exist in the direction of {@code step}. */

@@ -39,6 +39,7 @@ public final class State {
     public final RateWindowTable rateWindow;
     public final Limits limits;
     public final OrderScopeIndex orderScopes;
+    public final CancelableOrderIndex cancelableOrders;
     public final TableSet tables;
 
     public State(Capacities preallocation) {
@@ -47,12 +48,13 @@ public final class State {
         accounts = new AccountTable(preallocation.maxAccounts());
         symbols = new SymbolTable(preallocation.maxSymbols());
         positions = new PositionTable(preallocation.maxPositions(), accounts);
-        orders = new OrderTable(preallocation.maxOpenOrders(), strategies);
+        orders = new OrderTable(preallocation.maxOpenOrders());
         aliases = new AliasTable(preallocation.maxReplaceAliases(), orders);
         requests = new RequestTable(HeapEstimate.countRequestRows(preallocation, PREALLOCATED_SESSION_COUNT), sessions);
         rateWindow = new RateWindowTable(preallocation.maxOrdersPerSecond(), group, accounts);
         limits = new Limits(this, HeapEstimate.countFileRows(preallocation));
         orderScopes = new OrderScopeIndex(this, preallocation.maxOpenOrders());
+        cancelableOrders = new CancelableOrderIndex(orderScopes, preallocation.maxOpenOrders());
         // The order is part of the snapshot format.
         Stream<RowTable> localTables = Stream.of(
                 group,
@@ -78,6 +80,7 @@ public final class State {
                 orders,
                 aliases,
                 requests,
+                requests.pages,
                 rateWindow);
         tables = new TableSet(Stream.concat(localTables, shared.streamTables()).toList());
     }
@@ -87,8 +90,18 @@ public final class State {
         try {
             tables.loadSnapshot(input);
         } finally {
-            orderScopes.rebuildIndex();
+            orderScopes.clear();
+            orders.streamRows()
+                    .filter(order -> orders.isSet(order, OrderTable.IS_OPEN))
+                    .forEach(order -> indexOpenOrder(order, getVenueId(order), getSymbolId(order)));
         }
+    }
+
+    /** Adds an order whose row is complete to the derived indexes. */
+    public void indexOpenOrder(int order, int venueId, int symbolId) {
+        int strategyId = orders.getInt(order, OrderTable.STRATEGY_ID);
+        orderScopes.addOrder(order, orders.getInt(order, OrderTable.ACCOUNT_ID), strategyId, venueId, symbolId);
+        cancelableOrders.addOrder(strategyId, order);
     }
 
     /** A day is closed only when no request is unanswered, so no row of an order outlives its day. */
@@ -96,7 +109,7 @@ public final class State {
         if (group.isSet(GroupTable.IS_DAY_OPEN)) {
             return EngineSummary.DayState.OPEN;
         }
-        return requests.size() > 0 ? EngineSummary.DayState.CLOSING : EngineSummary.DayState.CLOSED;
+        return requests.isEmpty() ? EngineSummary.DayState.CLOSED : EngineSummary.DayState.CLOSING;
     }
 
     public int getSymbolId(int order) {

@@ -27,11 +27,7 @@ public final class StrategyTable extends TopologyTable {
     public static final Column LAST_SEQUENCE = LAYOUT.addLong();
     public static final Column HIGHEST_CLIENT_ORDER_ID = LAYOUT.addLong();
 
-    /** The head of the list of open orders; see {@link OrderTable#OLDER_ORDER}. */
-    public static final Column NEWEST_ORDER = LAYOUT.addRowNumber();
-
-    /** Open orders without a pending cancel. */
-    public static final Column CANCELABLE_COUNT = LAYOUT.addBits(Integer.SIZE);
+    public static final Column OPEN_ORDER_COUNT = LAYOUT.addLong();
 
     /** The journal time at which cancel-on-disconnect fires; 0 for none. */
     public static final Column CANCEL_DEADLINE_NS = LAYOUT.addLong();

@@ -15,6 +15,7 @@ import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.RequestTable;
 import com.rakestone.engine.state.State;
+import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
@@ -107,8 +108,10 @@ final class OrderAdmission {
         int position = candidate.position != NO_ROW
                 ? candidate.position
                 : state.positions.findOrAddPosition(candidate.accountId, candidate.symbolId);
-        int order = orders.insertOpenOrder(candidate.strategyId, entry.clientOrderId);
+        int order = orders.insertRow(candidate.strategyId, entry.clientOrderId);
         orders.editRow(order)
+                .set(OrderTable.CURRENT_ID, entry.clientOrderId)
+                .setFlag(OrderTable.IS_OPEN, true)
                 .set(OrderTable.SESSION_ID, candidate.sessionId)
                 .setFlag(OrderTable.IS_SELL, candidate.isSell)
                 .setFlag(OrderTable.IS_IOC, entry.timeInForceCode == TimeInForce.IOC.value())
@@ -116,7 +119,8 @@ final class OrderAdmission {
                 .set(OrderTable.PRICE, candidate.price)
                 .set(OrderTable.POSITION, position)
                 .set(OrderTable.ACCOUNT_ID, candidate.accountId);
-        state.orderScopes.addOrder(order);
+        state.indexOpenOrder(order, entry.venueId, candidate.symbolId);
+        state.strategies.add(candidate.strategyId, StrategyTable.OPEN_ORDER_COUNT, 1);
         state.group.add(GroupTable.OPEN_ORDER_COUNT, 1);
         return order;
     }

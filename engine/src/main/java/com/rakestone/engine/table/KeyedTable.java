@@ -34,12 +34,8 @@ public class KeyedTable extends SlotTable {
 
     /** Returns {@link #NO_ROW} if there is no such row. */
     public final int findRow(int owner, long key) {
-        return findInChain(buckets[getBucket(owner, key)], owner, key);
-    }
-
-    final int findInChain(int firstRow, int owner, long key) {
-        int row = firstRow;
-        while (row != NO_ROW && (get(row, KEY) != key || getInt(row, OWNER) != owner)) {
+        int row = getFirstInBucket(owner, key);
+        while (row != NO_ROW && !hasKey(row, owner, key)) {
             row = nextInBucket[row];
         }
         return row;
@@ -104,8 +100,12 @@ public class KeyedTable extends SlotTable {
         buckets[bucket] = row;
     }
 
-    final int getFirstInBucket(int bucket) {
-        return buckets[bucket];
+    final boolean hasKey(int row, int owner, long key) {
+        return get(row, KEY) == key && getInt(row, OWNER) == owner;
+    }
+
+    final int getFirstInBucket(int owner, long key) {
+        return buckets[getBucket(owner, key)];
     }
 
     final int getNextInBucket(int row) {
@@ -120,7 +120,7 @@ public class KeyedTable extends SlotTable {
         return getBucket(getInt(row, OWNER), get(row, KEY));
     }
 
-    final int getBucket(int owner, long key) {
+    private int getBucket(int owner, long key) {
         int mask = buckets.length - 1;
         long runHash = (key >>> KEY_RUN_SHIFT) * Hashes.MULTIPLIER + owner * OWNER_MULTIPLIER;
         return (int) ((runHash >>> Long.numberOfLeadingZeros(mask)) + key) & mask;

@@ -4,7 +4,7 @@ import com.rakestone.protocol.EventHistory;
 
 /**
  * Looks up several keys of one table with their cache misses overlapped. Java has no prefetch instruction, so each step
- * of a lookup is a short loop of independent loads over all the keys, with no branch on a loaded value.
+ * of a lookup is a short loop of independent loads over all the keys, with no branch on a pending load.
  */
 public final class LookupBatch {
     private final KeyedTable table;
@@ -30,14 +30,13 @@ public final class LookupBatch {
 
     public void addKey(int owner, long key) {
         owners[size] = owner;
-        keys[size] = key;
-        rows[size++] = table.getBucket(owner, key);
+        keys[size++] = key;
     }
 
     /** Loads each key's bucket into the cache, which is all that an insert reads. */
     public void prefetchBuckets() {
         for (int index = 0; index < size; index++) {
-            rows[index] = table.getFirstInBucket(rows[index]);
+            rows[index] = table.getFirstInBucket(owners[index], keys[index]);
         }
     }
 
@@ -50,16 +49,55 @@ public final class LookupBatch {
     public void prefetchRows() {
         long sum = 0;
         for (int index = 0; index < size; index++) {
-            sum += table.touchSlot(rows[index]) + table.getNextInBucket(rows[index]);
+            sum += table.touchRow(rows[index]);
         }
         loadedSum += sum;
     }
 
-    /** Finds each key's row, for the methods below. {@link #prefetchBuckets} must precede it. */
+    /**
+     * Loads the second row of each bucket whose first row has another key. Longer chains are rare, so the methods below
+     * take the result for the key's row. {@link #prefetchRows} should precede it.
+     */
     public void resolveRows() {
+        long sum = 0;
         for (int index = 0; index < size; index++) {
-            rows[index] = table.findInChain(rows[index], owners[index], keys[index]);
+            if (!isResolved(index)) {
+                rows[index] = table.getNextInBucket(rows[index]);
+                sum += table.touchRow(rows[index]);
+            }
         }
+        loadedSum += sum;
+    }
+
+    /** Adds the keys whose row was not found to {@code target}. */
+    public void copyUnresolvedKeys(LookupBatch target) {
+        for (int index = 0; index < size; index++) {
+            if (!isResolved(index)) {
+                target.addKey(owners[index], keys[index]);
+            }
+        }
+    }
+
+    /** Loads the rows of {@code target} whose numbers are the keys. A key may be out of range. */
+    public void prefetchRowsByKey(RowTable target) {
+        long sum = 0;
+        for (int index = 0; index < size; index++) {
+            if (keys[index] >= 0 && keys[index] < target.getRowLimit()) {
+                sum += target.touchRow((int) keys[index]);
+            }
+        }
+        loadedSum += sum;
+    }
+
+    /** Loads what deleting the resolved rows modifies: the allocator, the chain links and {@code valuesByRow}. */
+    public void prefetchDeletions(long[] valuesByRow) {
+        long sum = 0;
+        for (int index = 0; index < size; index++) {
+            sum += table.touchAllocator(rows[index])
+                    + table.getNextInBucket(rows[index])
+                    + valuesByRow[Math.min(rows[index], valuesByRow.length - 1)];
+        }
+        loadedSum += sum;
     }
 
     /** Loads the rows of {@code target} that {@code column} of the resolved rows refers to. */
@@ -75,8 +113,15 @@ public final class LookupBatch {
     public void prefetchReferencedBuckets(Column column, KeyedTable target) {
         long sum = 0;
         for (int index = 0; index < size; index++) {
-            sum += target.touchBucket(table.getInt(rows[index], column));
+            int row = table.getInt(rows[index], column);
+            if (row != SlotTable.NO_ROW) {
+                sum += target.touchBucket(row);
+            }
         }
         loadedSum += sum;
+    }
+
+    private boolean isResolved(int index) {
+        return table.hasKey(rows[index], owners[index], keys[index]);
     }
 }

@@ -47,9 +47,9 @@ public class SlotTable extends RowTable {
         return IntStream.range(NO_ROW + 1, getRowLimit()).filter(row -> isSet(row, IS_ALLOCATED));
     }
 
-    /** Reads what {@link #freeRow} will modify, which loads its cache lines. */
-    final long touchSlot(int row) {
-        return touchRow(row) + allocator.touchRow(row);
+    /** Reads the word of the allocator that {@link #freeRow} will modify. */
+    final long touchAllocator(int row) {
+        return allocator.touchRow(row);
     }
 
     protected final int allocateRow() {

@@ -32,7 +32,16 @@ final class SnapshotBlockQueue {
     }
 
     void writeNumber(long value) {
-        writeOffset = SnapshotFormat.putNumber(openBlock, writeOffset, value);
+        writeOffset = SnapshotFormat.putNumber(openBlock.byteArray(), writeOffset, value);
+    }
+
+    void writeWords(RowTable table, int row) {
+        byte[] block = openBlock.byteArray();
+        int offset = writeOffset;
+        for (int word = 0; word < table.getRowWidth(); word++) {
+            offset = SnapshotFormat.putNumber(block, offset, table.getWord(row, word));
+        }
+        writeOffset = offset;
     }
 
     void sealBlock() {

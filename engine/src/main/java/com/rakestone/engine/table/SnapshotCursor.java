@@ -70,9 +70,7 @@ public final class SnapshotCursor implements AutoCloseable {
         blocks.beginRecord(2 + table.getRowWidth());
         blocks.writeNumber(tableId + 1L);
         blocks.writeNumber(row);
-        for (int word = 0; word < table.getRowWidth(); word++) {
-            blocks.writeNumber(table.getWord(row, word));
-        }
+        blocks.writeWords(table, row);
     }
 
     private void scanNextRow() {

@@ -1,7 +1,6 @@
 package com.rakestone.engine.table;
 
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
-
+import com.rakestone.protocol.LittleEndian;
 import java.util.zip.CRC32C;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -19,7 +18,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * </pre>
  */
 final class SnapshotFormat {
-    static final int VERSION = 5;
+    static final int VERSION = 6;
     static final int END_MARKER = 0;
     static final int CHECKSUM_OFFSET = Integer.BYTES;
     static final int BLOCK_HEADER_LENGTH = 2 * Integer.BYTES;
@@ -29,10 +28,10 @@ final class SnapshotFormat {
     private SnapshotFormat() {}
 
     /** Returns the offset after the number. Overwrites {@link #MAX_NUMBER_LENGTH} bytes whatever the value. */
-    static int putNumber(UnsafeBuffer block, int offset, long value) {
+    static int putNumber(byte[] block, int offset, long value) {
         int length = Long.BYTES - Long.numberOfLeadingZeros(value) / Byte.SIZE;
-        block.putByte(offset, (byte) length);
-        block.putLong(offset + 1, value, LITTLE_ENDIAN);
+        block[offset] = (byte) length;
+        LittleEndian.putLong(block, offset + 1, value);
         return offset + 1 + length;
     }
 

@@ -4,6 +4,7 @@ import static com.rakestone.engine.table.SnapshotFormat.BLOCK_HEADER_LENGTH;
 import static com.rakestone.engine.table.SnapshotFormat.MAX_BLOCK_LENGTH;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import com.rakestone.protocol.LittleEndian;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.zip.CRC32C;
@@ -29,11 +30,11 @@ final class SnapshotReader {
         if (offset == blockLength) {
             readBlock();
         }
-        int length = block.getByte(offset++);
+        int length = block.byteArray()[offset++];
         if (length < 0 || length > Long.BYTES || offset + length > blockLength) {
             throw createError("invalid number length " + length);
         }
-        long word = block.getLong(offset, LITTLE_ENDIAN);
+        long word = LittleEndian.getLong(block.byteArray(), offset);
         offset += length;
         return length == Long.BYTES ? word : word & ((1L << (length * Byte.SIZE)) - 1);
     }

@@ -72,7 +72,8 @@ public final class OrderReportHandler {
             return false;
         }
         long lastAnsweredNumber = state.sessions.get(sessionId, SessionTable.LAST_ANSWERED_NUMBER);
-        boolean isInRequestOrder = number == requests.findNextNumber(sessionId, lastAnsweredNumber);
+        boolean isInRequestOrder =
+                number == lastAnsweredNumber + 1 || number == requests.findNextNumber(sessionId, lastAnsweredNumber);
         boolean isConsistent = switch (type) {
             case ACCEPTED, REPLACE_REJECTED -> publishAnswer(report, request);
             case REJECTED -> endOrder(order, EventType.REJECTED, report.getReason());
@@ -104,7 +105,7 @@ public final class OrderReportHandler {
     /** The strategy is not told about a cancel that the gateway made itself. */
     private boolean rejectCancel(OrderReport report, int request, int order) {
         if (orders.isSet(order, IS_OPEN)) {
-            orders.setCancelReason(order, Reason.NONE);
+            lifecycle.clearPendingCancel(order);
         }
         return state.getRequestId(request) == 0 || publishAnswer(report, request);
     }

@@ -52,9 +52,12 @@ final class BatchWindow implements FrameHandler {
     }
 
     void prefetchEntries(EntryPrefetcher prefetcher) {
-        for (int offset = 0; offset < batchesLength; offset += batch.getLength()) {
-            batch.wrap(batches, offset);
-            prefetcher.addEntries(batches, batch.getEntriesOffset(), batch.getLength() - Batch.HEADER_LENGTH);
+        byte[] bytes = batches.byteArray();
+        int offset = 0;
+        while (offset < batchesLength) {
+            int length = batch.wrap(batches, offset).getLength();
+            prefetcher.addEntries(bytes, offset + Batch.HEADER_LENGTH, length - Batch.HEADER_LENGTH);
+            offset += length;
         }
         prefetcher.loadRows();
     }

@@ -16,6 +16,7 @@ final class EarlyPrefetch implements FrameHandler {
 
     private final FrameQueue hints;
     private final EntryPrefetcher prefetcher;
+    private final byte[] entries = new byte[MAX_PENDING_LENGTH];
 
     /** The bytes of the entries that were hinted and have not been applied. */
     private long pendingLength;
@@ -37,7 +38,8 @@ final class EarlyPrefetch implements FrameHandler {
     public boolean onFrame(int type, DirectBuffer buffer, int offset, int length) {
         pendingLength += length;
         if (pendingLength <= MAX_PENDING_LENGTH) {
-            prefetcher.addEntries(buffer, offset, length);
+            buffer.getBytes(offset, entries, 0, length);
+            prefetcher.addEntries(entries, 0, length);
         } else {
             uncachedLength = pendingLength;
         }

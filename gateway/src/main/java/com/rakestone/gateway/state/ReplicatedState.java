@@ -71,6 +71,7 @@ final class ReplicatedState implements AutoCloseable {
         return eventStore.hasCapacity();
     }
 
+    /** The buffer of {@code batch} must wrap a whole byte array. */
     void applyBatch(Batch batch) {
         long previousIndex = engine.getAppliedIndex();
         if (batch.getFirstIndex() != previousIndex + 1) {
@@ -81,11 +82,11 @@ final class ReplicatedState implements AutoCloseable {
         journalTimeNs = batch.getJournalTimeNs();
         engine.beginBatch(appliedEpoch, journalTimeNs, batch.getWallClockTimeNs());
         engine.applyEntries(
-                batch.getFirstIndex(),
-                batch.getBuffer(),
+                previousIndex + 1,
+                batch.getBuffer().byteArray(),
                 batch.getEntriesOffset(),
-                batch.getEndOffset() - batch.getEntriesOffset());
-        long index = batch.getLastIndex();
+                batch.getLength() - Batch.HEADER_LENGTH);
+        long index = engine.getAppliedIndex();
         if (index / options.digestIntervalEntries() != previousIndex / options.digestIntervalEntries()) {
             digestListener.onDigest(index, engine.getDigest());
         }

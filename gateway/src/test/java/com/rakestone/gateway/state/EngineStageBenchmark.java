@@ -23,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.agrona.IoUtil;
 import org.agrona.concurrent.AgentRunner;
@@ -30,8 +31,9 @@ import org.agrona.concurrent.SleepingMillisIdleStrategy;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Replays a recorded journal through the primary's engine stage, without its sockets, and prints the thread's CPU time
- * per entry. The argument is a replica's data directory. journal/throughput.md has the command and the results.
+ * Replays a journal through the primary's engine stage, without its sockets, and prints the thread's CPU time
+ * per entry. The argument is a replica's data directory, or a file that the engine's SyntheticJournal wrote.
+ * journal/throughput.md has the command and the results.
  */
 final class EngineStageBenchmark {
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
@@ -45,8 +47,8 @@ final class EngineStageBenchmark {
     private static final int PASS_COUNT = Integer.getInteger("passCount", 8);
     private static final int SESSION_COUNT = 4;
 
-    private final Pipeline pipeline =
-            new Pipeline(2, QUEUE_CAPACITY, 16 * Batch.MAX_LENGTH, (stage, index) -> () -> {});
+    private final Pipeline pipeline = new Pipeline(2, QUEUE_CAPACITY, Batch.MAX_LENGTH, (stage, index) -> () -> {});
+    private final EventStore eventStore;
     private final OutputRouter router;
     private final Engine engine;
     private final VenueQueue[] venueQueues;
@@ -57,6 +59,7 @@ final class EngineStageBenchmark {
     private int batchCount;
 
     private EngineStageBenchmark(EventStore eventStore, TransportContext transport) {
+        this.eventStore = eventStore;
         BufferSizes sizes = new BufferSizes(QUEUE_CAPACITY, QUEUE_CAPACITY);
         SessionContext context = new SessionContext(transport, () -> 0, sizes, pipeline.engineEntries, 1, epoch -> {});
         router = new OutputRouter(pipeline, new VenueSessions(context, List.of(), pipeline));
@@ -68,7 +71,11 @@ final class EngineStageBenchmark {
     }
 
     public static void main(String[] arguments) throws IOException {
-        UnsafeBuffer journal = loadJournal(new FileSystemDisk(Path.of(arguments[0])));
+        Path input = Path.of(arguments[0]);
+        UnsafeBuffer journal = Files.isDirectory(input)
+                ? loadJournal(new FileSystemDisk(input))
+                : new UnsafeBuffer(
+                        IoUtil.mapExistingFile(input.toFile(), "batches").load());
         TransportContext transport = TransportContext.createTcp();
         // Other processes only add time, so each slice's minimum over the passes estimates an idle machine.
         long[] minSliceTimesNs = new long[journal.capacity() / SLICE_LENGTH + 1];
@@ -108,8 +115,10 @@ final class EngineStageBenchmark {
         for (int slice = 0, offset = 0; slice < minSliceTimesNs.length; slice++) {
             long startNs = THREADS.getCurrentThreadCpuTime();
             while (offset < Math.min((slice + 1) * SLICE_LENGTH, journal.capacity())) {
-                offset = commitBatches(journal, offset);
-                runDutyCycle();
+                while (!eventStore.hasCapacity()) {
+                    LockSupport.parkNanos(100_000);
+                }
+                offset = runDutyCycle(journal, offset);
             }
             minSliceTimesNs[slice] = Math.min(minSliceTimesNs[slice], THREADS.getCurrentThreadCpuTime() - startNs);
         }
@@ -117,20 +126,26 @@ final class EngineStageBenchmark {
         allocatedBytes += THREADS.getCurrentThreadAllocatedBytes();
         long entryCount = engine.getAppliedIndex();
         System.out.printf(
-                "entries=%d batches=%d allocated_bytes=%d digest=%016x ns_per_entry=%d min_ns_per_entry=%d%n",
+                "entries=%d batches=%d allocated_bytes=%d digest=%016x ns_per_entry=%d last_tenth_ns_per_entry=%d min_ns_per_entry=%d%n",
                 entryCount,
                 batchCount,
                 allocatedBytes,
                 engine.getDigest(),
                 timeNs / entryCount,
+                10
+                        * Arrays.stream(minSliceTimesNs)
+                                .skip(9L * minSliceTimesNs.length / 10)
+                                .sum()
+                        / entryCount,
                 Arrays.stream(minSliceTimesNs).sum() / entryCount);
     }
 
-    /** Returns the offset after the batches that were queued. */
-    private int commitBatches(UnsafeBuffer journal, int firstOffset) {
+    /** Reads the journal in place of the queue, whose producer is another thread. Returns the next offset. */
+    private int fillWindow(UnsafeBuffer journal, int firstOffset) {
+        window.fillFrom(pipeline.committedBatches);
         int offset = firstOffset;
-        while (offset < Math.min(firstOffset + COMMIT_LENGTH, journal.capacity())
-                && pipeline.committedBatches.offer(
+        while (offset < journal.capacity()
+                && window.onFrame(
                         0, journal, offset, batch.wrap(journal, offset).getLength())) {
             offset += batch.getLength();
             batchCount++;
@@ -141,11 +156,13 @@ final class EngineStageBenchmark {
     private void applyBatch(Batch next) {
         engine.beginBatch(next.getEpoch(), next.getJournalTimeNs(), next.getWallClockTimeNs());
         int offset = next.getEntriesOffset();
-        engine.applyEntries(next.getFirstIndex(), next.getBuffer(), offset, next.getEndOffset() - offset);
+        engine.applyEntries(next.getFirstIndex(), next.getBuffer().byteArray(), offset, next.getEndOffset() - offset);
     }
 
-    private void runDutyCycle() {
-        while (window.fillFrom(pipeline.committedBatches)) {
+    private int runDutyCycle(UnsafeBuffer journal, int firstOffset) {
+        int offset = firstOffset;
+        while (offset < Math.min(firstOffset + COMMIT_LENGTH, journal.capacity())) {
+            offset = fillWindow(journal, offset);
             window.prefetchEntries(engine.getPrefetcher());
             while (window.hasNextBatch()) {
                 applyBatch(window.takeNextBatch());
@@ -158,6 +175,7 @@ final class EngineStageBenchmark {
         for (int index = 0; index < SESSION_COUNT; index++) {
             encodeRequests(index);
         }
+        return offset;
     }
 
     private void encodeRequests(int sessionIndex) {
