@@ -14,6 +14,9 @@ public final class EngineAgent implements Agent, AutoCloseable {
     /** Bounds how long a backlog of batches delays the venue sockets. */
     private static final int MAX_ENTRIES_PER_CYCLE = 256;
 
+    /** Each full cycle raises the next one's limit up to this, so a saturated stage makes fewer socket writes. */
+    private static final int MAX_SATURATED_ENTRIES_PER_CYCLE = 2048;
+
     private static final int MAX_STANDBY_ENTRIES_PER_CYCLE = 8192;
 
     private final Pipeline pipeline;
@@ -27,6 +30,7 @@ public final class EngineAgent implements Agent, AutoCloseable {
     private final EarlyPrefetch earlyPrefetch;
     private long servingEpoch;
     private int cycleEntryCount;
+    private int cycleEntryLimit = MAX_ENTRIES_PER_CYCLE;
 
     /** Loads the latest snapshot, if there is one. */
     public EngineAgent(
@@ -57,6 +61,7 @@ public final class EngineAgent implements Agent, AutoCloseable {
         if (state.pollInstallation()) {
             return 0;
         }
+        cycleEntryLimit = computeCycleEntryLimit();
         cycleEntryCount = 0;
         applyCommittedBatches();
         publishBacklog();
@@ -125,7 +130,16 @@ public final class EngineAgent implements Agent, AutoCloseable {
     }
 
     private boolean isCycleFull() {
-        return cycleEntryCount >= (servingEpoch != 0 ? MAX_ENTRIES_PER_CYCLE : MAX_STANDBY_ENTRIES_PER_CYCLE);
+        return cycleEntryCount >= cycleEntryLimit;
+    }
+
+    private int computeCycleEntryLimit() {
+        if (servingEpoch == 0) {
+            return MAX_STANDBY_ENTRIES_PER_CYCLE;
+        }
+        return isCycleFull()
+                ? Math.min(cycleEntryLimit + cycleEntryLimit / 4, MAX_SATURATED_ENTRIES_PER_CYCLE)
+                : MAX_ENTRIES_PER_CYCLE;
     }
 
     /** An elected primary serves only once it has applied its EpochStarted entry, and so every earlier entry. */
