@@ -5,7 +5,6 @@ import com.rakestone.protocol.sbe.StreamCancelDecoder;
 import com.rakestone.protocol.sbe.StreamRequestDecoder;
 import com.rakestone.protocol.sbe.StreamResult;
 import com.rakestone.storage.Position;
-import com.rakestone.storage.disk.IoRateLimiter;
 import com.rakestone.storage.journal.Batch;
 import com.rakestone.storage.journal.CursorStatus;
 import com.rakestone.storage.journal.Journal;
@@ -16,12 +15,10 @@ import com.rakestone.storage.journal.JournalCursor;
  * peer has its own cursor, so a slow one delays nobody else.
  */
 final class JournalSender {
-    /** Above the rate at which a state machine applies entries, so the limit never keeps a peer behind. */
-    private static final long CATCH_UP_BYTES_PER_SECOND = 192L << 20;
 
     private final ReplicaCore core;
     private final Peer peer;
-    private final IoRateLimiter catchUpLimiter;
+    private final CatchUpPacer catchUpPacer;
     private final Journal journal;
     private final PeerWriter writer;
     private final JournalCursor cursor;
@@ -37,7 +34,7 @@ final class JournalSender {
         this.writer = writer;
         journal = core.journal;
         cursor = journal.openCursor();
-        catchUpLimiter = new IoRateLimiter(core.clock::getCycleStartNs, CATCH_UP_BYTES_PER_SECOND);
+        catchUpPacer = new CatchUpPacer(core.clock::getCycleStartNs, core.options.maxUnappliedEntries());
     }
 
     /** Returns whether the peer follows this replica as the primary of {@code epoch}. */
@@ -120,6 +117,7 @@ final class JournalSender {
         } else if (candidateIndex == index && candidateEpoch == epoch) {
             isStreaming = true;
             sentIndex = index;
+            catchUpPacer.restartAt(index, core.applier.getCommitIndex());
             cursor.seek(index + 1);
             writer.sendStreamReply(streamId, StreamResult.ACCEPTED, epoch, index);
         } else {
@@ -140,7 +138,7 @@ final class JournalSender {
 
     private boolean sendNextBatch() {
         boolean isPaced = isCatchingUp();
-        if (isPaced && !catchUpLimiter.isReady()) {
+        if (isPaced && !catchUpPacer.pollPermit(sentIndex, core.applier.getCommitIndex(), journal.getLastIndex())) {
             return false;
         }
         CursorStatus status = cursor.poll();
@@ -149,7 +147,7 @@ final class JournalSender {
             sentIndex = batch.getLastIndex();
             writer.sendStreamBatch(streamId, batch);
             if (isPaced) {
-                catchUpLimiter.recordBytes(batch.getLength());
+                catchUpPacer.recordBytes(batch.getLength());
             }
             cursor.advance();
         } else if (status == CursorStatus.PRUNED) {
