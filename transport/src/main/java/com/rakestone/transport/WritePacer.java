@@ -38,13 +38,18 @@ public final class WritePacer {
         return inFlightCount;
     }
 
+    /** Returns by how much the smoothed answer latency exceeds the threshold. */
+    public long getExcessLatencyNs() {
+        return Math.max(0, smoothedLatencyNs - LATENCY_THRESHOLD_NS);
+    }
+
     /** Returns whether the next write waits. It never does unless an answer is due, which wakes the thread. */
     public boolean isWriteDeferred(long nowNs) {
         return inFlightCount > 0 && nowNs - nextWriteTimeNs < 0;
     }
 
     public void onWrite(long nowNs) {
-        nextWriteTimeNs = nowNs + (smoothedLatencyNs - LATENCY_THRESHOLD_NS) / WRITES_PER_ROUND_TRIP;
+        nextWriteTimeNs = nowNs + getExcessLatencyNs() / WRITES_PER_ROUND_TRIP;
     }
 
     public void onRequests(int requestCount) {

@@ -18,6 +18,7 @@ final class InFlightLimit {
     private final IntervalTimer timer;
     private int limit;
     private long takeoverEndTimeNs;
+    private long burstDurationNs;
 
     InFlightLimit(int maxLimit, long nowNs) {
         this.maxLimit = maxLimit;
@@ -39,11 +40,16 @@ final class InFlightLimit {
         takeoverEndTimeNs = nowNs + TAKEOVER_DURATION_NS;
     }
 
+    /** Slow commits arrive in bursts, each of which is a backlog for an engine that keeps up. */
+    void setExcessLatency(long excessLatencyNs) {
+        burstDurationNs = 2 * excessLatencyNs;
+    }
+
     /** {@code backlogStartTimeNs} is {@link Pipeline#backlogStartTimeNs}. */
     void adjustLimit(long backlogStartTimeNs, long nowNs) {
         if (timer.pollTick(nowNs)) {
-            boolean isSaturated =
-                    backlogStartTimeNs <= nowNs - ADJUSTMENT_INTERVAL_NS && nowNs - takeoverEndTimeNs >= 0;
+            boolean isSaturated = backlogStartTimeNs <= nowNs - ADJUSTMENT_INTERVAL_NS - burstDurationNs
+                    && nowNs - takeoverEndTimeNs >= 0;
             limit = Math.min(maxLimit, isSaturated ? Math.max(MIN_LIMIT, limit / 2) : limit + limit / 4);
         }
     }

@@ -68,6 +68,7 @@ final class StrategyLogon {
         }
         if (sequence == 0 || Event.isOutcome(eventFields.type())) {
             writePacer.onAnswer();
+            stage.inFlightLimit.setExcessLatency(writePacer.getExcessLatencyNs());
         }
     }
 

@@ -29,6 +29,17 @@ class InFlightLimitTest {
     }
 
     @Test
+    void backlogWithinBurstOfSlowCommitsKeepsLimit() {
+        limit.setExcessLatency(5 * InFlightLimit.ADJUSTMENT_INTERVAL_NS);
+
+        runIntervals(10, 0);
+        assertThat(limit.get()).isEqualTo(MAX_LIMIT);
+
+        runIntervals(1, 0);
+        assertThat(limit.get()).isEqualTo(MAX_LIMIT / 2);
+    }
+
+    @Test
     void limitGrowsDuringBacklogOfTakeover() {
         limit.onTakeover(nowNs);
         assertThat(limit.get()).isEqualTo(InFlightLimit.TAKEOVER_LIMIT);
