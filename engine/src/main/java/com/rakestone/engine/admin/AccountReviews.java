@@ -6,6 +6,8 @@ import com.rakestone.engine.allocation.Allocations;
 import com.rakestone.engine.order.Components;
 import com.rakestone.engine.risk.Exposure;
 import com.rakestone.engine.state.AccountTable;
+import com.rakestone.engine.state.Limits;
+import com.rakestone.engine.state.OutboxTable;
 import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.ReviewTable;
 import com.rakestone.engine.table.Column;
@@ -16,7 +18,7 @@ import org.agrona.BitUtil;
  * positions, in bounded steps. This group's risk checks do not wait for it: they read the new values at once.
  */
 final class AccountReviews {
-    /** Work is counted in positions. */
+    /** Work is counted in positions and allocation messages. */
     private static final int MAX_WORK_PER_STEP = 2048;
 
     private static final int WORK_PER_ACCOUNT = 32;
@@ -24,6 +26,8 @@ final class AccountReviews {
     private final AccountTable accounts;
     private final PositionTable positions;
     private final ReviewTable cursor;
+    private final Limits limits;
+    private final OutboxTable outbox;
     private final Exposure exposure;
     private final Allocations allocations;
 
@@ -31,6 +35,8 @@ final class AccountReviews {
         accounts = components.state().accounts;
         positions = components.state().positions;
         cursor = components.state().review;
+        limits = components.state().limits;
+        outbox = components.state().shared.outbox;
         exposure = components.exposure();
         allocations = components.allocations();
     }
@@ -52,8 +58,9 @@ final class AccountReviews {
         while (work < MAX_WORK_PER_STEP && isPending()) {
             int position = cursor.getInt(ReviewTable.NEXT_POSITION);
             if (position != NO_ROW) {
+                int oldMessageCount = outbox.size();
                 reviewPosition(position);
-                work++;
+                work += 1 + outbox.size() - oldMessageCount;
             } else {
                 finishAccount();
                 startNextAccount();
@@ -64,7 +71,9 @@ final class AccountReviews {
 
     private void reviewPosition(int position) {
         exposure.reviewPosition(position);
-        if (cursor.isSet(ReviewTable.HAS_NEW_POSITIONS)) {
+        // A cut of many overrides would otherwise freeze all their symbols in the account's last step.
+        if (cursor.isSet(ReviewTable.HAS_NEW_POSITIONS)
+                || limits.getActiveOverrides().findOverride(position) != NO_ROW) {
             allocations.reviewPosition(position);
         }
         cursor.set(ReviewTable.NEXT_POSITION, positions.get(position, PositionTable.NEXT_POSITION));

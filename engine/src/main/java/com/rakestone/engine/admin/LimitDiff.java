@@ -60,14 +60,7 @@ final class LimitDiff {
                 }
             }
         }
-        int remainingCount = state.limits.getActiveOverrides().size() - status.getInt(RETAINED_OVERRIDE_COUNT);
-        int removedLimitCount = 0;
-        for (int row = 1; remainingCount > 0; row++) {
-            int limitCount = checkOverride(row, attribution, changes);
-            removedLimitCount += limitCount;
-            remainingCount -= limitCount > 0 ? 1 : 0;
-        }
-        status.add(CHANGED_LIMIT_COUNT, removedLimitCount);
+        compareOverrides(attribution, changes);
         return changes;
     }
 
@@ -87,11 +80,23 @@ final class LimitDiff {
         int row = overrides.findOverride(position);
         if (row != SlotTable.NO_ROW && overrides.get(row, OverrideTable.RETAINED_INDEX) != status.get(BEGIN_INDEX)) {
             overrides.set(row, OverrideTable.RETAINED_INDEX, status.get(BEGIN_INDEX));
-            status.add(RETAINED_OVERRIDE_COUNT, 1);
+            status.add(RETAINED_OVERRIDE_COUNT, overrides.countLimits(row));
         }
     }
 
-    /** Returns the number of limits that the file removes with this override. An override has at least one. */
+    /** Stops once {@code changes} is full, and then marks every account instead of finding the others. */
+    private void compareOverrides(Attribution attribution, List<LimitChange> changes) {
+        long remainingCount = state.limits.getActiveOverrides().getLimitCount() - status.get(RETAINED_OVERRIDE_COUNT);
+        status.add(CHANGED_LIMIT_COUNT, remainingCount);
+        for (int row = 1; remainingCount > 0 && changes.size() < MAX_CHANGES_PER_COMMAND; row++) {
+            remainingCount -= checkOverride(row, attribution, changes);
+        }
+        for (int accountId = 0; remainingCount > 0 && accountId < state.accounts.size(); accountId++) {
+            markChanged(accountId);
+        }
+    }
+
+    /** Returns the number of limits that the file removes with this override. */
     private int checkOverride(int row, Attribution attribution, List<LimitChange> changes) {
         OverrideTable overrides = state.limits.getActiveOverrides();
         if (overrides.get(row, OverrideTable.RETAINED_INDEX) == status.get(BEGIN_INDEX)) {
@@ -106,9 +111,7 @@ final class LimitDiff {
     }
 
     private void markChanged(int accountId) {
-        if (!state.accounts.isSet(accountId, AccountTable.HAS_STAGED_CHANGE)) {
-            state.accounts.setFlag(accountId, AccountTable.HAS_STAGED_CHANGE, true);
-        }
+        state.accounts.setFlag(accountId, AccountTable.HAS_STAGED_CHANGE, true);
     }
 
     /** Returns the number of limits that are set in {@code row}. */

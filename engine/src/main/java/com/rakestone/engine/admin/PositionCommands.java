@@ -42,33 +42,44 @@ final class PositionCommands implements RowHandler {
     @Override
     public void prepareRow(int row) {
         staging.decodeRow(row, decoder);
-        staging.set(row, StagingTable.TARGET, Validation.requirePosition(state, requireAccountId(), requireSymbolId()));
+        int accountId = requireAccountId();
+        staging.set(row, StagingTable.TARGET, Validation.requirePosition(state, accountId, requireSymbolId()));
+        state.accounts.setFlag(accountId, AccountTable.HAS_STAGED_CHANGE, true);
+        // This changes nothing, but has the JIT compile the method before the last step calls it for every row.
+        loadPosition(row, 0);
     }
 
     /** Returns the number of prepared rows. */
     long loadPositions() {
         int rowCount = staging.size();
         for (int row = 1; row <= rowCount; row++) {
-            loadPosition(row);
+            loadPosition(row, 1);
+        }
+        for (int accountId = 0; accountId < state.accounts.size(); accountId++) {
+            if (state.accounts.isSet(accountId, AccountTable.HAS_STAGED_CHANGE)) {
+                reviews.scheduleReview(accountId, AccountTable.HAS_NEW_POSITIONS);
+            }
         }
         return rowCount;
     }
 
-    /** Every group of a shared account gets the firm-wide position, and only the home group books it. */
-    private void loadPosition(int row) {
+    /**
+     * Books a row's change times {@code factor}, which is 0 or 1. Every group of a shared account gets the firm-wide
+     * position, and only the home group books it.
+     */
+    private void loadPosition(int row, long factor) {
         PositionTable positions = state.positions;
         int position = staging.getInt(row, StagingTable.TARGET);
         int accountId = positions.getInt(position, PositionTable.ACCOUNT_ID);
         boolean isMember = state.accounts.isSet(accountId, AccountTable.IS_SHARED)
                 && !state.accounts.isSet(accountId, AccountTable.IS_HOME);
         long quantity = isMember ? 0 : staging.get(row, STAGED_QUANTITY);
-        long change = addSaturated(quantity, -positions.get(position, PositionTable.OPENING_QUANTITY));
-        positions.set(position, PositionTable.OPENING_QUANTITY, quantity);
+        long change = factor * addSaturated(quantity, -positions.get(position, PositionTable.OPENING_QUANTITY));
+        positions.add(position, PositionTable.OPENING_QUANTITY, change);
         positions.set(
                 position,
                 PositionTable.NET_QUANTITY,
                 addSaturated(positions.get(position, PositionTable.NET_QUANTITY), change));
-        reviews.scheduleReview(accountId, AccountTable.HAS_NEW_POSITIONS);
     }
 
     private int requireAccountId() {

@@ -20,7 +20,7 @@ import java.util.stream.LongStream;
  * only after the last step, or orders would be checked against too low a gross notional.
  */
 final class SellRevaluation {
-    private static final int MAX_ORDERS_PER_STEP = 16_384;
+    private static final int MAX_ORDERS_PER_STEP = 8192;
 
     private final Components components;
     private final State state;

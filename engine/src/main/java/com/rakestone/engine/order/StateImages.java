@@ -13,7 +13,7 @@ import java.util.List;
  * state at its logon. An unfinished image is output in progress and not replicated state: it ends with its epoch.
  */
 public final class StateImages {
-    private static final int MAX_ORDERS_PER_STEP = 8192;
+    private static final int MAX_ORDERS_PER_STEP = 4096;
 
     private final State state;
     private final StateImageWriter writer;

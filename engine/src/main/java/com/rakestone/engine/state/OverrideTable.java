@@ -22,6 +22,9 @@ public final class OverrideTable extends ListTable {
     /** The {@link StagingStatusTable#BEGIN_INDEX} of the last limits file that had a row for this override. */
     public static final Column RETAINED_INDEX = LAYOUT.addLong();
 
+    /** In the header row: the number of limits that are set. */
+    private static final Column LIMIT_COUNT = MAX_LONG;
+
     private final PositionTable positions;
     private final Column rowColumn;
 
@@ -36,6 +39,16 @@ public final class OverrideTable extends ListTable {
     public int findOverride(int position) {
         int row = positions.getInt(position, rowColumn);
         return row != NO_ROW && row <= size() && getInt(row, POSITION) == position ? row : NO_ROW;
+    }
+
+    @Override
+    public void truncateRows() {
+        super.truncateRows();
+        set(HEADER_ROW, LIMIT_COUNT, 0);
+    }
+
+    public long getLimitCount() {
+        return get(HEADER_ROW, LIMIT_COUNT);
     }
 
     public int countLimits(int row) {
@@ -55,7 +68,9 @@ public final class OverrideTable extends ListTable {
             set(row, ACCOUNT_ID, positions.get(position, PositionTable.ACCOUNT_ID));
             positions.set(position, rowColumn, row);
         }
+        int oldCount = countLimits(row);
         set(row, getLimitColumn(type), value - UNSET);
+        add(HEADER_ROW, LIMIT_COUNT, countLimits(row) - oldCount);
     }
 
     private static Column getLimitColumn(LimitType type) {

@@ -29,7 +29,7 @@ public final class StagingStatusTable extends ScalarTable {
     /** The staged limit values that differ from those in force. */
     public static final Column CHANGED_LIMIT_COUNT = LAYOUT.addRowNumber();
 
-    /** The overrides in force that have a staged row. */
+    /** The limits of those overrides in force that have a staged row. */
     public static final Column RETAINED_OVERRIDE_COUNT = LAYOUT.addRowNumber();
 
     public static final Column IS_REFUSED = LAYOUT.addFlag();

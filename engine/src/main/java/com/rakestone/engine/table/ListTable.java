@@ -5,7 +5,9 @@ package com.rakestone.engine.table;
  * Those are erased later, so that they do not stay in every snapshot.
  */
 public class ListTable extends RowTable {
-    private static final int HEADER_ROW = 0;
+    /** A subclass may use its words after the first. */
+    protected static final int HEADER_ROW = 0;
+
     private static final RowLayout HEADER = new RowLayout();
     private static final Column SIZE = HEADER.addRowNumber();
     private static final Column LAST_WRITTEN_ROW = HEADER.addRowNumber();
@@ -30,7 +32,7 @@ public class ListTable extends RowTable {
         return row;
     }
 
-    public final void truncateRows() {
+    public void truncateRows() {
         set(HEADER_ROW, SIZE, 0);
     }
 
