@@ -6,11 +6,14 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Rows with named columns, part of a {@link Report}. */
 public final class Table {
+    private static final Pattern CONTROL_CHARACTER = Pattern.compile("\\p{Cc}");
+
     private final List<String> columns;
     private final List<List<?>> rows = new ArrayList<>();
 
@@ -58,6 +61,6 @@ public final class Table {
     static String toSingleLine(Object value) {
         return value instanceof Optional<?> optional
                 ? optional.map(Table::toSingleLine).orElse("-")
-                : value.toString().replaceAll("\\p{Cc}", " ");
+                : CONTROL_CHARACTER.matcher(value.toString()).replaceAll(" ");
     }
 }

@@ -8,6 +8,7 @@ import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.SymbolLimits;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,13 +37,15 @@ public final class LimitsFile {
     public static LimitTable read(Path file) {
         List<AccountLimits> accounts = new ArrayList<>();
         List<SymbolLimits> overrides = new ArrayList<>();
-        Set<List<String>> rowKeys = new HashSet<>();
+        Map<String, Set<String>> symbolsByAccount = new HashMap<>();
         Map<String, Long> firstLineNumbers = new LinkedHashMap<>();
         try (CsvReader reader = CsvReader.open(file, COLUMNS)) {
             while (reader.readRow()) {
                 String account = reader.getRowName("account");
                 String symbol = reader.getName("symbol");
-                if (!rowKeys.add(List.of(account, symbol))) {
+                if (!symbolsByAccount
+                        .computeIfAbsent(account, key -> new HashSet<>())
+                        .add(symbol)) {
                     throw reader.createError("symbol", "appears twice for account '" + account + "'");
                 }
                 firstLineNumbers.putIfAbsent(account, reader.getLineNumber());
@@ -54,7 +57,7 @@ public final class LimitsFile {
             }
         }
         firstLineNumbers.forEach((account, lineNumber) -> {
-            if (!rowKeys.contains(List.of(account, ALL_SYMBOLS))) {
+            if (!symbolsByAccount.getOrDefault(account, Set.of()).contains(ALL_SYMBOLS)) {
                 throw new InvalidInputException(
                         file, lineNumber, "account '" + account + "' has no row with symbol '*'");
             }

@@ -11,6 +11,7 @@ import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.CommandEntryDecoder;
 import com.rakestone.protocol.sbe.ExecutionReportEntryDecoder;
 import com.rakestone.protocol.sbe.OrderReportEntryDecoder;
+import com.rakestone.protocol.sbe.StagePrepareEntryDecoder;
 import com.rakestone.protocol.sbe.TickEntryDecoder;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
@@ -84,6 +85,7 @@ final class TrailBuilder implements ReplayListener {
         return entryType == OrderReportEntryDecoder.TEMPLATE_ID
                 || entryType == ExecutionReportEntryDecoder.TEMPLATE_ID
                 || entryType == CommandEntryDecoder.TEMPLATE_ID
+                || entryType == StagePrepareEntryDecoder.TEMPLATE_ID
                 || entryType == TickEntryDecoder.TEMPLATE_ID;
     }
 }

@@ -2,6 +2,7 @@ package com.rakestone.cli.admin;
 
 import com.rakestone.admin.AdminException;
 import com.rakestone.admin.AdminRequest;
+import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.Outcome;
 import com.rakestone.admin.status.ClusterStatus;
 import com.rakestone.admin.status.ReplicaStatus;
@@ -10,6 +11,7 @@ import com.rakestone.cli.Report;
 import com.rakestone.config.AdminRole;
 import com.rakestone.config.GroupConfiguration;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -41,7 +43,19 @@ public final class TransferPrimaryCommand extends ChangeCommand {
                 : GroupConfiguration.checkReplicaId(targetReplicaId);
         report.addValue("target_replica", replicaId);
         AdminRequest request = new AdminRequest.TransferPrimary(createOrigin(report), replicaId);
-        return new GroupResults(session.client().sendToPrimaries(Map.of(groupId, request), timeout))
+        GroupResult result = session.client()
+                .sendToPrimaries(Map.of(groupId, request), timeout)
+                .get(0);
+        // The target always answers a repeat of the request that the old primary journaled, which is no retry to a
+        // user.
+        return new GroupResults(List.of(new GroupResult(
+                        groupId,
+                        result.outcome(),
+                        result.message(),
+                        result.journalIndex(),
+                        0,
+                        result.isRetry() && commandId != null,
+                        result.data())))
                 .reportOutcomes(report);
     }
 
