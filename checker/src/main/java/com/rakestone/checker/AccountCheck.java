@@ -1,9 +1,9 @@
 package com.rakestone.checker;
 
 import com.rakestone.checker.ExposureCheck.Scope;
-import com.rakestone.checker.history.AccountExposure;
 import com.rakestone.checker.result.Check;
 import com.rakestone.protocol.Prices;
+import com.rakestone.protocol.reference.ExposureAmounts;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -59,15 +59,15 @@ final class AccountCheck {
     private void checkLedgers() {
         Scope scope = run.hasArrivalTimes ? Scope.LEDGERS : Scope.LEDGER_ENDS;
         ExposureTotals ledgers = new ExposureCheck(run, account, scope).checkStreams(streams.ledgers());
-        List<AccountExposure> reported = run.metadata.gatewayExposure();
+        List<ExposureAmounts> reported = run.metadata.gatewayExposure();
         if (reported != null) {
             compareTotals(sumReportedExposure(reported), ledgers);
         }
     }
 
-    private ExposureTotals sumReportedExposure(List<AccountExposure> reported) {
+    private ExposureTotals sumReportedExposure(List<ExposureAmounts> reported) {
         ExposureTotals totals = new ExposureTotals();
-        for (AccountExposure exposure : reported) {
+        for (ExposureAmounts exposure : reported) {
             if (exposure.account().equals(account)) {
                 totals.workingNotional += exposure.workingNotional();
                 totals.filledNotional += exposure.filledNotional();

@@ -8,8 +8,6 @@ import static com.rakestone.checker.HistoryRecorder.createLimits;
 import static com.rakestone.checker.HistoryRecorder.toPrice;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rakestone.checker.history.AccountExposure;
-import com.rakestone.checker.history.AccountExposure.SymbolExposure;
 import com.rakestone.checker.history.LimitChange;
 import com.rakestone.checker.history.TraceRow;
 import com.rakestone.checker.history.VenueRow;
@@ -17,6 +15,8 @@ import com.rakestone.checker.history.VenueRowType;
 import com.rakestone.checker.result.Check;
 import com.rakestone.checker.result.CheckResult;
 import com.rakestone.checker.result.Violation;
+import com.rakestone.protocol.reference.ExposureAmounts;
+import com.rakestone.protocol.reference.ExposureAmounts.SymbolExposure;
 import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.reference.SymbolLimits;
@@ -159,14 +159,14 @@ class ExposureTest {
     void gatewayExposureMustEqualTheLedgers() {
         history.completeFill(history.completeRequest(history.sendNew(1)), 30);
         history.completeRequest(history.sendNew(2, "BRAVO", Side.SELL, 10));
-        AccountExposure buys = new AccountExposure(
+        ExposureAmounts buys = new ExposureAmounts(
                 ACCOUNT, toPrice(1400), toPrice(600), List.of(new SymbolExposure(SYMBOL, 30, 70, 0)));
-        AccountExposure sells =
-                new AccountExposure(ACCOUNT, toPrice(300), 0, List.of(new SymbolExposure(SYMBOL, 0, 0, 10)));
+        ExposureAmounts sells =
+                new ExposureAmounts(ACCOUNT, toPrice(300), 0, List.of(new SymbolExposure(SYMBOL, 0, 0, 10)));
         history.metadata.gatewayExposure(List.of(buys, sells));
         assertThat(history.checkHistory().violations()).isEmpty();
 
-        history.metadata.gatewayExposure(List.of(new AccountExposure("OTHER", 1, 0, List.of())));
+        history.metadata.gatewayExposure(List.of(new ExposureAmounts("OTHER", 1, 0, List.of())));
         assertThat(history.checkHistory().violationCounts()).isEqualTo(Map.of(Check.EXPOSURE_MISMATCH, 6L));
     }
 

@@ -6,6 +6,7 @@ import com.rakestone.config.ClusterBuilder;
 import com.rakestone.config.LimitsFile;
 import com.rakestone.config.TextFiles;
 import com.rakestone.supervisor.LocalCluster;
+import com.rakestone.supervisor.LocalNode;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -115,7 +116,7 @@ class BenchEndToEndTest {
 
     @Test
     void loadRecordsAVerifiableHistoryAndCanRunAgainOnTheSameDay() {
-        LocalCluster cluster = LocalCluster.create(
+        LocalCluster cluster = ClusterTestBase.createCluster(
                 directory.resolve("cluster"),
                 new ClusterBuilder()
                         .addOverrides(SETTINGS)
@@ -123,7 +124,8 @@ class BenchEndToEndTest {
                         .strategies(ClusterBuilder.createStrategies(3)));
         try {
             cluster.getNodes().forEach(node -> node.addJvmOptions(ClusterTestBase.NODE_JVM_OPTIONS));
-            cluster.start(Duration.ofMinutes(2));
+            cluster.getNodes().forEach(LocalNode::start);
+            cluster.awaitTrading(Duration.ofMinutes(2));
             String configuration = "--config=" + cluster.getConfigurationFile();
             String output = "--output=" + getOutputDirectory();
 

@@ -4,6 +4,8 @@ import com.rakestone.config.ClusterBuilder;
 import com.rakestone.config.KeyDirectory;
 import com.rakestone.config.TextFiles;
 import com.rakestone.supervisor.LocalCluster;
+import com.rakestone.supervisor.LocalNode;
+import com.rakestone.supervisor.ReferenceData;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -45,7 +47,7 @@ abstract class ClusterTestBase {
     @BeforeAll
     void startCluster(@TempDir Path temporaryDirectory) {
         directory = temporaryDirectory.resolve("cluster");
-        cluster = LocalCluster.create(
+        cluster = createCluster(
                 directory,
                 configureCluster(new ClusterBuilder()
                         .addOverrides(SETTINGS)
@@ -54,9 +56,19 @@ abstract class ClusterTestBase {
         startNodes();
     }
 
+    static LocalCluster createCluster(Path directory, ClusterBuilder builder) {
+        return LocalCluster.create(
+                directory,
+                builder,
+                new ReferenceData(
+                        ReferenceData.createDefaultSymbols(),
+                        ReferenceData.createDefaultLimits(builder.getStrategies())));
+    }
+
     void startNodes() {
         cluster.getNodes().forEach(node -> node.addJvmOptions(NODE_JVM_OPTIONS));
-        cluster.start(TIMEOUT);
+        cluster.getNodes().stream().filter(node -> !node.isRunning()).forEach(LocalNode::start);
+        cluster.awaitTrading(TIMEOUT);
     }
 
     @AfterAll

@@ -59,12 +59,13 @@ class TradingDayTest extends ClusterTestBase {
     }
 
     private void cancelOrderDuringVenueOutage() {
-        cluster.getVenue("BRAVO").getChild().kill();
+        LocalNode bravo = cluster.getVenues().get(1);
+        bravo.getChild().kill();
         awaitEvent("SESSION_DOWN");
         run(BUY_AT_BRAVO + " --id 5 --price 95").expectRefusal("SESSION_DOWN");
         run("order cancel --strategy 1 --id 6 --orig-id 2 --wait 0").expectOutput("ACKED");
         submitRestingOrder(1, 7).expectDone().expectOutput("ACCEPTED");
-        cluster.getVenue("BRAVO").start();
+        bravo.start();
         awaitEvent("CANCEL_REQUESTED");
     }
 

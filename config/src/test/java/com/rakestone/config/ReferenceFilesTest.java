@@ -117,13 +117,13 @@ class ReferenceFilesTest {
 
     @Test
     void formulaIsWrittenAsText() {
-        Path file = directory.resolve("positions.csv");
-        List<OpeningPosition> positions = List.of(new OpeningPosition("=1+1", "XYZ", -5));
+        Path file = directory.resolve("symbols.csv");
+        List<SymbolDefinition> symbols = List.of(new SymbolDefinition("=1+1", 1_000_000, 100, 1, 1000));
 
-        PositionsFile.write(file, positions);
+        SymbolsFile.write(file, symbols);
 
-        assertThat(file).hasContent("account,symbol,position\n'=1+1,XYZ,-5\n");
-        assertThat(PositionsFile.read(file)).isEqualTo(positions);
+        assertThat(file).content().endsWith("\n'=1+1,100,0.01,1,10\n");
+        assertThat(SymbolsFile.read(file)).isEqualTo(symbols);
     }
 
     private Path writeFile(String text) {

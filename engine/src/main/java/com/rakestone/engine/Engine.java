@@ -9,7 +9,6 @@ import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.EngineOutput;
 import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.LimitValues;
-import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.engine.order.Components;
@@ -153,10 +152,6 @@ public final class Engine {
     /** Allocates a view; the caller keeps it. */
     public VenueQueue getVenueQueue(int sessionId) {
         return new SessionQueue(state, sessionId);
-    }
-
-    public ReferenceSnapshot getReferenceData() {
-        return state.copyReferenceData();
     }
 
     public EngineSummary getSummary() {

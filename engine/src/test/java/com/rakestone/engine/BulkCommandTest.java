@@ -105,7 +105,9 @@ class BulkCommandTest {
                 generateRows(100, row -> new SymbolDefinition("S" + row, 20, row < 99 ? 1 : 0, 1, 5000));
         assertThat(fixture.sendCommand(new Command.ApplySymbols(symbols)).detail())
                 .startsWith("symbol 'S99': tickSize 0");
-        assertThat(fixture.engine.getReferenceData().symbols().size()).isEqualTo(2);
+        assertThat(fixture.sendCommand(new Command.Halt(HaltTarget.ofSymbol("S0")))
+                        .detail())
+                .isEqualTo("unknown symbol 'S0'");
     }
 
     @Test

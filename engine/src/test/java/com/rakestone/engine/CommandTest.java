@@ -101,7 +101,9 @@ class CommandTest {
         fixture.failOver();
         frames.subList(2000, frames.size()).forEach(fixture::applyFrame);
         assertThat(fixture.output.lastResult.status()).isEqualTo(Status.INCOMPLETE);
-        assertThat(fixture.engine.getReferenceData().symbols().size()).isEqualTo(2);
+        assertThat(fixture.sendCommand(new Command.Halt(HaltTarget.ofSymbol("S0")))
+                        .detail())
+                .isEqualTo("unknown symbol 'S0'");
         assertThat(fixture.sendCommand(7, command).affectedCount()).isEqualTo(3000);
         assertAcked(fixture.submitOrder(buy(1, 10, 20).withNames("MAIN", "S2999")));
     }

@@ -61,16 +61,6 @@ public final class LocalCluster implements AutoCloseable {
         return new LocalCluster(ClusterDirectory.getConfigurationFile(directory));
     }
 
-    /** Creates a formatted cluster with the default symbols and limits, without starting it. */
-    public static LocalCluster create(Path directory, ClusterBuilder builder) {
-        return create(
-                directory,
-                builder,
-                new ReferenceData(
-                        ReferenceData.createDefaultSymbols(),
-                        ReferenceData.createDefaultLimits(builder.getStrategies())));
-    }
-
     /** Creates a formatted cluster without starting it. */
     public static LocalCluster create(Path directory, ClusterBuilder builder, ReferenceData referenceData) {
         ClusterDirectory.create(directory, builder, referenceData);
@@ -91,10 +81,6 @@ public final class LocalCluster implements AutoCloseable {
                 + Objects.checkIndex(replicaId, GroupConfiguration.REPLICA_COUNT));
     }
 
-    public LocalNode getVenue(String name) {
-        return venues.get(configuration.venues().indexOf(configuration.getVenue(name)));
-    }
-
     public List<LocalNode> getGateways() {
         return List.copyOf(gateways);
     }
@@ -105,12 +91,6 @@ public final class LocalCluster implements AutoCloseable {
 
     public List<LocalNode> getNodes() {
         return Stream.concat(venues.stream(), gateways.stream()).toList();
-    }
-
-    /** Starts every node that is not running, and waits until the cluster is TRADING. */
-    public ClusterStatus start(Duration timeout) {
-        getStoppedNodes().forEach(LocalNode::start);
-        return awaitStatus(status -> status.state() == TradingState.TRADING, getNodes(), timeout);
     }
 
     /**

@@ -9,13 +9,13 @@ import com.rakestone.admin.status.ReplicaStatus;
 import com.rakestone.bench.spool.TraceSummary;
 import com.rakestone.bench.support.Io;
 import com.rakestone.bench.support.Waits;
-import com.rakestone.checker.history.AccountExposure;
 import com.rakestone.config.AdminRole;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.GroupConfiguration;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.ResultData;
+import com.rakestone.protocol.reference.ExposureAmounts;
 import com.rakestone.supervisor.FileTrees;
 import com.rakestone.supervisor.LocalCluster;
 import com.rakestone.supervisor.LocalNode;
@@ -123,17 +123,15 @@ public final class BenchCluster implements AutoCloseable {
     }
 
     /** Returns each group's exposure of each of its accounts, or nothing if a group does not answer. */
-    public Optional<List<AccountExposure>> queryExposure() {
-        List<AccountExposure> exposures = new ArrayList<>();
+    public Optional<List<ExposureAmounts>> queryExposure() {
+        List<ExposureAmounts> exposures = new ArrayList<>();
         try (AdminClient admin = AdminClient.open(getConfiguration(), AdminRole.VIEW)) {
             for (GroupConfiguration group : getConfiguration().groups()) {
                 GroupResult result = admin.execute(group.id(), new Command.QueryExposure("", true), REQUEST_TIMEOUT);
                 if (result.outcome() != Outcome.DONE) {
                     return Optional.empty();
                 }
-                result.getData(ResultData.Exposures.class)
-                        .accounts()
-                        .forEach(account -> exposures.add(convertExposure(account)));
+                exposures.addAll(result.getData(ResultData.Exposures.class).toAmounts());
             }
         }
         return Optional.of(exposures);
@@ -178,19 +176,5 @@ public final class BenchCluster implements AutoCloseable {
                                 .sum())
                         .orElse(1L))
                 .sum();
-    }
-
-    private static AccountExposure convertExposure(ResultData.AccountExposure account) {
-        return new AccountExposure(
-                account.account(),
-                account.workingNotional(),
-                account.filledNotional(),
-                account.positions().stream()
-                        .map(position -> new AccountExposure.SymbolExposure(
-                                position.symbol(),
-                                position.position(),
-                                position.workingBuyQuantity(),
-                                position.workingSellQuantity()))
-                        .toList());
     }
 }

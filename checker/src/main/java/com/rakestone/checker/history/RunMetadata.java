@@ -2,6 +2,7 @@ package com.rakestone.checker.history;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import com.rakestone.protocol.reference.ExposureAmounts;
 import com.rakestone.protocol.reference.OpeningPosition;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +30,7 @@ public record RunMetadata(
         List<Exemption> exemptions,
         List<LimitChange> limitChanges,
         List<OpeningPosition> openingPositions,
-        @JsonSetter(nulls = Nulls.SET) @Nullable List<AccountExposure> gatewayExposure) {
+        @JsonSetter(nulls = Nulls.SET) @Nullable List<ExposureAmounts> gatewayExposure) {
 
     public static Builder builder(long startTimeNs) {
         return new Builder(startTimeNs);
@@ -61,7 +62,7 @@ public record RunMetadata(
         private List<Exemption> exemptions = List.of();
         private List<LimitChange> limitChanges = List.of();
         private List<OpeningPosition> openingPositions = List.of();
-        private @Nullable List<AccountExposure> gatewayExposure;
+        private @Nullable List<ExposureAmounts> gatewayExposure;
 
         private Builder(long startTimeNs) {
             this.startTimeNs = startTimeNs;
@@ -98,7 +99,7 @@ public record RunMetadata(
             return this;
         }
 
-        public Builder gatewayExposure(List<AccountExposure> value) {
+        public Builder gatewayExposure(List<ExposureAmounts> value) {
             gatewayExposure = List.copyOf(value);
             return this;
         }

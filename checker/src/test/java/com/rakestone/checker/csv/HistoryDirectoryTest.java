@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.rakestone.checker.HistoryChecker;
 import com.rakestone.checker.HistoryRecorder;
-import com.rakestone.checker.history.AccountExposure;
 import com.rakestone.checker.history.Exemption;
 import com.rakestone.checker.history.LimitChange;
 import com.rakestone.checker.history.RowSource;
@@ -20,6 +19,7 @@ import com.rakestone.checker.result.Check;
 import com.rakestone.checker.result.CheckResult;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.protocol.Prices;
+import com.rakestone.protocol.reference.ExposureAmounts;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
@@ -57,8 +57,8 @@ class HistoryDirectoryTest {
                 .exemptions(List.of(new Exemption(START_TIME_NS, history.timeNs, "", "KILL_ALL")))
                 .limitChanges(List.of(new LimitChange(1, 2, 3, history.limits)))
                 .openingPositions(List.of(new OpeningPosition(ACCOUNT, SYMBOL, -4)))
-                .gatewayExposure(List.of(new AccountExposure(
-                        ACCOUNT, 1, 2, List.of(new AccountExposure.SymbolExposure(SYMBOL, 3, 4, 5)))));
+                .gatewayExposure(List.of(new ExposureAmounts(
+                        ACCOUNT, 1, 2, List.of(new ExposureAmounts.SymbolExposure(SYMBOL, 3, 4, 5)))));
         HistoryDirectory.writeHistory(directory, history.toHistory(), Runnable::run);
     }
 

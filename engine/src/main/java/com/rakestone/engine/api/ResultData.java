@@ -1,5 +1,6 @@
 package com.rakestone.engine.api;
 
+import com.rakestone.protocol.reference.ExposureAmounts;
 import java.util.List;
 
 /** What a command returns besides its status. A limit that is not set is {@link LimitValues#UNSET}. */
@@ -16,7 +17,11 @@ public sealed interface ResultData {
 
     record LimitRows(List<LimitValues> rows) implements ResultData {}
 
-    record Exposures(List<AccountExposure> accounts) implements ResultData {}
+    record Exposures(List<AccountExposure> accounts) implements ResultData {
+        public List<ExposureAmounts> toAmounts() {
+            return accounts.stream().map(AccountExposure::toAmounts).toList();
+        }
+    }
 
     record Halts(List<ActiveHalt> halts) implements ResultData {}
 
@@ -57,7 +62,18 @@ public sealed interface ResultData {
             long ordersInLastSecond,
             long maxOrdersPerSecond,
             boolean isOverLimit,
-            List<PositionExposure> positions) {}
+            List<PositionExposure> positions) {
+        private ExposureAmounts toAmounts() {
+            return new ExposureAmounts(
+                    account,
+                    workingNotional,
+                    filledNotional,
+                    positions.stream()
+                            .map(row -> new ExposureAmounts.SymbolExposure(
+                                    row.symbol(), row.position(), row.workingBuyQuantity(), row.workingSellQuantity()))
+                            .toList());
+        }
+    }
 
     record PositionExposure(
             String symbol,

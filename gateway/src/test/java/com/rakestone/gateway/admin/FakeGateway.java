@@ -40,6 +40,7 @@ final class FakeGateway implements GatewayControl, EngineOutput {
     CommandReply replicaReply = new CommandReply(true, "accepted");
     private final Queue<byte[]> entries = new ArrayDeque<>();
     private final Queue<CommandResult> results = new ArrayDeque<>();
+    private ReferenceSnapshot referenceData = ReferenceSnapshot.EMPTY;
     private long primaryEpoch;
 
     FakeGateway(NanoClock clock) {
@@ -87,7 +88,7 @@ final class FakeGateway implements GatewayControl, EngineOutput {
 
     @Override
     public ReferenceSnapshot getReferenceData() {
-        return engine.getReferenceData();
+        return referenceData;
     }
 
     @Override
@@ -139,7 +140,9 @@ final class FakeGateway implements GatewayControl, EngineOutput {
     public void onSessionReconciled(int sessionId, long epoch, long logonNumber, long lastRequestNumber) {}
 
     @Override
-    public void onReferenceDataChanged(ReferenceSnapshot referenceData) {}
+    public void onReferenceDataChanged(ReferenceSnapshot changed) {
+        referenceData = changed;
+    }
 
     @Override
     public void onSnapshotRequested() {}

@@ -2,7 +2,6 @@ package com.rakestone.simulation.invariant;
 
 import com.rakestone.admin.GroupResult;
 import com.rakestone.checker.HistoryChecker;
-import com.rakestone.checker.history.AccountExposure;
 import com.rakestone.checker.history.Exemption;
 import com.rakestone.checker.history.History;
 import com.rakestone.checker.history.LimitChange;
@@ -20,6 +19,7 @@ import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.reference.AccountLimits;
+import com.rakestone.protocol.reference.ExposureAmounts;
 import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.simulation.cluster.ClusterOptions;
@@ -46,7 +46,7 @@ public final class HistoryCheck implements Invariant {
     private final List<LimitChange> limitChanges = new ArrayList<>();
     private final Long2LongHashMap reportSequencesBySession = new Long2LongHashMap(0);
     private List<OpeningPosition> openingPositions = List.of();
-    private List<AccountExposure> exposures = List.of();
+    private List<ExposureAmounts> exposures = List.of();
     private long dayStartTimeNs;
     private long rowCount;
 
@@ -131,8 +131,7 @@ public final class HistoryCheck implements Invariant {
         }
         long initialRowCount = rowCount;
         exposures = cluster.getOperator().executeInEveryGroup(new Command.QueryExposure("", true)).stream()
-                .flatMap(result -> result.getData(ResultData.Exposures.class).accounts().stream())
-                .map(HistoryCheck::convertExposure)
+                .flatMap(result -> result.getData(ResultData.Exposures.class).toAmounts().stream())
                 .toList();
         cluster.runUntilSettled();
         return rowCount == initialRowCount;
@@ -184,17 +183,6 @@ public final class HistoryCheck implements Invariant {
                 return row;
             };
         };
-    }
-
-    private static AccountExposure convertExposure(ResultData.AccountExposure account) {
-        return new AccountExposure(
-                account.account(),
-                account.workingNotional(),
-                account.filledNotional(),
-                account.positions().stream()
-                        .map(row -> new AccountExposure.SymbolExposure(
-                                row.symbol(), row.position(), row.workingBuyQuantity(), row.workingSellQuantity()))
-                        .toList());
     }
 
     private static OpeningPosition addPositions(OpeningPosition first, OpeningPosition second) {

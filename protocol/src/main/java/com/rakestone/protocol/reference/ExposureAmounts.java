@@ -1,4 +1,4 @@
-package com.rakestone.checker.history;
+package com.rakestone.protocol.reference;
 
 import java.util.List;
 
@@ -7,7 +7,7 @@ import java.util.List;
  *
  * @param symbols may omit symbols whose amounts are all zero
  */
-public record AccountExposure(String account, long workingNotional, long filledNotional, List<SymbolExposure> symbols) {
+public record ExposureAmounts(String account, long workingNotional, long filledNotional, List<SymbolExposure> symbols) {
     /** Quantities of one symbol. */
     public record SymbolExposure(String symbol, long position, long workingBuys, long workingSells) {}
 }
