@@ -37,7 +37,7 @@ record ClusterNode(AeronSettings settings, int memberId) {
     private void runNode() throws IOException, InterruptedException {
         Threading threading = settings.load().threading();
         settings.launchDriver(getFirstThreadIndex());
-        launchArchive(threading);
+        launchArchive();
         ConsensusModule consensus = launchConsensusModule(threading);
         launchService(threading);
         while (ElectionState.get(consensus.context().electionStateCounter()) != ElectionState.CLOSED) {
@@ -50,7 +50,7 @@ record ClusterNode(AeronSettings settings, int memberId) {
         }
     }
 
-    private void launchArchive(Threading threading) {
+    private void launchArchive() {
         Archive.launch(new Archive.Context()
                 .archiveDir(getDirectory("archive").toFile())
                 .controlChannel("aeron:udp?endpoint=" + settings.formatEndpoint(memberId, Endpoint.ARCHIVE))
@@ -58,8 +58,8 @@ record ClusterNode(AeronSettings settings, int memberId) {
                 .replicationChannel(AeronSettings.EPHEMERAL_CHANNEL)
                 .recordingEventsEnabled(false)
                 .threadingMode(ArchiveThreadingMode.DEDICATED)
-                .recorderIdleStrategySupplier(threading::createIdleStrategy)
-                .recorderThreadFactory(threading.createThreadFactory(getFirstThreadIndex() + RECORDER_THREAD))
+                .recorderIdleStrategySupplier(settings.load()::createSyncIdleStrategy)
+                .recorderThreadFactory(settings.load().createSyncThreadFactory(getFirstThreadIndex() + RECORDER_THREAD))
                 .errorHandler(this::printError));
     }
 

@@ -1,7 +1,6 @@
 package com.rakestone.peer.floor;
 
 import com.rakestone.peer.harness.LoadSettings;
-import com.rakestone.peer.harness.Threading;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -33,10 +32,9 @@ final class ReplicaLog {
     static ReplicaLog openLog(FloorSettings settings) throws IOException {
         ReplicaLog log = new ReplicaLog(settings.load());
         JournalFile file = new JournalFile(settings.journalFile());
-        Threading threading = settings.load().threading();
-        threading
-                .createThreadFactory(settings.firstThreadIndex() + 1)
-                .newThread(() -> log.runWriter(file, threading.createIdleStrategy()))
+        settings.load()
+                .createSyncThreadFactory(settings.firstThreadIndex() + 1)
+                .newThread(() -> log.runWriter(file, settings.load().createSyncIdleStrategy()))
                 .start();
         return log;
     }

@@ -31,6 +31,12 @@ public abstract class BenchmarkCommand implements Callable<Integer> {
     private Threading threading;
 
     @Option(
+            names = "--sync-cpu",
+            defaultValue = "-1",
+            description = "Run every thread that syncs on this CPU, which should handle the disk's interrupts.")
+    private int syncCpu;
+
+    @Option(
             names = "--data-dir",
             defaultValue = "${sys:java.io.tmpdir}",
             description = "An existing directory on the disk to measure.")
@@ -48,7 +54,7 @@ public abstract class BenchmarkCommand implements Callable<Integer> {
         requireOption(
                 threading != Threading.PINNED || Runtime.getRuntime().availableProcessors() >= cpuCount,
                 "--threading pinned needs " + cpuCount + " CPUs; use --threading shared");
-        LoadSettings load = new LoadSettings(durability, rate, warmupSeconds, durationSeconds, threading);
+        LoadSettings load = new LoadSettings(durability, rate, warmupSeconds, durationSeconds, threading, syncCpu);
         try (Workspace workspace = new Workspace(load)) {
             Object result = runBenchmark(load, workspace, workspace.createDirectory(dataDirectory));
             spec.commandLine().getOut().println(Json.formatValue(result));

@@ -7,7 +7,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 class LatencyRecorderTest {
-    private static final LoadSettings LOAD = new LoadSettings(LoadSettings.Durability.DISK, 10, 1, 1, Threading.SHARED);
+    private static final LoadSettings LOAD =
+            new LoadSettings(LoadSettings.Durability.DISK, 10, 1, 1, Threading.SHARED, LoadSettings.NO_CPU);
 
     private final SendSchedule schedule = new SendSchedule(LOAD, 0);
     private final LatencyRecorder recorder = new LatencyRecorder(LOAD, 0);
