@@ -42,13 +42,14 @@ final class IndexPrefetcher {
     private long loadCacheLines(int hashCount) {
         long sum = 0;
         List<Memtable> memtables = index.getMemtables();
-        for (int tableIndex = 0; tableIndex < memtables.size(); tableIndex++) {
-            Memtable memtable = memtables.get(tableIndex);
-            for (int i = 0; i < hashCount; i++) {
-                sum += memtable.prefetchSlot(hashes[i]);
-            }
+        Memtable activeMemtable = memtables.get(memtables.size() - 1);
+        for (int i = 0; i < hashCount; i++) {
+            sum += index.summary.loadWord(hashes[i]);
         }
-        List<IndexRun> runs = index.runSet.getRuns();
+        for (int i = 0; i < hashCount; i++) {
+            sum += activeMemtable.prefetchSlot(hashes[i]);
+        }
+        List<IndexRun> runs = index.runSet.getUnsummarizedRuns();
         for (int runIndex = 0; runIndex < runs.size(); runIndex++) {
             IndexRun run = runs.get(runIndex);
             for (int i = 0; i < hashCount; i++) {

@@ -10,6 +10,7 @@ import org.agrona.collections.LongArrayList;
  */
 final class Memtable {
     private static final int MAX_OVERFLOW_SLOT_COUNT = 256;
+    private static final int SLOTS_PER_CACHE_LINE = 4;
 
     private final int homeSlotCount;
     private final int slotCount;
@@ -48,9 +49,10 @@ final class Memtable {
         }
     }
 
-    /** Loads the home slot of {@code hash}. */
+    /** Loads the home slot of {@code hash} and the next cache line, which a probe often reaches. */
     long prefetchSlot(long hash) {
-        return getHash(IdHash.toBucket(hash, homeSlotCount));
+        int slot = IdHash.toBucket(hash, homeSlotCount);
+        return getHash(slot) + getHash(Math.min(slot + SLOTS_PER_CACHE_LINE, slotCount - 1));
     }
 
     int getEntryCount() {

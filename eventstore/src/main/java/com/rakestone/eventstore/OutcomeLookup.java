@@ -68,18 +68,22 @@ public final class OutcomeLookup {
         if (history == null || history.isAboveHighWaterMark(clientOrderId) || day.tradingDay != tradingDay) {
             return SearchResult.ABSENT;
         }
+        long hash = IdHash.compute(strategyId, clientOrderId);
+        if (!history.isInTreeRange(clientOrderId) && secondaryIndex.isRuledOutBySummary(hash)) {
+            return SearchResult.ABSENT;
+        }
         loader.setMode(mode);
         int epoch = readers.enterSection();
         try {
             // The files of a day that ended before the section began may be closed already.
-            return day.equals(currentDay.get()) ? searchBothIndexes(history, clientOrderId) : SearchResult.ABSENT;
+            return day.equals(currentDay.get()) ? searchBothIndexes(history, clientOrderId, hash) : SearchResult.ABSENT;
         } finally {
             readers.exitSection(epoch);
         }
     }
 
-    private SearchResult searchBothIndexes(StrategyHistory history, long clientOrderId) {
-        if (!collectCandidates(IdHash.compute(history.strategyId, clientOrderId))) {
+    private SearchResult searchBothIndexes(StrategyHistory history, long clientOrderId, long hash) {
+        if (!collectCandidates(hash)) {
             return SearchResult.NOT_IN_MEMORY;
         }
         for (int i = 0; i < candidateSequences.size(); i++) {
@@ -97,13 +101,15 @@ public final class OutcomeLookup {
 
     private boolean collectCandidates(long hash) {
         candidateSequences.clear();
+        boolean isInSummary = secondaryIndex.summary.mayContain(hash);
         List<Memtable> memtables = secondaryIndex.getMemtables();
-        List<IndexRun> runs = secondaryIndex.runSet.getRuns();
+        List<IndexRun> runs =
+                isInSummary ? secondaryIndex.runSet.getRuns() : secondaryIndex.runSet.getUnsummarizedRuns();
         // Only a loop this short lets the processor overlap the cache misses. See journal/order-id-index.md.
         for (int i = 0; i < runs.size(); i++) {
             prefetchSink += runs.get(i).prefetchFilterBlock(hash);
         }
-        for (int i = 0; i < memtables.size(); i++) {
+        for (int i = 0; isInSummary && i < memtables.size(); i++) {
             memtables.get(i).collectSequences(hash, candidateSequences);
         }
         filterProbe.clear();

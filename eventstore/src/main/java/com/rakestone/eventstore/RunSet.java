@@ -3,12 +3,17 @@ package com.rakestone.eventstore;
 import com.rakestone.storage.snapshot.DerivedFile;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /** The current runs of the secondary index. The background agent changes the set; any thread may read it. */
 final class RunSet implements AutoCloseable {
     private final StoreResources resources;
     private volatile List<IndexRun> runs = new ArrayList<>();
+
+    /** The restored runs, and those merged from one. The {@link SummaryFilter} covers every other run. */
+    private volatile List<IndexRun> unsummarizedRuns = new ArrayList<>();
+
     private long nextRunNumber;
 
     RunSet(StoreResources resources) {
@@ -19,17 +24,28 @@ final class RunSet implements AutoCloseable {
         return runs;
     }
 
+    List<IndexRun> getUnsummarizedRuns() {
+        return unsummarizedRuns;
+    }
+
     RunLayout allocateLayout(int entryCount) {
         return new RunLayout(nextRunNumber++, entryCount, resources.options.pageLength());
     }
 
     /** Publishes {@code added} and retires {@code removed} in one step. */
     void replaceRuns(List<IndexRun> removed, List<IndexRun> added) {
-        List<IndexRun> updated = new ArrayList<>(runs);
+        runs = copyAndReplace(runs, removed, added);
+        if (!Collections.disjoint(unsummarizedRuns, removed)) {
+            unsummarizedRuns = copyAndReplace(unsummarizedRuns, removed, added);
+        }
+        removed.forEach(run -> resources.retireFile(run.file.name(), run::close));
+    }
+
+    private static List<IndexRun> copyAndReplace(List<IndexRun> source, List<IndexRun> removed, List<IndexRun> added) {
+        List<IndexRun> updated = new ArrayList<>(source);
         updated.removeAll(removed);
         updated.addAll(added);
-        runs = updated;
-        removed.forEach(run -> resources.retireFile(run.file.name(), run::close));
+        return updated;
     }
 
     /** Loads one chunk of a restored run's filter. Returns false if every filter is loaded. */
@@ -60,6 +76,7 @@ final class RunSet implements AutoCloseable {
             RunLayout layout = new RunLayout(state.getLong(), state.getInt(), resources.options.pageLength());
             replaceRuns(List.of(), List.of(new IndexRun(resources.disk, layout)));
         }
+        unsummarizedRuns = runs;
     }
 
     void removeUnlistedFiles() {
@@ -70,6 +87,7 @@ final class RunSet implements AutoCloseable {
     public void close() {
         List<IndexRun> closedRuns = runs;
         runs = List.of();
+        unsummarizedRuns = List.of();
         // Deferred, because unmapping a filter under a late reader would crash the process.
         resources.readers.deferAction(() -> closedRuns.forEach(IndexRun::close));
     }

@@ -20,7 +20,11 @@ import org.jspecify.annotations.Nullable;
 final class SecondaryIndex implements AutoCloseable {
     private static final int SPARE_MEMTABLE_COUNT = 2;
 
+    /** Makes the summary as large as one memtable. */
+    private static final int SUMMARY_WORDS_PER_SLOT = 2;
+
     final RunSet runSet;
+    final SummaryFilter summary;
     private final StoreResources resources;
     private final RunMerger merger;
     private final RunWriter.Buffers flushBuffers;
@@ -43,6 +47,7 @@ final class SecondaryIndex implements AutoCloseable {
     SecondaryIndex(StoreResources resources) {
         this.resources = resources;
         runSet = new RunSet(resources);
+        summary = new SummaryFilter(SUMMARY_WORDS_PER_SLOT * resources.options.memtableSlotCount());
         merger = new RunMerger(resources, runSet);
         flushBuffers = new RunWriter.Buffers(resources);
         activeMemtable = new Memtable(resources.options.memtableSlotCount());
@@ -60,7 +65,13 @@ final class SecondaryIndex implements AutoCloseable {
         return Objects.requireNonNull(memtables.get());
     }
 
+    /** Reads no file, so the caller needs no critical section. */
+    boolean isRuledOutBySummary(long hash) {
+        return runSet.getUnsummarizedRuns().isEmpty() && !summary.mayContain(hash);
+    }
+
     void addEntry(long hash, long sequence) {
+        summary.addHash(hash);
         while (!activeMemtable.tryAddEntry(hash, sequence)) {
             rotateMemtable();
         }
@@ -79,6 +90,7 @@ final class SecondaryIndex implements AutoCloseable {
 
     /** Discards the entries in the background. Until then they are harmless, like any other hash collision. */
     void discardEntries() {
+        summary.clear();
         runAfterFlush(() -> {
             merger.cancelMerge();
             runSet.replaceRuns(runSet.getRuns(), List.of());

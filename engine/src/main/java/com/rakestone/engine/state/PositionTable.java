@@ -29,7 +29,7 @@ public final class PositionTable extends KeyedTable {
     private final AccountTable accounts;
 
     PositionTable(int initialCapacity, AccountTable accounts) {
-        super(LAYOUT.padToCacheLines(), initialCapacity);
+        super(LAYOUT, initialCapacity);
         this.accounts = accounts;
     }
 

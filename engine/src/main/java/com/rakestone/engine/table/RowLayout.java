@@ -43,13 +43,6 @@ public final class RowLayout {
         return column;
     }
 
-    /** Returns a copy with unused words at its end, so that a row touches no more cache lines than it must. */
-    public RowLayout padToCacheLines() {
-        RowLayout padded = copy();
-        padded.addBytes(-getWordCount() * Long.BYTES & (BitUtil.CACHE_LINE_LENGTH - 1));
-        return padded;
-    }
-
     RowLayout copy() {
         RowLayout copy = new RowLayout();
         copy.usedBitsByWord.addAll(usedBitsByWord);

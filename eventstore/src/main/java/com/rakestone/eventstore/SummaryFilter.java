@@ -1,0 +1,56 @@
+package com.rakestone.eventstore;
+
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/**
+ * A fixed-size Bloom filter of every hash added to the secondary index since the store was opened or the day began. It
+ * rules out a new ID with one cache miss instead of one for each run. As it fills, more lookups go on to the runs. The
+ * engine thread writes; any thread may read. See journal/order-id-index.md.
+ */
+final class SummaryFilter {
+    /** All in one word. With six hashes per word, about 1.4% of new IDs are false positives. */
+    private static final int BITS_PER_HASH = 5;
+
+    private final AtomicLongArray words;
+    private boolean hasEntries;
+
+    SummaryFilter(int wordCount) {
+        words = new AtomicLongArray(wordCount);
+    }
+
+    void addHash(long hash) {
+        int index = IdHash.toBucket(hash, words.length());
+        words.setRelease(index, words.getPlain(index) | getBits(hash));
+        // A store for each hash would take this cache line from the readers.
+        if (!hasEntries) {
+            hasEntries = true;
+        }
+    }
+
+    boolean mayContain(long hash) {
+        return (getBits(hash) & ~loadWord(hash)) == 0;
+    }
+
+    long loadWord(long hash) {
+        return words.getAcquire(IdHash.toBucket(hash, words.length()));
+    }
+
+    void clear() {
+        if (hasEntries) {
+            hasEntries = false;
+            for (int index = 0; index < words.length(); index++) {
+                words.setPlain(index, 0);
+            }
+        }
+    }
+
+    /** Uses the low bits of {@code hash}, because its high bits select the word. */
+    private static long getBits(long hash) {
+        long bits = 0;
+        for (int i = 0; i < BITS_PER_HASH; i++) {
+            // A shift uses the low six bits of its distance.
+            bits |= 1L << (hash >>> (6 * i));
+        }
+        return bits;
+    }
+}
