@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 
 /** Builds the command line of a child JVM with this JVM's Java installation and class path. */
 public final class JavaCommand {
@@ -20,8 +19,7 @@ public final class JavaCommand {
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(readOptions("node.jvm.options"));
         // bin/rakestone sets this property.
-        Optional.ofNullable(System.getProperty("rakestone.classArchive"))
-                .ifPresent(archive -> command.add("-XX:SharedArchiveFile=" + archive));
+        System.getProperty("rakestone.classArchiveOptions", "").lines().forEach(command::add);
         command.addAll(jvmOptions);
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass));
         command.addAll(arguments);
