@@ -27,6 +27,7 @@ import com.rakestone.cli.inspect.SnapshotCommand;
 import com.rakestone.cli.node.ClusterCommand;
 import com.rakestone.cli.node.FormatCommand;
 import com.rakestone.cli.node.GatewayCommand;
+import com.rakestone.cli.node.NodeLibraries;
 import com.rakestone.cli.node.VenueCommand;
 import com.rakestone.cli.simulation.SimulateCommand;
 import com.rakestone.cli.strategy.EventsCommand;
@@ -91,6 +92,10 @@ public final class Rakestone {
     boolean isVersionRequested;
 
     public static void main(String[] arguments) {
+        if (selectSubcommands(arguments).equals(List.of(GatewayCommand.class))) {
+            // Overlaps with parsing the command line, which takes as long.
+            var unused = NodeLibraries.loadAsync();
+        }
         // Unlike picocli's default, this writer reports a closed pipe through checkError.
         PrintWriter output = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
         System.exit(execute(arguments, output, new PrintWriter(System.err, true, StandardCharsets.UTF_8)));

@@ -36,7 +36,8 @@ public final class StartupTraining {
             configuration.write(file);
             new KeyDirectory(configuration).generateKeys(new SecureRandom());
             PrintWriter discarded = new PrintWriter(Writer.nullWriter());
-            for (String command : List.of("status", "status --json", "kill --firm", "events --strategy=1", "gateway --help")) {
+            for (String command :
+                    List.of("status", "status --json", "kill --firm", "events --strategy=1", "gateway --help")) {
                 Rakestone.execute(
                         Stream.concat(
                                         Stream.of(command.split(" ", -1)),

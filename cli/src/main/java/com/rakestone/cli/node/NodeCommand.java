@@ -16,6 +16,9 @@ import picocli.CommandLine.Option;
 
 /** Runs one node in the foreground until it fails or the JVM gets SIGTERM or SIGINT. */
 abstract class NodeCommand extends BaseCommand {
+    /** Compiles the engine while the snapshot loads, and ends before the replay. See journal/restart-time.md. */
+    private static final Duration STARTUP_WARM_UP_DURATION = Duration.ofSeconds(1);
+
     /** A started node. {@code awaitTermination} throws if the node fails. */
     record RunningNode(Runnable awaitCatchUp, Runnable awaitTermination, Runnable close) {}
 
@@ -38,20 +41,19 @@ abstract class NodeCommand extends BaseCommand {
 
     @Override
     public final Integer call() {
-        System.setProperty("rakestone.log.appender", "ASYNC");
-        // Loading the logging library takes as long as reading the configuration, and a restart waits for both.
-        CompletableFuture<?> loggingStart = CompletableFuture.runAsync(LoggerFactory::getILoggerFactory);
+        NodeLibraries.loadAsync().join();
         Duration warmUpDuration =
                 NodeTuning.of(configuration.get(), getNodeAddress()).getWarmUpDuration();
-        loggingStart.join();
         if (isWarmUpFirst) {
             startWarmUp(warmUpDuration).join();
             // The order path allocates nothing, so an empty young generation then postpones the next pause.
             System.gc();
+        } else if (!warmUpDuration.isZero()) {
+            var unused = startWarmUp(STARTUP_WARM_UP_DURATION);
         }
         RunningNode node = startNode();
         if (!isWarmUpFirst) {
-            // The warm-up and its compilations would slow the replay. See journal/restart-time.md.
+            // The full warm-up and its compilations would slow the replay. See journal/restart-time.md.
             var unused = CompletableFuture.runAsync(node.awaitCatchUp())
                     .thenCompose(caughtUp -> startWarmUp(warmUpDuration));
         }
