@@ -8,9 +8,6 @@ import org.agrona.concurrent.NanoClock;
  * while those queue, the peer gets little more than a current standby would. See journal/write-pacing.md.
  */
 final class CatchUpPacer {
-    /** Above the rate at which a state machine applies entries, so this limit never keeps a peer behind. */
-    private static final long MAX_BYTES_PER_SECOND = 192L << 20;
-
     /** Above 1, so that the peer catches up however long the congestion lasts. */
     private static final double CONGESTED_ENTRIES_PER_COMMITTED_ENTRY = 1.25;
 
@@ -22,9 +19,9 @@ final class CatchUpPacer {
     private long baseSentIndex;
     private long baseCommitIndex;
 
-    CatchUpPacer(NanoClock clock, long windowEntries) {
-        byteLimiter = new IoRateLimiter(clock, MAX_BYTES_PER_SECOND);
-        maxUncommittedEntries = windowEntries / CONGESTED_WINDOW_DIVISOR;
+    CatchUpPacer(NanoClock clock, ReplicaOptions options) {
+        byteLimiter = new IoRateLimiter(clock, options.catchUpBytesPerSecond());
+        maxUncommittedEntries = options.maxUnappliedEntries() / CONGESTED_WINDOW_DIVISOR;
     }
 
     /** Counts the sent and the committed entries from these indexes. */

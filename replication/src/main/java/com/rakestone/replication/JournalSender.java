@@ -15,7 +15,6 @@ import com.rakestone.storage.journal.JournalCursor;
  * peer has its own cursor, so a slow one delays nobody else.
  */
 final class JournalSender {
-
     private final ReplicaCore core;
     private final Peer peer;
     private final CatchUpPacer catchUpPacer;
@@ -34,7 +33,7 @@ final class JournalSender {
         this.writer = writer;
         journal = core.journal;
         cursor = journal.openCursor();
-        catchUpPacer = new CatchUpPacer(core.clock::getCycleStartNs, core.options.maxUnappliedEntries());
+        catchUpPacer = new CatchUpPacer(core.clock::getCycleStartNs, core.options);
     }
 
     /** Returns whether the peer follows this replica as the primary of {@code epoch}. */

@@ -11,6 +11,7 @@ public final class ReplicaOptions {
     private long failureTimeoutNs = TimeUnit.MILLISECONDS.toNanos(90);
     private long maxUnappliedEntries = 65_536;
     private long maxLagEntries = 65_536;
+    private long catchUpBytesPerSecond = 192L << 20;
     private int chunkLength = 64 * 1024;
 
     /**
@@ -69,6 +70,17 @@ public final class ReplicaOptions {
 
     public long maxLagEntries() {
         return maxLagEntries;
+    }
+
+    /** The rate limit of a stream that no commit waits for. It must exceed the rate at which a peer applies entries. */
+    public ReplicaOptions catchUpBytesPerSecond(long value) {
+        requirePositive("catchUpBytesPerSecond", value);
+        catchUpBytesPerSecond = value;
+        return this;
+    }
+
+    public long catchUpBytesPerSecond() {
+        return catchUpBytesPerSecond;
     }
 
     /** The length of a snapshot chunk, and the catch-up bytes per peer and duty cycle. */

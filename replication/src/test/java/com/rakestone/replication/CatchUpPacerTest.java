@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 class CatchUpPacerTest {
     private static final long COMMIT_INDEX = 1_000_000;
 
-    private final CatchUpPacer pacer = new CatchUpPacer(() -> 0, 1600);
+    private final CatchUpPacer pacer = new CatchUpPacer(() -> 0, new ReplicaOptions().maxUnappliedEntries(1600));
 
     @Test
     void onlyByteRateLimitsCatchUpWhileFewEntriesAreUncommitted() {
