@@ -2,6 +2,8 @@ package com.rakestone.gateway.strategy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -62,6 +64,32 @@ class EventStreamTest {
         fixture.publishOutcomes(1);
         fixture.runCycles(1);
         assertReceivedRange(1, 53);
+    }
+
+    /** A strategy replays over 1 MiB of events from sequence 1, and stops reading. The gateway buffers none of them. */
+    @Test
+    void s10StalledReplayUsesBoundedMemory() {
+        int eventCount = 40_000;
+        for (int round = 0; round < eventCount / 100; round++) {
+            fixture.publishOutcomes(100);
+            fixture.runCycles(5);
+        }
+        assertThat(fixture.isOnDiskOnly(1)).isTrue();
+        fixture.logOn(0);
+        fixture.runCycles(20);
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long startAllocatedBytes = threads.getCurrentThreadAllocatedBytes();
+
+        fixture.isClientFrozen = true;
+        // The fixture's own sequencer allocates a list in each cycle.
+        fixture.isSequencerStalled = true;
+        fixture.runCycles(2_000);
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - startAllocatedBytes)
+                .isLessThan(128 * 1024);
+        fixture.isClientFrozen = false;
+        fixture.runCycles(20_000);
+        assertReceivedRange(1, eventCount);
     }
 
     private void assertReceivedRange(long firstSequence, long lastSequence) {

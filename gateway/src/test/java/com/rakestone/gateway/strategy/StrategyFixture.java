@@ -94,8 +94,7 @@ final class StrategyFixture {
         logOn(resumeSequence, false);
     }
 
-    /** Returns the connection token. */
-    long logOn(long resumeSequence, boolean requestsImage) {
+    void sendLogon(long resumeSequence, boolean requestsImage) {
         claimMessage(client, new LogonEncoder())
                 .epoch(EPOCH)
                 .lastSequence(resumeSequence)
@@ -103,6 +102,11 @@ final class StrategyFixture {
                 .clear()
                 .stateImage(requestsImage);
         runCycles(5);
+    }
+
+    /** Returns the connection token. */
+    long logOn(long resumeSequence, boolean requestsImage) {
+        sendLogon(resumeSequence, requestsImage);
         long token = entries.remove(0).decodeWith(new LogonEntryDecoder()).connectionToken();
         MutableDirectBuffer buffer = channel.notifications.getBuffer();
         int frameOffset = claimNotification(token, Frame.HEADER_LENGTH + LogonAcceptedEncoder.BLOCK_LENGTH);

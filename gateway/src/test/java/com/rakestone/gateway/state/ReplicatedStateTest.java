@@ -1,0 +1,90 @@
+package com.rakestone.gateway.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rakestone.eventstore.EventStoreOptions;
+import com.rakestone.gateway.pipeline.Pipeline;
+import com.rakestone.gateway.pipeline.PipelineFixture;
+import com.rakestone.gateway.session.SessionContext;
+import com.rakestone.gateway.session.VenueSessions;
+import com.rakestone.protocol.sbe.TickEntryEncoder;
+import com.rakestone.storage.ReplicaIdentity;
+import com.rakestone.storage.Storage;
+import com.rakestone.storage.StorageContext;
+import com.rakestone.storage.StorageOptions;
+import com.rakestone.storage.journal.Batch;
+import com.rakestone.storage.journal.BatchBuilder;
+import com.rakestone.storage.memory.MemoryDisk;
+import java.util.List;
+import org.agrona.concurrent.Agent;
+import org.junit.jupiter.api.Test;
+
+class ReplicatedStateTest {
+    private static final int SNAPSHOT_INTERVAL_ENTRIES = 10;
+    private static final long EPOCH = 3;
+
+    private final PipelineFixture environment = new PipelineFixture();
+    private final Pipeline pipeline = environment.pipeline;
+    private final Storage storage = Storage.open(
+            StorageContext.of(new MemoryDisk(), environment::getTimeNs),
+            new ReplicaIdentity(1, 1, 0),
+            StorageOptions.small());
+    private final ReplicatedState state = createState();
+
+    @Test
+    void snapshotIsTakenWhenTheIntervalIsReached() throws Exception {
+        applyEntries(SNAPSHOT_INTERVAL_ENTRIES - 1);
+        assertThat(listSnapshotIndexes()).isEmpty();
+
+        applyEntries(1);
+
+        assertThat(listSnapshotIndexes()).containsExactly(10L);
+    }
+
+    @Test
+    void laggingReplicaDefersItsSnapshotUntilItHasCaughtUp() throws Exception {
+        pipeline.isLagging = true;
+        applyEntries(15);
+        applyEntries(10);
+        assertThat(listSnapshotIndexes()).isEmpty();
+
+        pipeline.isLagging = false;
+        runSnapshotAgents();
+
+        assertThat(listSnapshotIndexes()).containsExactly(25L);
+    }
+
+    private void applyEntries(int entryCount) throws Exception {
+        BatchBuilder builder = new BatchBuilder(Batch.MAX_LENGTH);
+        for (int index = 0; index < entryCount; index++) {
+            builder.claim(TickEntryEncoder.TEMPLATE_ID, TickEntryEncoder.BLOCK_LENGTH);
+        }
+        state.applyBatch(builder.seal(EPOCH, state.getEngine().getAppliedIndex() + 1, 0, 0));
+        runSnapshotAgents();
+    }
+
+    private void runSnapshotAgents() throws Exception {
+        Agent history = new HistoryAgent(pipeline);
+        for (int cycle = 0; cycle < 100; cycle++) {
+            environment.runCycles(1, state::pollSnapshot);
+            history.doWork();
+            storage.getSnapshots().getAgent().doWork();
+        }
+    }
+
+    private List<Long> listSnapshotIndexes() {
+        return storage.getSnapshots().getSnapshots().stream()
+                .map(snapshot -> snapshot.position().index())
+                .toList();
+    }
+
+    private ReplicatedState createState() {
+        SessionContext sessionContext = new SessionContext(
+                environment.transport, () -> 0, PipelineFixture.BUFFER_SIZES, pipeline.engineEntries, 1, epoch -> {});
+        return new ReplicatedState(
+                new StateContext(pipeline, storage, environment::getTimeNs, (index, digest) -> {}),
+                new StateOptions(
+                        HeapBudget.UNCHECKED, EventStoreOptions.small(), Long.MAX_VALUE, SNAPSHOT_INTERVAL_ENTRIES, 0),
+                new OutputRouter(pipeline, new VenueSessions(sessionContext, List.of(), pipeline)));
+    }
+}
