@@ -31,8 +31,8 @@ final class CatchUpPacer {
     }
 
     /** Returns whether the batch after {@code sentIndex} may be sent now. */
-    boolean pollPermit(long sentIndex, long commitIndex, long lastIndex) {
-        if (lastIndex - commitIndex <= maxUncommittedEntries) {
+    boolean pollPermit(long sentIndex, long commitIndex, long uncommittedEntries) {
+        if (uncommittedEntries <= maxUncommittedEntries) {
             restartAt(sentIndex, commitIndex);
         }
         return byteLimiter.isReady()

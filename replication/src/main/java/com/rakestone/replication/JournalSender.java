@@ -135,9 +135,20 @@ final class JournalSender {
                 && otherPeer.heartbeat.flags().healthy();
     }
 
+    /** Returns 0 unless the other standby completes the commits. A catch-up that waited for them would never end. */
+    private long countEntriesAwaitingOtherPeer() {
+        long epoch = core.roles.getPrimaryEpoch();
+        long commitIndex = core.applier.getCommitIndex();
+        boolean isCommitting =
+                epoch != 0 && core.getOtherPeer(peer).journalSender.getAcknowledgedIndex(epoch) >= commitIndex;
+        return isCommitting ? journal.getLastIndex() - commitIndex : 0;
+    }
+
     private boolean sendNextBatch() {
         boolean isPaced = isCatchingUp();
-        if (isPaced && !catchUpPacer.pollPermit(sentIndex, core.applier.getCommitIndex(), journal.getLastIndex())) {
+        if (isPaced
+                && !catchUpPacer.pollPermit(
+                        sentIndex, core.applier.getCommitIndex(), countEntriesAwaitingOtherPeer())) {
             return false;
         }
         CursorStatus status = cursor.poll();

@@ -12,20 +12,18 @@ class CatchUpPacerTest {
     @Test
     void onlyByteRateLimitsCatchUpWhileFewEntriesAreUncommitted() {
         pacer.restartAt(0, COMMIT_INDEX);
-        assertThat(pacer.pollPermit(500_000, COMMIT_INDEX, COMMIT_INDEX + 100)).isTrue();
+        assertThat(pacer.pollPermit(500_000, COMMIT_INDEX, 100)).isTrue();
 
         pacer.recordBytes(1 << 20);
 
-        assertThat(pacer.pollPermit(500_000, COMMIT_INDEX, COMMIT_INDEX + 100)).isFalse();
+        assertThat(pacer.pollPermit(500_000, COMMIT_INDEX, 100)).isFalse();
     }
 
     @Test
     void congestedCommitsLimitCatchUpToOneQuarterAboveTheirRate() {
         pacer.restartAt(0, COMMIT_INDEX);
 
-        assertThat(pacer.pollPermit(500, COMMIT_INDEX + 400, COMMIT_INDEX + 501))
-                .isTrue();
-        assertThat(pacer.pollPermit(501, COMMIT_INDEX + 400, COMMIT_INDEX + 501))
-                .isFalse();
+        assertThat(pacer.pollPermit(500, COMMIT_INDEX + 400, 101)).isTrue();
+        assertThat(pacer.pollPermit(501, COMMIT_INDEX + 400, 101)).isFalse();
     }
 }

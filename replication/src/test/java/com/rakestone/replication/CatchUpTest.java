@@ -51,6 +51,21 @@ class CatchUpTest extends GroupFixture {
         assertThat(standbyB.application.installCount).isEqualTo(1);
     }
 
+    /** The source has many uncommitted entries, and nothing commits until a peer has copied them. */
+    @Test
+    void uncommittedEntriesDoNotStopCatchUpOfBothPeers() {
+        standbyB.losePower();
+        group.runWithLoad(200);
+        standbyA.wipeDisk();
+        group.runWithLoad(20);
+
+        standbyA.start();
+        standbyB.start();
+
+        group.awaitConvergence();
+        assertThat(standbyA.replica.getLastIndex()).isEqualTo(primary.replica.getLastIndex());
+    }
+
     @Test
     void standbyCatchesUpAfterItsJournalBufferOverflows() {
         standbyB.isDiskStalled = true;
