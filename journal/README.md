@@ -52,4 +52,5 @@ Each entry gives the problem, the options with their measurements, and what fail
 
 - [The command line: start-up time, child processes and input files](command-line.md)
 - [Monitoring and maintenance without slowing orders](monitoring.md)
+- [Large commands in bounded steps](bulk-commands.md)
 - [Audit by replay](audit-replay.md)

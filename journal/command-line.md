@@ -43,10 +43,13 @@ Jackson parses the TOML, but a small binder builds the records, so that a settin
 The tree has no line numbers; a binary search for the shortest prefix of the document that contains the key supplies them.
 
 The CSV readers were run on 190 generated variants of three sample files. 100 gave the clean file's result, 84 were refused with the line and
-cause, and 5 differed as the variant intended. One was misread: a totals row in a symbols file becomes a symbol called `Total`. That remains,
-because it is a valid name. Three findings changed the code:
+cause, and 5 differed as the variant intended. One was misread: a totals row in a symbols file became a symbol called `Total`. A last row
+with such a name is now refused. Three other findings changed the code:
 
 - Refusing every `250,000` and `12.125` as ambiguous refused ordinary files. The other cells now decide the decimal mark.
 - A column of remarks was refused. A fixed list of such names is now ignored. Ignoring every unknown column was rejected, since a column such
   as `max_daily_loss` would then look enforced.
 - A limits file with only a header was valid, and would have removed every limit. `limits apply` now refuses it.
+
+The TOML reader was run on 29 variants of a generated `cluster.toml`. 12 gave the clean file's result, 3 changed a path as intended, and 14
+were refused with their line: names outside ASCII, a missing or mistyped value, and text that is not TOML. None was misread.

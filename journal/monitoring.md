@@ -42,6 +42,12 @@ both peers restarted, and while the second restarts, the remaining two do not kn
 in the running peers instead. Connecting in both directions would also work, but needs a rule for duplicate connections inside the
 incarnation handshake.
 
+## Firm-wide limit use
+
+In `per-venue`, each group exported its own use against the whole limit, so four groups at 24% each raised no alert. A scrape needs no key,
+so a label cannot name an account. Summing each group's highest ratio would add up different accounts. Each account therefore has a series
+under a keyed hash of its name, which the alert sums. The cost is two series per account and replica, and that a scrape shows those ratios.
+
 ## The kill switch
 
 The first measurement timed whole client calls during 200,000 requests/s: 32 to 71 ms for a halt. That included the role probe before each

@@ -1,13 +1,10 @@
 package com.rakestone.engine;
 
 import com.rakestone.engine.api.Capacities;
-import com.rakestone.engine.api.Command;
-import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.table.SnapshotCursor;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.LongSummaryStatistics;
-import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Times the engine alone with one million working orders. docs/risk.md has the command and the results. */
@@ -33,8 +30,6 @@ public final class EngineBenchmark {
             benchmark.timeSnapshot();
         }
         benchmark.timeEntries(USUAL_OLD_ORDER_PERCENT);
-        Stream.of(HaltTarget.ofSymbol("S2999"), HaltTarget.ofSymbol("S0"), HaltTarget.ofStrategy(2), HaltTarget.FIRM)
-                .forEach(benchmark::timeKill);
     }
 
     private void timeEntries(int oldOrderPercent) {
@@ -67,16 +62,6 @@ public final class EngineBenchmark {
                 readTimesUs.getAverage(),
                 readTimesUs.getMax(),
                 (System.nanoTime() - loadStartNs) / 1_000_000);
-    }
-
-    private void timeKill(HaltTarget target) {
-        byte[] frame = CommandEncoder.encodeFrames(++load.entryCount, "benchmark", "", new Command.Kill(target))
-                .get(0);
-        long startNs = System.nanoTime();
-        load.engine.apply(load.entryCount, new UnsafeBuffer(frame), 0);
-        System.out.printf(
-                "kill %s: %d cancels in %d us%n",
-                target.scope(), load.lastResult.affectedCount(), (System.nanoTime() - startNs) / 1000);
     }
 
     private void resetTimer() {

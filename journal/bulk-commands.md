@@ -1,0 +1,68 @@
+# Large commands in bounded steps
+
+## The problem
+
+Every admin command was one engine step. With a cluster on two cores, a limits file of 18,000 overrides caused a takeover, and one of
+180,000 stalled the group for 5 s. `CommandBenchmark` then showed that most other commands also passed the 75 ms failure timeout at
+their largest size.
+
+The table has the longest step in ms of thread CPU time, over three runs. Each command runs once, so its code is cold, as in a gateway.
+The JVM was told that it has two cores, and ran on eight vCPUs shared with builds. Contention changed single results by a factor of two.
+"Before" alternated with "first version"; "final" ran ten minutes later. `config apply` did not change, so its row shows the noise.
+
+| Command, with one million working orders | Before | First version | Final |
+|---|---|---|---|
+| `limits apply`, 261,544 new overrides | 2,149 to 2,746 | 9 to 13 | 6 to 8 |
+| The same, all changed | 1,556 to 1,743 | 5 | 3 to 4 |
+| The same, `--dry-run` | 1,449 to 1,836 | 2 | 1 |
+| The same, all removed | 760 to 945 | 26 to 31 | 3 to 5 |
+| `positions load`, 262,144 rows | 644 to 1,429 | 32 to 36 | 15 to 19 |
+| `symbols apply`, 30,000 rows | 45 to 83 | 7 to 23 | 7 to 10 |
+| The same, every band raised | 220 to 470 | 15 to 28 | 13 to 15 |
+| `limits show` (now its first page) | 87 to 124 | 4 to 5 | 3 to 4 |
+| `exposure --positions` (now its first page) | 38 to 59 | 8 to 9 | 5 to 6 |
+| `kill` of one venue, then of the firm | 55 to 123 | 12 to 14 | 9 to 12 |
+| The query with which `kill` waits | 33 to 63 | 11 to 12 | 6 to 7 |
+| A state image of all the orders | 154 to 266 | 28 to 36 | 15 to 20 |
+| `config apply`, 600 strategies | 8 to 15 | 5 to 18 | 6 to 7 |
+
+## The design
+
+Steps are bounded by row counts and driven by journal entries, never by time, so replicas stay identical and a snapshot can fall anywhere.
+
+- **Files take three passes.** A row is validated and compared when its entry arrives. `StagePrepareEntry` entries follow and, if every
+  row is valid, add the names and empty positions. The command's entry writes the values. The primary journals 512 entries per 4 ms.
+  A command that is lost between its preparation and its entry, and never retried, leaves untradable names and empty positions behind.
+- **Overrides are double buffered**, in two sparse sets, and the last step switches them. An order for a position with an override reads
+  one more row; that cost was not measured.
+- **Kills, over-limit reviews and state images continue at ticks.** The first step is part of the command, so small cases are unchanged.
+  100,000 cancels were confirmed in 121 to 179 ms at 5,000 requests/s, against 80 to 137 ms at 200,000 requests/s for the single step.
+- **A band rises after its revaluation.** If one step does not revalue every sell, the command is incomplete, and the client's retry
+  applies it. If no retry comes, those sells stay valued at the higher price.
+- **Queries have pages** of 1,024 rows, and a reply lists 1,024 changes. In exchange, a large answer is not from one journal index.
+
+## Rejected without a measurement
+
+| Option | Why not |
+|---|---|
+| Add names and positions during validation | A dry run or a refused file would use up capacity. |
+| Raise the band first and revalue afterwards | Orders would meanwhile be checked against too low a gross notional. |
+| Overrides in their own hash table | Every order would need another lookup, and clearing the old table is linear work again. |
+
+## Wrong guesses
+
+- **A tight loop would be enough for the revaluation.** One allocation-free pass still took 73 ms, against 426 before.
+- **The engine was the only cause.** With the engine fixed, 180,000 rows of JSON still cost the admin thread 0.46 s of CPU time, and a
+  kill had to wait for the parsing. The live rows caused collections of 46 and 55 ms, one with an evacuation failure. The CLI now sends
+  compressed entries, which the gateway inflates as it journals them. Each replica then had one young collection in a run with four files.
+- **Allocation-free means fast.** A loop that runs once a day is interpreted at first. Calling the position loop's body during preparation,
+  with no effect, took that step from 26, 16 and 24 ms to 10, 14 and 17 ms in alternating runs.
+- **An account is a small unit of work.** In `per-venue`, cutting 3,000 overrides of one account sent its messages in one step of
+  101 ms. Counting messages against the step's budget gave 25 ms (one run each).
+
+## What is still one step
+
+- The review of one shared account's allocations visits all its symbols. With 30,000 positions in the account, `limits set` took 30 to
+  40 ms, its allocation query 39 to 53 ms, and a cut of all its overrides 197 ms, in a run in which no peer confirmed a message.
+- A strategy's cancel-all or cancel-on-disconnect, because its later orders must not overtake the cancels.
+- `day open` and a venue's confirmation of `day close`, which were not measured. No order is admitted at that time.
