@@ -64,5 +64,6 @@ Steps are bounded by row counts and driven by journal entries, never by time, so
 
 - The review of one shared account's allocations visits all its symbols. With 30,000 positions in the account, `limits set` took 30 to
   40 ms, its allocation query 39 to 53 ms, and a cut of all its overrides 197 ms, in a run in which no peer confirmed a message.
-- A strategy's cancel-all or cancel-on-disconnect, because its later orders must not overtake the cancels.
+- A strategy's cancel-all or cancel-on-disconnect, because its later orders must not overtake the cancels. One million orders took
+  103 to 134 ms.
 - `day open` and a venue's confirmation of `day close`, which were not measured. No order is admitted at that time.
