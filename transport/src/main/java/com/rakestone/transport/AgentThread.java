@@ -78,17 +78,20 @@ public final class AgentThread implements AutoCloseable {
 
     @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the yield.
     private void runDutyCycles(Agent agent) throws Exception {
-        long lastWorkTimeNs = System.nanoTime();
+        SpinPolicy spinPolicy = new SpinPolicy(spinDurationNs, System.nanoTime());
         while (isRunning) {
             poller.poll();
-            if (agent.doWork() > 0) {
-                lastWorkTimeNs = System.nanoTime();
-            } else if (System.nanoTime() - lastWorkTimeNs < spinDurationNs) {
+            int workCount = agent.doWork();
+            long nowNs = System.nanoTime();
+            if (workCount > 0) {
+                spinPolicy.recordWork(nowNs);
+            } else if (spinPolicy.shouldSpin(nowNs)) {
                 // The kernel often wakes a thread on its waker's core, where it would wait out a spinner's time slice.
                 Thread.yield();
+                spinPolicy.recordYield(nowNs, System.nanoTime());
             } else {
                 blockUntilWork(agent);
-                lastWorkTimeNs = System.nanoTime();
+                spinPolicy.recordWork(System.nanoTime());
             }
         }
     }
