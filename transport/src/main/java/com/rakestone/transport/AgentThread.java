@@ -78,20 +78,17 @@ public final class AgentThread implements AutoCloseable {
 
     @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the yield.
     private void runDutyCycles(Agent agent) throws Exception {
-        SpinPolicy spinPolicy = new SpinPolicy(spinDurationNs, System.nanoTime());
+        long lastWorkTimeNs = System.nanoTime();
         while (isRunning) {
             poller.poll();
-            int workCount = agent.doWork();
-            long nowNs = System.nanoTime();
-            if (workCount > 0) {
-                spinPolicy.recordWork(nowNs);
-            } else if (spinPolicy.shouldSpin(nowNs)) {
+            if (agent.doWork() > 0) {
+                lastWorkTimeNs = System.nanoTime();
+            } else if (System.nanoTime() - lastWorkTimeNs < spinDurationNs) {
                 // The kernel often wakes a thread on its waker's core, where it would wait out a spinner's time slice.
                 Thread.yield();
-                spinPolicy.recordYield(nowNs, System.nanoTime());
             } else {
                 blockUntilWork(agent);
-                spinPolicy.recordWork(System.nanoTime());
+                lastWorkTimeNs = System.nanoTime();
             }
         }
     }
