@@ -34,6 +34,8 @@ Each entry gives the problem, the options with their measurements, and what fail
 
 - [The baseline](baseline.md)
 - [Where an order's time goes](order-path-latency.md)
+- [Which CPU runs the journal thread](journal-cpu.md)
+- [Keeping a flood out of the journal](flood-control.md)
 - [Thread layout](thread-layout.md)
 - [JIT warm-up](warm-up.md)
 - [Throughput](throughput.md)

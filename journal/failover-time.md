@@ -122,3 +122,22 @@ suite. None had a violation. The waits are median / longest in ms, and include f
 
 These runs do not explain run 4. The report should record the host's steal time and the longest sync of each second, so that the next such
 wait can be attributed.
+
+## Crash detection, second attempt
+
+A kernel profile of the exit put nearly all of its time in freeing 4 KiB pages, at about 1 µs each. They were the journal's 64 MiB tail,
+about 150 MiB of the JIT compiler's freed `malloc` memory, and 35 MiB of class archives. Three kills per row, on a shared machine:
+
+| Variant | MiB in 4 KiB pages | Detection, ms |
+|---|---|---|
+| Before | 296 | about 45 |
+| The tail on the heap, and `-XX:TrimNativeHeapInterval=1000` | 139 to 202 | 49, 55, 50 |
+| **`glibc.malloc.hugetlb=1` with `arena_max=1`, `mmap_max=0` and a 16 MiB `top_pad`** | 72 | 37, 35, 29 |
+
+The tunable had failed before because it did not reach the per-thread arenas. The order path does not call `malloc`, so one arena costs
+it nothing. What remains is mapped files and the huge pages themselves.
+
+Rejected without a measurement: a helper process or a thread with its own descriptor table, which would close a socket before the memory is
+freed. Both need native code in the JVM's process. A failure timeout of 25 ms would hide the delay, but a young collection takes 27 to 43 ms.
+
+The failure timeout went from 75 to 60 ms. [flood-control.md](flood-control.md) covers the order in which the backlog is admitted.

@@ -33,3 +33,16 @@ Each figure is one run. The run with 161 µs also had the JVM options of [warm-u
 
 A standby's engine thread used to spin, although nothing waits for it. It now runs on a 5 ms timer, which saves most of a core per
 standby and adds at most 5 ms of entries to a takeover. Its effect on latency was not measured alone.
+
+## Suspending the spin on a crowded host
+
+With 60 strategy processes on 24 cores, the first seconds had waits of up to 3 s. The guess was that each `Thread.yield` gave a whole
+time slice to a strategy's JIT compiler. Commit `84700ac`, reverted by the next, blocked instead of spinning after five slow yields.
+Alternating runs at 200,000 requests/s on a shared machine, longest wait in ms:
+
+| Spin | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Always | 139 | 48 | 342 |
+| Suspended after slow yields | 1,973 | 815 | 788 |
+
+The host is simply short of cores: the strategies use ten, besides their compilers.
