@@ -11,6 +11,7 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [Venue reconciliation](reconciliation.md)
 - [Failover time](failover-time.md)
 - [Replication transport: TCP or Aeron UDP](replication-transport.md)
+- [Pacing writes on a saturated network](write-pacing.md)
 
 ## The state machine
 

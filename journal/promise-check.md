@@ -49,6 +49,7 @@ the strategies as unresponsive, the 200 ms handover delay, and the takeover.
 
 - At 200,000 requests/s on separate machines, waits reached 1.9 s five seconds after a replica had rejoined. A run without faults
   reached 0.8 s at the same point, with 11 to 21% idle CPU on the primary's host. Its mean commit latency was 28 ms, at which the window
-  of 16,384 entries allows about 590,000 entries/s, and the load needed 415,000. A larger window was not tried.
+  of 16,384 entries allows about 590,000 entries/s, and the load needed 415,000. It was later traced to the packet rate: see
+  [write-pacing.md](write-pacing.md).
 - In one run at a load average near 100, a strategy process ended with an empty log, and `bench` exited with 3. The same workload
   passed on a later build. The error now includes the process's exit code.

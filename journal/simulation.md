@@ -44,36 +44,51 @@ A review, independent of the simulator's author, checked three corrections to te
 | A restored backup counts as a synced copy | As strict. It counts only from the restore, when it is durable, and never as a second copy on the same replica. `no-journal-sync` and `ack-before-sync` both fail at seed 2. |
 | `r9CorruptedEventFileIsNotCopiedToPeer` forces the snapshot source | As strict. The assertions are unchanged, and it fails without the sender's verification. |
 
+A second review, by a model that had not written it, compared the corrected `UNSYNCED_PROMISE` with the check that it replaced. It is
+stricter on every disk with a flipped bit and for every unsynced promise, and no check was dropped. It had two gaps, now closed:
+
+| Gap | Compared with the replaced check | Change |
+|---|---|---|
+| An unsynced write that lowers the promise passed. No code makes such a write. | Weaker | The lower of the synced and the written promise counts. |
+| A promise that a flipped bit had destroyed still counted after a restart, a wipe or a rollback. | Still stricter | It counts only for the process that synced it. |
+
+## Reaching the fence
+
+Only 71 of 2,000 seeds had a fenced message, so a change to any code could leave the 80 fixed seeds without one. It needs a request
+that is in flight when its sender is cut off. Half of the random schedules now isolate a primary for 250 ms at such a moment, once.
+That gives 462 of the same 2,000 seeds.
+
 ## Removed safety rules
 
-`tools/mutations/run` prints the number of seeds, from seed 1, until a check fails. The figures are from two successive builds and
+`tools/mutations/run` prints the number of seeds, from seed 1, until a check fails. The figures are from one build and
 change with the code.
 
 | Mutation | Seeds | Check |
 |---|---|---|
 | `send-before-commit` | 1 | `TWO_COPIES` |
 | `commit-with-one-copy` | 1 | `TWO_COPIES` |
-| `no-journal-sync` | 2 | `TWO_COPIES` |
-| `ack-before-sync` | 3 | `TWO_COPIES` |
+| `no-journal-sync` | 2 | `EARLY_COMMIT` |
+| `ack-before-sync` | 2 | `EARLY_COMMIT` |
 | `vote-before-sync` | 1 | `UNSYNCED_PROMISE` |
 | `no-promise-sync` | 1 | `UNSYNCED_PROMISE` |
-| `no-vote-check` | 8 | `DIGEST_MISMATCH` |
-| `no-truncation` | 23 | `DIGEST_MISMATCH` |
-| `no-recovery` | 30 | `DIGEST_MISMATCH` |
-| `recovery-from-one-peer` | 47 | `DIGEST_MISMATCH` |
-| `no-journal-checksums` | 140 | `DIGEST_MISMATCH` |
-| `old-disk-trusted` | 425 | `DIGEST_MISMATCH` |
-| `commit-before-epoch-start` | 2 | `EARLY_COMMIT` |
-| `stale-logon-accepted` | 10 | `STALE_EPOCH` |
-| `no-fence` | 13 | `STALE_EPOCH` |
-| `no-reconciliation` | 4 | `NO_PROGRESS` |
-| `any-reconciliation-permits-sending` | 2,231 | `NO_PROGRESS` |
+| `no-vote-check` | 5 | `UNEXPECTED_EXCEPTION` |
+| `no-truncation` | 10 | `TWO_COPIES` |
+| `no-recovery` | 27 | `DIGEST_MISMATCH` |
+| `recovery-from-one-peer` | 127 | `DIGEST_MISMATCH` |
+| `no-journal-checksums` | 13 | `DIGEST_MISMATCH` |
+| `old-disk-trusted` | 515 | `DIGEST_MISMATCH` |
+| `commit-before-epoch-start` | 10 | `EARLY_COMMIT` |
+| `stale-logon-accepted` | 5 | `STALE_EPOCH` |
+| `no-fence` | 4 | `STALE_EPOCH` |
+| `no-reconciliation` | 1 | `DUPLICATE_ARRIVAL` |
+| `any-reconciliation-permits-sending` | 5,970 | `NO_PROGRESS` |
 | `no-request-deduplication` | 1 | `DUPLICATE_ARRIVAL` |
+| `earlier-logon-accepted` | 140 | `DUPLICATE_ANSWER` |
 | `release-on-cancel-request` | 1 | `JOURNAL_EXPOSURE` |
-| `replace-reserves-nothing` | 8 | `JOURNAL_EXPOSURE` |
+| `replace-reserves-nothing` | 2 | `JOURNAL_EXPOSURE` |
 | `wall-clock-as-journal-time` | 1 | `JOURNAL_TIME` |
-| `no-client-resend` | 4 | `NO_PROGRESS` |
-| `no-failure-timeout` (both the failure and the connection timeout) | 428 | `WAIT` |
+| `no-client-resend` | 2 | `NO_PROGRESS` |
+| `no-failure-timeout` (both the failure and the connection timeout) | 48 | `WAIT` |
 
 Five mutations first survived 2,500 seeds:
 
@@ -83,4 +98,4 @@ Five mutations first survived 2,500 seeds:
 | `commit-before-epoch-start` | No seed reached an actual loss. Added `EARLY_COMMIT`, which checks the rule directly. |
 | `any-reconciliation-permits-sending` | It needs a reconnect while a commit is slow. Added slow disks on a whole group, resets in every seed, and a fault probability for each protocol phase. |
 | No block checksum | Each batch has its own checksum too. The mutation now removes both. |
-| The engine accepts requests of an earlier logon | **Still not detected** after 3,000 seeds, and not in the set. Deduplication probably hides it. `DUPLICATE_ANSWER` was added for it, but has not been run against it. |
+| The engine accepts requests of an earlier logon | Deduplication keeps the order from a second trade, but the strategy gets two answers. Added `DUPLICATE_ANSWER`, which detects it. |
