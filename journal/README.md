@@ -17,6 +17,7 @@ Each entry gives the problem, the options with their measurements, and what fail
 
 - [Apply after commit](apply-after-commit.md)
 - [Engine table layout](engine-table-layout.md)
+- [The engine stage's instruction count](engine-instruction-count.md)
 - [Engine snapshots by copy-on-write](engine-snapshots.md)
 - [The order rate window](rate-window.md)
 - [Firm-wide limits across groups](allocations.md)

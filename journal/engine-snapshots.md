@@ -30,7 +30,8 @@ recompile; entries also stay 14 to 18% slower afterwards. That cause was not con
   could miss a field.
 - **The lowest free row is allocated**, from a bitmap. A free list's order would have to be saved, and its length follows
   the day's peak instead of the open orders.
-- **The digest is the XOR of a hash of each word and its index**, updated at each write. It depends only on content, so a
+- **The digest is a weighted sum of the words**, updated at each write (small tables compute it on demand).
+  It depends only on content, so a
   load recomputes it and compares it with the stored one. A hash of the emitted events is one of the words.
 
 Each block has a CRC32C, verified before it is parsed. 478,807 fuzzed snapshots with repaired checksums raised nothing

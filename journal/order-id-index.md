@@ -72,3 +72,17 @@ bucket of each new order and the orders of reports, which [the engine's prefetch
 | With the three prefetches, which were not measured separately | 5.10, 5.01, 4.12 s |
 
 Batches of about seven entries leave few misses to overlap. A backlog makes them longer.
+
+## One filter before the runs
+
+Over 44 million entries with random IDs, loading the runs' filter blocks took 18% of the engine thread and the lookups another 15%.
+The mapped files have 4 KiB pages, so each probe is a TLB miss too.
+
+A 32 MiB Bloom filter on the heap now holds every ID added since the store was opened. A new ID that it rules out needs no memtable
+search, no run and no atomic operation. By calculation it passes 1.4% of new IDs at 25 million IDs, and nearly all at 250 million,
+where lookups cost one more miss than before. It is not saved: runs restored from a snapshot, and runs merged from them, are always probed.
+
+| `EngineStageBenchmark`, a million working orders, simultaneous runs on shared cores | ns per entry | Last tenth |
+|---|---|---|
+| Without the filter | 968, 1,082, 1,022 | 779, 1,070, 1,067 |
+| With it, and a memtable slot's next cache line prefetched | 669, 802, 739 | 680, 783, 819 |

@@ -23,3 +23,5 @@ counted an admission exactly one second old. That admits less than N a second to
 so the window is now half-open.
 
 The first batch after an idle second expires the whole previous second at once. That pause was not measured.
+
+The queue later became an unrolled list of 8 bytes per admission ([engine-instruction-count.md](engine-instruction-count.md)).

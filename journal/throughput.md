@@ -114,6 +114,8 @@ order; a capture still allocates about 1 MiB per snapshot.
 
 ## What remains
 
+[engine-instruction-count.md](engine-instruction-count.md) has later work, which disproved part of this conclusion.
+
 The profile is flat: prefetching takes about 18%, and no other method over 4% by itself. Even default trap limits, no bounds
 checks and a separate event thread together would leave about 400 ns per entry here. The target needs a faster core or more than one
 engine thread, which the `per-account` layout provides.

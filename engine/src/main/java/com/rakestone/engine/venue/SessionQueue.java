@@ -112,7 +112,8 @@ public final class SessionQueue implements VenueQueue {
         return VenueNewOrderEncoder.BLOCK_LENGTH;
     }
 
-    private int encodeCancel(int request, byte[] frame) {
+    /** Writes the two IDs with which a cancel and a replace start, and returns the order's row. */
+    private int encodeIds(int request, byte[] frame) {
         int order = requests.getInt(request, RequestTable.ORDER);
         putLong(
                 frame,
@@ -122,6 +123,11 @@ public final class SessionQueue implements VenueQueue {
                 frame,
                 HEADER_LENGTH + VenueCancelOrderEncoder.orderIdEncodingOffset(),
                 orders.get(order, OrderTable.ORDER_ID));
+        return order;
+    }
+
+    private int encodeCancel(int request, byte[] frame) {
+        int order = encodeIds(request, frame);
         putInt(frame, HEADER_LENGTH + VenueCancelOrderEncoder.tradingDayEncodingOffset(), state.group.getTradingDay());
         putShort(
                 frame,
@@ -131,16 +137,8 @@ public final class SessionQueue implements VenueQueue {
     }
 
     private int encodeReplace(int request, byte[] frame) {
-        int order = requests.getInt(request, RequestTable.ORDER);
+        int order = encodeIds(request, frame);
         int alias = requests.getInt(request, RequestTable.ARGUMENT);
-        putLong(
-                frame,
-                HEADER_LENGTH + VenueReplaceOrderEncoder.clientOrderIdEncodingOffset(),
-                state.getRequestId(request));
-        putLong(
-                frame,
-                HEADER_LENGTH + VenueReplaceOrderEncoder.orderIdEncodingOffset(),
-                orders.get(order, OrderTable.ORDER_ID));
         putLong(
                 frame,
                 HEADER_LENGTH + VenueReplaceOrderEncoder.quantityEncodingOffset(),

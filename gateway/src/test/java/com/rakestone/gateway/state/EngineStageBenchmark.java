@@ -31,9 +31,9 @@ import org.agrona.concurrent.SleepingMillisIdleStrategy;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Replays a journal through the primary's engine stage, without its sockets, and prints the thread's CPU time
- * per entry. The argument is a replica's data directory, or a file that the engine's SyntheticJournal wrote.
- * journal/throughput.md has the command and the results.
+ * Replays a journal through the primary's engine stage, without its sockets, and prints the thread's CPU time per entry.
+ * The argument is a replica's data directory, or a file that the engine's SyntheticJournal wrote. The system property
+ * {@code passCount} sets the number of replays. journal/engine-instruction-count.md has the command and the results.
  */
 final class EngineStageBenchmark {
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
