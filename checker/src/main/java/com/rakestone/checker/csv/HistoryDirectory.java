@@ -3,6 +3,7 @@ package com.rakestone.checker.csv;
 import com.rakestone.checker.Tasks;
 import com.rakestone.checker.history.History;
 import com.rakestone.checker.history.RowSource;
+import com.rakestone.checker.history.RunMetadata;
 import com.rakestone.checker.history.VenueRow;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.LimitsFile;
@@ -38,7 +39,7 @@ public final class HistoryDirectory {
                 findSources(directory, VENUE_FILE_NAME, new VenueCsv()),
                 SymbolsFile.read(directory.resolve(SYMBOLS_FILE_NAME)),
                 LimitsFile.read(directory.resolve(LIMITS_FILE_NAME)),
-                MetadataJson.readMetadata(directory));
+                readMergedMetadata(directory));
     }
 
     /** Writes {@code history}, with its three large files in parallel on {@code executor}. */
@@ -69,16 +70,28 @@ public final class HistoryDirectory {
         if (Files.exists(file)) {
             return List.of(format.getSource(file));
         }
+        List<Path> parts = listParts(directory, fileName);
+        if (parts.isEmpty()) {
+            throw new InvalidInputException(file + ": no such file, and no subdirectory has one");
+        }
+        return parts.stream().map(format::getSource).toList();
+    }
+
+    /** The day is partial if any host's recording of it is. */
+    private static RunMetadata readMergedMetadata(Path directory) {
+        RunMetadata metadata = MetadataJson.readMetadata(directory);
+        boolean hasPartialPart = listParts(directory, MetadataJson.FILE_NAME).stream()
+                .anyMatch(file ->
+                        MetadataJson.readMetadata(file.resolveSibling("")).partialDay());
+        return hasPartialPart ? metadata.withPartialDay() : metadata;
+    }
+
+    private static List<Path> listParts(Path directory, String fileName) {
         try (Stream<Path> children = Files.list(directory)) {
-            List<RowSource<R>> sources = children.map(child -> child.resolve(fileName))
+            return children.map(child -> child.resolve(fileName))
                     .filter(Files::exists)
                     .sorted()
-                    .map(format::getSource)
                     .toList();
-            if (sources.isEmpty()) {
-                throw new InvalidInputException(file + ": no such file, and no subdirectory has one");
-            }
-            return sources;
         } catch (IOException cause) {
             throw new InvalidInputException(directory, cause);
         }

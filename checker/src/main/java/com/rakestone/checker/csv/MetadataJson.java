@@ -17,7 +17,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Reads and writes history.json, which holds a {@link RunMetadata} and a format version. */
 final class MetadataJson {
-    private static final String FILE_NAME = "history.json";
+    static final String FILE_NAME = "history.json";
     private static final String REPORT_FILE_NAME = "report.json";
     private static final String VERSION_KEY = "version";
     private static final String START_TIME_KEY = "start_time_ns";

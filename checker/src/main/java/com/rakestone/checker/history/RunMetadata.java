@@ -37,11 +37,19 @@ public record RunMetadata(
     }
 
     public RunMetadata withoutCommonClock() {
+        return withFlags(false, partialDay);
+    }
+
+    public RunMetadata withPartialDay() {
+        return withFlags(commonClock, true);
+    }
+
+    private RunMetadata withFlags(boolean hasCommonClock, boolean isPartialDay) {
         return new RunMetadata(
                 startTimeNs,
                 endTimeNs,
-                false,
-                partialDay,
+                hasCommonClock,
+                isPartialDay,
                 groupByVenue,
                 exemptions,
                 limitChanges,

@@ -85,6 +85,16 @@ class HistoryDirectoryTest {
     }
 
     @Test
+    void partialDayOfOneHostAppliesToTheWholeHistory() throws IOException {
+        Files.writeString(
+                Files.createDirectory(directory.resolve("host1")).resolve("history.json"),
+                "{\"version\": 1, \"start_time_ns\": 0, \"partial_day\": true}");
+
+        assertThat(HistoryDirectory.readHistory(directory).metadata())
+                .isEqualTo(history.metadata.partialDay(true).build());
+    }
+
+    @Test
     void startTimeComesFromTheReportIfThereIsNoMetadataFile() throws IOException {
         Files.delete(directory.resolve("history.json"));
         Files.writeString(directory.resolve("report.json"), "{\"start_time_ns\": 42, \"layout\": \"shared\"}");
