@@ -64,3 +64,64 @@ The same 64 sessions, 600 strategies and 30,000 symbols also ran on the one shar
 
 With a venue throttle of 2,000 requests/s for each session and about 2,400/s offered to the busiest ones, 1,836 requests were denied with
 `VENUE_THROTTLE`, the venues rejected none for the throttle, and the longest time to the venue was 522 ms against a configured 500 ms.
+
+## Both layouts with a failover, after write pacing
+
+Twelve 8-core gateway machines, four for the venues and four for the strategies, after the changes in [write-pacing.md](write-pacing.md).
+Each fault kills a primary in the middle of the run and restarts it after 2 s.
+
+### `per-venue` at 200,000 requests/s
+
+Runs of 12 s, alternating without and with a fault. Each load host ran 15 strategies with their own accounts. One account ran into its
+rate limit; no order was denied for a position or notional limit. `verify` found no violation in the three runs with a fault.
+
+| Killed primary | Takeover (ms) | Longest wait without, with the fault (ms) | Other groups' p99, worst ratio on any load host | False denials |
+|---|---|---|---|---|
+| Group 1, the home group | 83 | 109, 188 | 1.23 | 0 |
+| Group 2 | 49 | 82, 118 | 1.36 | 0 |
+| Group 1 | 49 | 135, 128 | 1.21 | 0 |
+
+With all 60 strategies on one host, that host's tunnel was the limit: p99 was 160 ms without a fault. With one, the longest wait was
+701 ms, in the first second, and another group's p99 was 3.2 times as high. False denials were 0.01%.
+
+`bench --layout per-venue --chaos --rate 1000 --duration 60` had no violation in three seeds on an idle 8-core host: 150 faults and 107
+epoch changes. On eight cores shared with builds, where the generator itself sent 175 ms late, it waited up to 4.4 s.
+
+### `per-account`: the target of 3.6 times one group was missed
+
+Runs of 20 s with 150 strategies and 16 sessions in each group. The group with the fault is bold. A single group ran once at each rate.
+
+| Requests/s for each group | Group 1, longest wait (ms) | Group 2 | Group 3 | Group 4 |
+|---|---|---|---|---|
+| Alone: 250,000 | | **413** | | |
+| Alone: 275,000 | | **3,999** | | |
+| Alone: 300,000 | | **4,760** | **689** | **459** |
+| Alone: 325,000 | **410** | **7,057** | **7,049** | **1,891** |
+| Together: 275,000 | 343 | **3,177** | 306 | 563 |
+| | 274 | 813 | **385** | 2,479 |
+| | 286 | 6,290 | 1,864 | **578** |
+| Together: 300,000, 225,000, 280,000 and 280,000 | **350** | 1,935 | 5,582 | 1,363 |
+| Together: 250,000 | 299 | **1,696** | 388 | 315 |
+| Together: 200,000 | 119 | **342** | 206 | 371 |
+| | 226 | 664 | **220** | 283 |
+| | 214 | 379 | 242 | **879** |
+
+The groups held a mean of 294,000/s alone and 800,000/s together: 2.7 times. No rate between that and 1,000,000/s was tried, nor group 1
+above 325,000/s. At 1,100,000/s offered they answered 1,067,000 to 1,095,000/s, which is 3.6 to 3.7 times, but not within a second.
+
+Only one of the eight waits over a second in the joint runs followed that group's fault. Takeovers took 50 to 229 ms. Groups failed
+together at rates that they had held alone, while group 1 never did with the same venues. The virtual machines probably competed for
+their physical hosts, which was not confirmed; up to four more were running simulations during most of these runs. One machine of group 2
+had been replaced beforehand for its 100 ms commits, and its replacement was little better.
+
+| Machine, at 200,000/s for each group | Busy cores of 8 | Tunnel thread |
+|---|---|---|
+| Primary | 5.8 to 6.3 | 77 to 97% |
+| Standby | 2.9 to 3.7 | 24 to 41% |
+| Four venues, spinning | 4.8 to 5.2 | 41 to 50% |
+| 150 strategies | 2.8 to 3.4 | 63 to 82% |
+
+`verify` cannot check waits here, and found no other violation in six of the eight joint runs. In the last two it reported 56 and 150
+`SEQUENCE` violations, and each listed one was a recording in group 3 that began at sequence 5. The last run's log shows four `SESSION_DOWN`
+events before the load, from venues that started late. `verify` had read `partial_day` from only one host, and now reads it from each.
+The histories were deleted before that change, so they were not checked again.

@@ -3,7 +3,7 @@
 ## Problem
 
 On separate machines, orders waited 1.9 s five seconds after a replica had rejoined, and 1,031 ms in another run while one restarted.
-The takeovers were not the cause. In the runs below, their records add up to 40 to 230 ms, and the long waits came seconds later, or
+The takeovers were not the cause. In the runs below, their records add up to at most 230 ms for a killed primary, and the long waits came seconds later, or
 without any fault.
 
 Every figure is from 8-core virtual machines whose traffic passes through a single-threaded tunnel. CPU steal reached 3 cores, and
@@ -64,7 +64,7 @@ Above that it costs a busy strategy up to 10 ms in each direction, also when the
 
 ## What remains
 
-Within about a fifth of a group's capacity, waits still exceed a second on these machines, with or without a rejoin:
+Near a group's capacity, waits still exceed a second on these machines, with or without a rejoin:
 
 - The engine stage saturates. A profile at 450,000/s was flat, at 1.1 µs for each entry. In the 4,582 ms run it applied only 350,000 to
   480,000 entries a second, starting 2 s after the peer had caught up. That run has no profile, so its cause is unknown.
