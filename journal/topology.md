@@ -108,6 +108,7 @@ Runs of 20 s with 150 strategies and 16 sessions in each group. The group with t
 
 The groups held a mean of 294,000/s alone and 800,000/s together: 2.7 times. No rate between that and 1,000,000/s was tried, nor group 1
 above 325,000/s. At 1,100,000/s offered they answered 1,067,000 to 1,095,000/s, which is 3.6 to 3.7 times, but not within a second.
+The series at 250,000/s and at unequal rates were each stopped, without a result, during their second run.
 
 Only one of the eight waits over a second in the joint runs followed that group's fault. Takeovers took 50 to 229 ms. Groups failed
 together at rates that they had held alone, while group 1 never did with the same venues. The virtual machines probably competed for
