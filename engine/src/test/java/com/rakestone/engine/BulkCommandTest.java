@@ -14,6 +14,7 @@ import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.LimitType;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
+import com.rakestone.engine.api.Topology;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.LimitTable;
@@ -97,6 +98,17 @@ class BulkCommandTest {
                         .affectedCount())
                 .isZero();
         assertAcked(fixture.submitOrder(buy(1, 10, 20).withNames("MAIN", "S0")));
+    }
+
+    @Test
+    void commandWithoutRowsDoesNotApplyTheRowsOfAnother() {
+        ResultData expectedTopology =
+                fixture.applyCommand(new Command.QueryTopology()).data();
+        stageCommand(new Command.ExtendTopology(List.of(), List.of(new Topology.Strategy(9, List.of("MAIN")))));
+
+        fixture.applyCommand(new Command.ExtendTopology(List.of(), List.of()));
+
+        assertThat(fixture.applyCommand(new Command.QueryTopology()).data()).isEqualTo(expectedTopology);
     }
 
     @Test
@@ -184,6 +196,22 @@ class BulkCommandTest {
                 .hasSize(ORDER_COUNT)
                 .allMatch(event -> event.reason == Reason.KILL_SWITCH);
         fixture.applyCommand(new Command.Resume(HaltTarget.FIRM));
+    }
+
+    /** A loaded index of cancelable orders has more bits than one that an earlier cancel-all has cleared. */
+    @Test
+    void secondCancelAllCancelsOnlyTheNewerOrders() {
+        openSells();
+        fixture.getVenue(1).cancelUnsolicited(sell(100, 10, 20), Reason.VENUE_UNSOLICITED);
+        fixture.cancelAll(1, ORDER_COUNT + 1);
+        assertAcked(fixture.submitOrder(sell(ORDER_COUNT + 2, 10, 20)));
+        assertAcked(fixture.submitOrder(sell(ORDER_COUNT + 3, 10, 20)));
+        snapshot = Snapshots.takeSnapshot(fixture.engine);
+        int requestCount = fixture.engine.getVenueQueue(1).getUnansweredCount();
+
+        fixture.cancelAll(1, ORDER_COUNT + 4);
+
+        assertThat(fixture.engine.getVenueQueue(1).getUnansweredCount()).isEqualTo(requestCount + 2);
     }
 
     @Test

@@ -102,6 +102,13 @@ public final class Staging {
         return handler;
     }
 
+    /** A command without rows has no entry that begins its staging, and may arrive between the rows of another. */
+    void discardRowsOfOtherCommands(long commandId) {
+        if (!rows.isStaging(commandId)) {
+            beginCommand(commandId);
+        }
+    }
+
     boolean hasStaleRows() {
         return rows.hasStaleRows() || state.limits.getInactiveOverrides().hasStaleRows();
     }
@@ -112,10 +119,7 @@ public final class Staging {
     }
 
     private void requireRowsOf(long commandId, RowHandler handler) {
-        if (!rows.isStaging(commandId)) {
-            // A command without rows has no entry that begins its staging.
-            beginCommand(commandId);
-        }
+        discardRowsOfOtherCommands(commandId);
         requireNoRefusal();
         if (rows.size() > 0 && findHandler(1) != handler) {
             throw createTypeRefusal(1);
