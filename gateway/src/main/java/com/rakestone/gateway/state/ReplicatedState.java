@@ -9,6 +9,7 @@ import com.rakestone.gateway.pipeline.Pipeline;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventHistory;
 import com.rakestone.storage.Position;
+import com.rakestone.storage.Storage;
 import com.rakestone.storage.journal.Batch;
 import com.rakestone.storage.snapshot.Snapshot;
 import com.rakestone.storage.snapshot.SnapshotStore;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** The state machine and its event history, at one applied position. Only the engine stage uses it. */
 final class ReplicatedState implements AutoCloseable {
     private final Pipeline pipeline;
+    private final Storage storage;
     private final SnapshotStore snapshots;
     private final StateOptions options;
     private final NanoClock clock;
@@ -40,7 +42,8 @@ final class ReplicatedState implements AutoCloseable {
     ReplicatedState(StateContext context, StateOptions options, EngineOutput output) {
         this.options = options;
         pipeline = context.pipeline();
-        snapshots = context.storage().getSnapshots();
+        storage = context.storage();
+        snapshots = storage.getSnapshots();
         clock = context.clock();
         digestListener = context.digestListener();
         engine = new Engine(options.heap().preallocation(), new CurrentHistory(), output);
@@ -106,8 +109,7 @@ final class ReplicatedState implements AutoCloseable {
             return workCount;
         }
         long index = engine.getAppliedIndex();
-        // Copy-on-write would slow the rest of a replay, and the snapshot would be old when it is complete.
-        SnapshotWriter writer = !pipeline.isLagging && snapshotSchedule.isDue(index, snapshots.getLatestIndex())
+        SnapshotWriter writer = !isSnapshotDeferred() && snapshotSchedule.isDue(index, snapshots.getLatestIndex())
                 ? snapshots.beginSnapshot(new Position(appliedEpoch, index), journalTimeNs)
                 : null;
         if (writer == null) {
@@ -138,6 +140,14 @@ final class ReplicatedState implements AutoCloseable {
             pipeline.installedSnapshot.compareAndSet(snapshot, null);
         }
         return true;
+    }
+
+    /**
+     * Copy-on-write would slow the rest of a replay, and the snapshot would be old when it is complete. But only
+     * snapshots let segments be pruned, so a replica that stays behind must not defer them until its disk is full.
+     */
+    private boolean isSnapshotDeferred() {
+        return pipeline.isLagging && !storage.isDiskSpaceLow();
     }
 
     private void closeCapture() {

@@ -17,6 +17,7 @@ import com.rakestone.storage.journal.BatchBuilder;
 import com.rakestone.storage.memory.MemoryDisk;
 import java.util.List;
 import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.CompositeAgent;
 import org.junit.jupiter.api.Test;
 
 class ReplicatedStateTest {
@@ -25,10 +26,9 @@ class ReplicatedStateTest {
 
     private final PipelineFixture environment = new PipelineFixture();
     private final Pipeline pipeline = environment.pipeline;
+    private final MemoryDisk disk = new MemoryDisk();
     private final Storage storage = Storage.open(
-            StorageContext.of(new MemoryDisk(), environment::getTimeNs),
-            new ReplicaIdentity(1, 1, 0),
-            StorageOptions.small());
+            StorageContext.of(disk, environment::getTimeNs), new ReplicaIdentity(1, 1, 0), StorageOptions.small());
     private final ReplicatedState state = createState();
 
     @Test
@@ -52,6 +52,20 @@ class ReplicatedStateTest {
         runSnapshotAgents();
 
         assertThat(listSnapshotIndexes()).containsExactly(25L);
+    }
+
+    @Test
+    void laggingReplicaWithLowDiskSpaceTakesTheSnapshotsThatLetItPruneItsJournal() throws Exception {
+        pipeline.isLagging = true;
+        disk.setCapacityBytes(disk.getUsedBytes() + StorageOptions.small().getLowDiskSpaceBytes() - 1);
+        environment.runCycles(100, state::pollSnapshot);
+        new CompositeAgent(storage.getBackgroundAgents()).doWork();
+        assertThat(storage.isDiskSpaceLow()).isTrue();
+
+        applyEntries(15);
+        applyEntries(10);
+
+        assertThat(storage.getSnapshots().getPrunableIndex()).isEqualTo(15);
     }
 
     private void applyEntries(int entryCount) throws Exception {
