@@ -4,7 +4,8 @@ import com.rakestone.storage.disk.StorageException;
 
 /** The version that every stored format records. */
 public final class FormatVersion {
-    public static final int CURRENT = 1;
+    /** It also rises when equal journal entries get other results, because a replay would then change the history. */
+    public static final int CURRENT = 2;
 
     private FormatVersion() {}
 
