@@ -42,9 +42,9 @@
       <validValue name="QUERY_OPEN_ORDERS">21</validValue>
       <validValue name="QUERY_TOPOLOGY">22</validValue>
       <validValue name="TRANSFER_PRIMARY" description="Only records the request">23</validValue>
-            <validValue name="FORCE_JOIN" description="Only records the request">24</validValue>
-            <validValue name="MOVE_REPLICA" description="Only records the request">25</validValue>
-            <validValue name="QUERY_ALLOCATIONS">40</validValue>
+      <validValue name="FORCE_JOIN" description="Only records the request">24</validValue>
+      <validValue name="MOVE_REPLICA" description="Only records the request">25</validValue>
+      <validValue name="QUERY_ALLOCATIONS">40</validValue>
       <validValue name="QUERY_SYMBOL_ALLOCATIONS">41</validValue>
     </enum>
     <!-- A member sends kinds 1 to 5. The home group answers each of the first three with one of its three grants. -->
@@ -280,11 +280,11 @@
   </sbe:message>
 
   <!-- Follows the last staged row. Adds the names and positions that the next rowCount rows need, unless a row is invalid. -->
-    <sbe:message name="StagePrepareEntry" id="39">
-        <field name="rowCount" id="1" type="uint8"/>
-    </sbe:message>
+  <sbe:message name="StagePrepareEntry" id="39">
+    <field name="rowCount" id="1" type="uint8"/>
+  </sbe:message>
 
-    <!-- This group's part in the exchange of allocations. -->
+  <!-- This group's part in the exchange of allocations. -->
   <sbe:message name="StagedSharing" id="50">
     <field name="maxWaitMs" id="1" type="int32"/>
     <field name="groupId" id="2" type="uint16"/>

@@ -112,7 +112,7 @@ public final class Storage implements AutoCloseable {
         return writerAgent;
     }
 
-    /** Returns the agents that do all other I/O, a few chunks per duty cycle. They may share a thread. */
+    /** Returns the agents that do all other I/O, a few chunks per duty cycle. One thread must run them all. */
     public List<Agent> getBackgroundAgents() {
         List<Agent> agents = new ArrayList<>(journalStore.getBackgroundAgents());
         agents.add(snapshots.getAgent());
