@@ -11,14 +11,6 @@ import org.agrona.concurrent.NanoClock;
 
 /** Applies committed batches and, on the primary, sends what they produce to the venues and the strategy stages. */
 public final class EngineAgent implements Agent, AutoCloseable {
-    /** Bounds how long a backlog of batches delays the venue sockets. */
-    private static final int MAX_ENTRIES_PER_CYCLE = 256;
-
-    /** Each full cycle raises the next one's limit up to this, so a saturated stage makes fewer socket writes. */
-    private static final int MAX_SATURATED_ENTRIES_PER_CYCLE = 2048;
-
-    private static final int MAX_STANDBY_ENTRIES_PER_CYCLE = 8192;
-
     private final Pipeline pipeline;
     private final ReplicatedState state;
     private final OutputRouter outputRouter;
@@ -28,9 +20,8 @@ public final class EngineAgent implements Agent, AutoCloseable {
     private final NanoClock clock;
     private final BatchWindow window;
     private final EarlyPrefetch earlyPrefetch;
+    private final CycleBudget budget;
     private long servingEpoch;
-    private int cycleEntryCount;
-    private int cycleEntryLimit = MAX_ENTRIES_PER_CYCLE;
 
     /** Loads the latest snapshot, if there is one. */
     public EngineAgent(
@@ -43,6 +34,7 @@ public final class EngineAgent implements Agent, AutoCloseable {
         pipeline = context.pipeline();
         clock = context.clock();
         window = new BatchWindow(context.storage().getJournal().getMaxBatchLength());
+        budget = new CycleBudget(pipeline, clock);
         outputRouter = new OutputRouter(pipeline, venueSessions);
         state = new ReplicatedState(context, options, outputRouter);
         earlyPrefetch =
@@ -61,12 +53,7 @@ public final class EngineAgent implements Agent, AutoCloseable {
         if (state.pollInstallation()) {
             return 0;
         }
-        cycleEntryLimit = computeCycleEntryLimit();
-        cycleEntryCount = 0;
-        applyCommittedBatches();
-        publishBacklog();
-        // A standby that has no backlog reports no work, so that its thread does not spin.
-        int workCount = servingEpoch != 0 || isCycleFull() ? cycleEntryCount : 0;
+        int workCount = applyCommittedBatches();
         outputRouter.publish();
         long nowNs = clock.nanoTime();
         workCount += venueSessions.poll(state.getEngine(), nowNs);
@@ -77,13 +64,7 @@ public final class EngineAgent implements Agent, AutoCloseable {
         earlyPrefetch.pollHints();
         commitLatency.endCycle();
         pipeline.engineTasks.runNextTask();
-        int snapshotLength = state.pollSnapshot();
-        if (servingEpoch == 0 && snapshotLength > 0) {
-            // Another duty cycle follows at once, but no spin follows the snapshot's last step.
-            pipeline.committedBatches.wakeConsumer();
-            return workCount;
-        }
-        return workCount + snapshotLength;
+        return workCount + pollSnapshot();
     }
 
     @Override
@@ -96,12 +77,13 @@ public final class EngineAgent implements Agent, AutoCloseable {
         state.close();
     }
 
-    private void applyCommittedBatches() {
-        while (!isCycleFull()
+    /** Returns the work count. A standby that has no backlog reports none, so that its thread does not spin. */
+    private int applyCommittedBatches() {
+        budget.beginCycle(servingEpoch != 0);
+        while (!budget.isExhausted()
                 && state.hasCapacity()
                 && outputRouter.hasCapacity()
                 && window.fillFrom(pipeline.committedBatches)) {
-
             if (!earlyPrefetch.consumeEntries(window.getEntriesLength())) {
                 window.prefetchEntries(state.getEngine().getPrefetcher());
             }
@@ -109,11 +91,13 @@ public final class EngineAgent implements Agent, AutoCloseable {
                 applyBatch(window.takeNextBatch());
             }
         }
+        budget.publishBacklog();
+        return servingEpoch != 0 || budget.isExhausted() ? budget.getEntryCount() : 0;
     }
 
     private void applyBatch(Batch batch) {
         state.applyBatch(batch);
-        cycleEntryCount += batch.getEntryCount();
+        budget.addEntries(batch.getEntryCount());
         if (servingEpoch != 0) {
             commitLatency.addBatch(batch.getWallClockTimeNs(), batch.getEntryCount());
         }
@@ -123,23 +107,15 @@ public final class EngineAgent implements Agent, AutoCloseable {
         updateServingEpoch();
     }
 
-    private void publishBacklog() {
-        if (isCycleFull() != (pipeline.backlogStartTimeNs != Pipeline.NO_BACKLOG)) {
-            pipeline.backlogStartTimeNs = isCycleFull() ? clock.nanoTime() : Pipeline.NO_BACKLOG;
+    /** Returns the work count. */
+    private int pollSnapshot() {
+        int workCount = state.pollSnapshot();
+        if (servingEpoch == 0 && workCount > 0) {
+            // Another duty cycle follows at once, but no spin follows the snapshot's last step.
+            pipeline.committedBatches.wakeConsumer();
+            return 0;
         }
-    }
-
-    private boolean isCycleFull() {
-        return cycleEntryCount >= cycleEntryLimit;
-    }
-
-    private int computeCycleEntryLimit() {
-        if (servingEpoch == 0) {
-            return MAX_STANDBY_ENTRIES_PER_CYCLE;
-        }
-        return isCycleFull()
-                ? Math.min(cycleEntryLimit + cycleEntryLimit / 4, MAX_SATURATED_ENTRIES_PER_CYCLE)
-                : MAX_ENTRIES_PER_CYCLE;
+        return workCount;
     }
 
     /** An elected primary serves only once it has applied its EpochStarted entry, and so every earlier entry. */

@@ -1,0 +1,58 @@
+package com.rakestone.gateway.state;
+
+import com.rakestone.gateway.pipeline.Pipeline;
+import org.agrona.concurrent.NanoClock;
+
+/**
+ * Limits the entries that the engine stage applies in one duty cycle. A cycle that reaches its limit has left a
+ * backlog, which is the strategy stages' signal to admit fewer requests. See journal/flood-control.md.
+ */
+final class CycleBudget {
+    /** Bounds how long a backlog of batches delays the venue sockets. */
+    private static final int MAX_ENTRIES_PER_CYCLE = 256;
+
+    /** Each full cycle raises the next one's limit up to this, so a saturated stage makes fewer socket writes. */
+    private static final int MAX_SATURATED_ENTRIES_PER_CYCLE = 2048;
+
+    private static final int MAX_STANDBY_ENTRIES_PER_CYCLE = 8192;
+
+    private final Pipeline pipeline;
+    private final NanoClock clock;
+    private int entryCount;
+    private int entryLimit = MAX_ENTRIES_PER_CYCLE;
+
+    CycleBudget(Pipeline pipeline, NanoClock clock) {
+        this.pipeline = pipeline;
+        this.clock = clock;
+    }
+
+    void beginCycle(boolean isServing) {
+        entryLimit = isServing ? computeServingLimit() : MAX_STANDBY_ENTRIES_PER_CYCLE;
+        entryCount = 0;
+    }
+
+    void addEntries(int count) {
+        entryCount += count;
+    }
+
+    int getEntryCount() {
+        return entryCount;
+    }
+
+    boolean isExhausted() {
+        return entryCount >= entryLimit;
+    }
+
+    /** Writes {@link Pipeline#backlogStartTimeNs} only when a backlog starts or ends. */
+    void publishBacklog() {
+        if (isExhausted() != (pipeline.backlogStartTimeNs != Pipeline.NO_BACKLOG)) {
+            pipeline.backlogStartTimeNs = isExhausted() ? clock.nanoTime() : Pipeline.NO_BACKLOG;
+        }
+    }
+
+    private int computeServingLimit() {
+        return isExhausted()
+                ? Math.min(entryLimit + entryLimit / 4, MAX_SATURATED_ENTRIES_PER_CYCLE)
+                : MAX_ENTRIES_PER_CYCLE;
+    }
+}
