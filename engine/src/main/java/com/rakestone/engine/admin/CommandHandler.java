@@ -5,21 +5,15 @@ import com.rakestone.engine.api.CommandResult;
 import com.rakestone.engine.api.CommandResult.Status;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.order.Components;
-import com.rakestone.engine.state.CommandTable;
 import com.rakestone.engine.state.EntryContext;
-import com.rakestone.engine.state.StagingStatusTable;
 import com.rakestone.engine.state.StagingTable;
 import com.rakestone.engine.strategy.LogonHandler;
-import com.rakestone.engine.table.Hashes;
 import com.rakestone.protocol.sbe.CommandEntryDecoder;
 import com.rakestone.protocol.sbe.CommandType;
 import com.rakestone.protocol.sbe.StagedLimitsDecoder;
 import com.rakestone.protocol.sbe.StagedPositionDecoder;
 import com.rakestone.protocol.sbe.StagedSymbolDecoder;
 import java.util.Map;
-import java.util.OptionalInt;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** Applies each admin command at most once, and answers every command entry with one result. */
 public final class CommandHandler {
@@ -31,21 +25,21 @@ public final class CommandHandler {
     private final Staging staging;
     private final AccountReviews reviews;
     private final SellRevaluation revaluation;
-    private final CommandTable commands;
+    private final AppliedCommands appliedCommands;
     private final TopologyCommands topology;
     private final SymbolCommands symbols;
     private final LimitCommands limits;
     private final PositionCommands positions;
     private final HaltCommands halts;
     private final DayCommands days;
-    private final Queries queries;
+    private final QueryCommands queryCommands;
 
     public CommandHandler(Components components, LogonHandler logons) {
         this.components = components;
         stagedRows = components.state().staging;
         reviews = new AccountReviews(components);
-        commands = components.state().commands;
-        queries = new Queries(components);
+        appliedCommands = new AppliedCommands(components.state());
+        Queries queries = new Queries(components);
         topology = new TopologyCommands(components, logons, queries);
         revaluation = new SellRevaluation(components);
         symbols = new SymbolCommands(components, revaluation);
@@ -61,6 +55,7 @@ public final class CommandHandler {
                         StagedPositionDecoder.TEMPLATE_ID,
                         positions));
         halts = new HaltCommands(components);
+        queryCommands = new QueryCommands(components.state(), queries, halts);
         days = new DayCommands(components, logons, staging);
     }
 
@@ -110,43 +105,21 @@ public final class CommandHandler {
             return createSuccess(
                     entry, staging.requireValidRows(entry.commandId(), limits).previewLimits(attribution));
         }
-        ResultData answer = answerQuery(entry);
-        if (answer != null) {
-            return createSuccess(entry, new CommandEffect(0, answer));
-        }
-        long fingerprint = computeFingerprint(entry);
-        OptionalInt earlier = commands.findCommand(entry.commandId());
-        if (earlier.isPresent()) {
-            return repeatResult(earlier.getAsInt(), fingerprint);
-        }
-        CommandEffect effect = applyChange(entry, attribution);
-        reviews.continueReviews();
-        storeResult(entry.commandId(), fingerprint, effect.affectedCount());
-        return createSuccess(entry, effect);
+        ResultData answer = queryCommands.answerQuery(entry);
+        return answer != null
+                ? createSuccess(entry, new CommandEffect(0, answer))
+                : applyChangeOnce(entry, attribution);
     }
 
-    /** Returns null if the command is not a query. */
-    private @Nullable ResultData answerQuery(CommandEntryDecoder entry) {
-        return switch (entry.type()) {
-            case QUERY_EXPOSURE -> answerPage(entry, false, queries::getExposures);
-            case QUERY_POSITIONS -> answerPage(entry, true, queries::getExposures);
-            case QUERY_LIMITS -> answerPage(entry, true, queries::getLimits);
-            case QUERY_LIMIT_HISTORY -> queries.getLimitHistory(entry.targetName());
-            case QUERY_ALLOCATIONS -> answerPage(entry, false, page -> queries.getAllocations(page, false));
-            case QUERY_SYMBOL_ALLOCATIONS -> answerPage(entry, true, page -> queries.getAllocations(page, true));
-            case QUERY_HALTS -> queries.getHalts();
-            case QUERY_OPEN_ORDERS -> halts.findOpenOrders(entry);
-            case QUERY_TOPOLOGY -> new ResultData.CurrentTopology(queries.getTopology());
-            default -> null;
-        };
-    }
-
-    private ResultData answerPage(
-            CommandEntryDecoder entry, boolean includesPositions, Function<AccountPage, ResultData> query) {
-        AccountPage page =
-                AccountPage.selectPage(components.state(), entry.targetName(), includesPositions, entry.targetId());
-        ResultData rows = query.apply(page);
-        return page.nextCursor() == 0 ? rows : new ResultData.Page(rows, page.nextCursor());
+    private CommandResult applyChangeOnce(CommandEntryDecoder entry, Attribution attribution) {
+        long fingerprint = appliedCommands.computeFingerprint(entry);
+        CommandResult result = appliedCommands.findResult(entry.commandId(), fingerprint);
+        if (result == null) {
+            result = createSuccess(entry, applyChange(entry, attribution));
+            reviews.continueReviews();
+            appliedCommands.storeResult(result, fingerprint);
+        }
+        return result;
     }
 
     private CommandEffect applyChange(CommandEntryDecoder entry, Attribution attribution) {
@@ -179,40 +152,6 @@ public final class CommandHandler {
             case TRANSFER_PRIMARY, FORCE_JOIN, MOVE_REPLICA -> CommandEffect.ofCount(0);
             default -> throw new CommandRefusal("unknown command type " + entry.typeRaw());
         };
-    }
-
-    /** Covers the arguments and the rows. The author and the reason may differ in a retry. */
-    private long computeFingerprint(CommandEntryDecoder entry) {
-        long hash = entry.rowCount() == 0 ? 0 : stagedRows.status.get(StagingStatusTable.FINGERPRINT);
-        for (int index = 0; index < CommandEntryDecoder.BLOCK_LENGTH; index++) {
-            hash = Hashes.combineHash(hash, entry.buffer().getByte(entry.offset() + index));
-        }
-        return hash;
-    }
-
-    private void storeResult(long commandId, long fingerprint, long affectedCount) {
-        int row = commands.appendRow();
-        commands.set(row, CommandTable.COMMAND_ID, commandId);
-        commands.set(row, CommandTable.FINGERPRINT, fingerprint);
-        commands.set(row, CommandTable.JOURNAL_INDEX, components.context().index);
-        commands.set(row, CommandTable.AFFECTED_COUNT, affectedCount);
-    }
-
-    private CommandResult repeatResult(int row, long fingerprint) {
-        long commandId = commands.get(row, CommandTable.COMMAND_ID);
-        long journalIndex = commands.get(row, CommandTable.JOURNAL_INDEX);
-        if (commands.get(row, CommandTable.FINGERPRINT) != fingerprint) {
-            throw new CommandRefusal(
-                    "commandId " + commandId + " was used by another command at journal index " + journalIndex);
-        }
-        return new CommandResult(
-                commandId,
-                journalIndex,
-                Status.APPLIED,
-                "",
-                commands.get(row, CommandTable.AFFECTED_COUNT),
-                true,
-                NO_DATA);
     }
 
     private CommandResult createSuccess(CommandEntryDecoder entry, CommandEffect effect) {

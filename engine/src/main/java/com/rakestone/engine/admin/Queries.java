@@ -26,7 +26,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.agrona.collections.IntArrayList;
 
-/** Copies state into immutable records.  */
+/** Copies state into immutable records. */
 public final class Queries {
     private final State state;
     private final Limits limits;

@@ -1,0 +1,44 @@
+package com.rakestone.engine.admin;
+
+import com.rakestone.engine.api.ResultData;
+import com.rakestone.engine.state.State;
+import com.rakestone.protocol.sbe.CommandEntryDecoder;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the commands that only read the state. A retry reads it again. */
+final class QueryCommands {
+    private final State state;
+    private final Queries queries;
+    private final HaltCommands halts;
+
+    QueryCommands(State state, Queries queries, HaltCommands halts) {
+        this.state = state;
+        this.queries = queries;
+        this.halts = halts;
+    }
+
+    /** Returns null if the command is not a query. */
+    @Nullable
+    ResultData answerQuery(CommandEntryDecoder entry) {
+        return switch (entry.type()) {
+            case QUERY_EXPOSURE -> answerPage(entry, false, queries::getExposures);
+            case QUERY_POSITIONS -> answerPage(entry, true, queries::getExposures);
+            case QUERY_LIMITS -> answerPage(entry, true, queries::getLimits);
+            case QUERY_LIMIT_HISTORY -> queries.getLimitHistory(entry.targetName());
+            case QUERY_ALLOCATIONS -> answerPage(entry, false, page -> queries.getAllocations(page, false));
+            case QUERY_SYMBOL_ALLOCATIONS -> answerPage(entry, true, page -> queries.getAllocations(page, true));
+            case QUERY_HALTS -> queries.getHalts();
+            case QUERY_OPEN_ORDERS -> halts.findOpenOrders(entry);
+            case QUERY_TOPOLOGY -> new ResultData.CurrentTopology(queries.getTopology());
+            default -> null;
+        };
+    }
+
+    private ResultData answerPage(
+            CommandEntryDecoder entry, boolean includesPositions, Function<AccountPage, ResultData> query) {
+        AccountPage page = AccountPage.selectPage(state, entry.targetName(), includesPositions, entry.targetId());
+        ResultData rows = query.apply(page);
+        return page.nextCursor() == 0 ? rows : new ResultData.Page(rows, page.nextCursor());
+    }
+}
