@@ -124,7 +124,10 @@ class BenchEndToEndTest {
                         .strategies(ClusterBuilder.createStrategies(3)));
         try {
             cluster.getNodes().forEach(node -> node.addJvmOptions(ClusterTestBase.NODE_JVM_OPTIONS));
-            cluster.getNodes().forEach(LocalNode::start);
+            // The late venue gives each strategy events before its first logon.
+            cluster.getGateways().forEach(LocalNode::start);
+            cluster.awaitStatus(status -> status.toString().contains("SESSION_DOWN"), Duration.ofMinutes(2));
+            cluster.getVenues().forEach(LocalNode::start);
             cluster.awaitTrading(Duration.ofMinutes(2));
             String configuration = "--config=" + cluster.getConfigurationFile();
             String output = "--output=" + getOutputDirectory();
@@ -135,6 +138,7 @@ class BenchEndToEndTest {
                     .expectDone();
             CommandRun.execute("export-ledger", configuration, output).expectDone();
             CommandRun.execute("verify", getOutputDirectory()).expectDone();
+            assertThat(getOutputDirectory().resolve("events.csv")).content().contains("SESSION_DOWN");
 
             CommandRun.execute("load", configuration, output, "--rate=500", "--duration=1")
                     .expectDone();

@@ -22,7 +22,7 @@ import org.agrona.CloseHelper;
 
 /** The strategy processes of one run, from their start until they have written their last event. */
 public final class LoadRun implements AutoCloseable {
-    private static final Duration READY_TIMEOUT = Duration.ofMinutes(2);
+    static final Duration READY_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(60);
 

@@ -8,6 +8,7 @@ import com.rakestone.bench.spool.TraceSummary;
 import com.rakestone.bench.support.DaemonThreads;
 import com.rakestone.bench.support.LatencyHistogram;
 import com.rakestone.client.ClientOptions;
+import com.rakestone.client.GatewayClient;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.StrategyClients;
 import com.rakestone.transport.TransportContext;
@@ -77,15 +78,28 @@ public final class StrategyProcess {
     private StrategyReplay createReplay(TraceSummary.Strategy strategy, TransportContext context) {
         long rate = job.getRate(strategy);
         long bufferLength = rate * BUFFERED_BYTES_PER_REQUEST;
-        ClientOptions options = StrategyClients.buildOptions(configuration, strategy.id())
-                .maxPendingRequests((int) Math.min(MAX_PENDING_REQUESTS, Math.max(MIN_PENDING_REQUESTS, rate)))
-                .build();
+        ClientOptions.Builder options = StrategyClients.buildOptions(configuration, strategy.id())
+                .maxPendingRequests((int) Math.min(MAX_PENDING_REQUESTS, Math.max(MIN_PENDING_REQUESTS, rate)));
+        if (!hasEarlierRequests(strategy.id())) {
+            // A SESSION_DOWN can precede the first logon. Without it the day is partial, which disables checks.
+            options.replayFromStartOfDay();
+        }
         return new StrategyReplay(
-                options,
+                options.build(),
                 new RequestReader(
                         pump.readAhead(spool.openRequestFile(strategy.id()), bufferLength), strategy.id(), job.names()),
                 new EventWriter(pump.writeBehind(spool.createEventFile(strategy.id()), bufferLength)),
                 control,
                 context);
+    }
+
+    /** Logs on to learn whether the strategy has used an ID today. Returns true if the logon times out. */
+    private boolean hasEarlierRequests(int strategyId) {
+        ClientOptions options = StrategyClients.buildOptions(configuration, strategyId)
+                .maxPendingRequests(1)
+                .build();
+        try (GatewayClient client = GatewayClient.connect(options, (groupId, event) -> {})) {
+            return !client.awaitReady(LoadRun.READY_TIMEOUT) || client.allocateClientOrderId() > 1;
+        }
     }
 }
