@@ -250,6 +250,10 @@ public final class GatewayClient implements AutoCloseable {
     @Override
     public void close() {
         isClosed = true;
+        // Write pacing must not drop a strategy's last cancels, which its last poll would otherwise have sent.
+        for (GroupSession session : sessions) {
+            session.flushDeferredRequests(context.clock().nanoTime());
+        }
         CloseHelper.closeAll(sessions);
         if (ownsPoller) {
             context.poller().close();

@@ -36,6 +36,7 @@ final class GroupSession implements AutoCloseable {
 
     private State state = State.AWAITING_PRIMARY;
     private @Nullable ReplicaLink logonLink;
+    private boolean hasDeferredRequest;
     private long logonEpoch;
     private long logonSequence;
     private long highestClientOrderId = -1;
@@ -69,6 +70,7 @@ final class GroupSession implements AutoCloseable {
 
     /** Sends what the sockets accept, and returns the number of writes. */
     int flush(long nowNs) {
+        hasDeferredRequest = false;
         if (state == State.READY && logonLink != null) {
             int requestCount = pendingRequests.sendFrames(logonLink.getConnection());
             if (requestCount > 0) {
@@ -81,7 +83,18 @@ final class GroupSession implements AutoCloseable {
 
     /** As {@link #flush}, but leaves the requests that the {@link WritePacer} defers. */
     int flushPaced(long nowNs) {
-        return writePacer.isWriteDeferred(nowNs) ? replicas.flush() : flush(nowNs);
+        if (!writePacer.isWriteDeferred(nowNs)) {
+            return flush(nowNs);
+        }
+        hasDeferredRequest = pendingRequests.hasUnsentRequest();
+        return replicas.flush();
+    }
+
+    /** Sends what the last {@link #flushPaced} has left, if anything. */
+    void flushDeferredRequests(long nowNs) {
+        if (hasDeferredRequest) {
+            flush(nowNs);
+        }
     }
 
     int getGroupId() {

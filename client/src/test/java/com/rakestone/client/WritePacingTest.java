@@ -58,6 +58,16 @@ class WritePacingTest {
         assertThat(primary.takeRequests()).isEqualTo(renderCancels(202));
     }
 
+    @Test
+    void closeSendsTheRequestThatAPollDeferred() {
+        deferSecondRequest();
+
+        client.close();
+        primary.poll();
+
+        assertThat(primary.takeRequests()).isEqualTo(renderCancels(202));
+    }
+
     /** Leaves request 201 in flight and request 202 in the client. */
     private void deferSecondRequest() {
         answerRequests(100, SLOW_LATENCY);
