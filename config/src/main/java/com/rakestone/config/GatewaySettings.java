@@ -12,6 +12,14 @@ import java.util.Optional;
  *
  * @param failureTimeoutMs the silence after which a standby starts an election; 0 chooses it from the core count
  * @param strategyThreads the number of strategy I/O threads; 0 chooses it from the core count
+ * @param warmUp compiles the order path before the first order; automatically off with under two cores per gateway,
+ *     where it competes with trading. Turn it on if the host is idle at start (journal/warm-up.md)
+ * @param spin saves a thread wakeup at each stage; automatically off with under four cores per gateway. Turn it on
+ *     if the node's cores are its own (journal/thread-layout.md)
+ * @param journalAffinity saves CPU wakeups in each synced write; automatically off with under four cores per gateway,
+ *     because it keeps one CPU busy. Turn it on if one is free (journal/journal-cpu.md)
+ * @param preallocation zeroes segments while idle instead of under load; automatically off with under four cores per
+ *     gateway, because it takes 768 MiB. Turn it on for the peak rate (journal/order-path-latency.md)
  * @param archiveDirectory the parent of each replica's archive; by default the archive is in the data directory
  * @param lowDiskSpaceMib the free space below which a primary denies new orders
  * @param witnessDirectory a tmpfs directory, outside every data directory
