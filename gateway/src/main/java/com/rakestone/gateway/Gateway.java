@@ -141,6 +141,11 @@ public final class Gateway implements AutoCloseable {
         invalidation.recordFailure(failure);
     }
 
+    /** Any thread: returns whether many committed entries are not applied yet. */
+    boolean isLagging() {
+        return pipeline.isLagging;
+    }
+
     /** Returns what the HTTP endpoints read. Its functions may be called on any thread. */
     MonitoringOptions createMonitoringOptions(Duration sampleTimeout) {
         AdminAuthorizer authorizer =

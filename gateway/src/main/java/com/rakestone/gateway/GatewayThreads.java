@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.function.BooleanSupplier;
 import org.agrona.ErrorHandler;
 import org.agrona.concurrent.Agent;
 
@@ -46,13 +47,13 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
     }
 
     /** On a shared thread, agents run in the order of their stages, so an order crosses them in one duty cycle. */
-    void start(List<StageAgent> agents, ErrorHandler errorHandler) {
+    void start(List<StageAgent> agents, BooleanSupplier isLagging, ErrorHandler errorHandler) {
         for (Worker worker : workers.values()) {
             List<Agent> ownAgents = agents.stream()
                     .filter(agent ->
                             getWorker(agent.stage(), agent.instanceIndex()).equals(worker))
                     .sorted(Comparator.comparing(StageAgent::stage))
-                    .map(this::applyAffinity)
+                    .map(agent -> applyAffinity(agent, isLagging))
                     .toList();
             worker.thread().start(ownAgents, errorHandler);
         }
@@ -63,12 +64,12 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
         workers.values().forEach(worker -> worker.thread().close());
     }
 
-    private Agent applyAffinity(StageAgent agent) {
+    private Agent applyAffinity(StageAgent agent, BooleanSupplier isLagging) {
         OptionalInt cpuIndex = agent.stage() == Stage.JOURNAL && tuning.hasJournalAffinity()
                 ? new DiskInterrupts(Path.of("/")).findCompletionCpu(dataDirectory)
                 : OptionalInt.empty();
         return cpuIndex.isPresent()
-                ? new PinnedJournalAgent(agent.agent(), cpuIndex.getAsInt(), tuning.getSpinDuration())
+                ? new PinnedJournalAgent(agent.agent(), cpuIndex.getAsInt(), tuning.getSpinDuration(), isLagging)
                 : agent.agent();
     }
 

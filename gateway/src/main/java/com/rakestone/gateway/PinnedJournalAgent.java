@@ -4,7 +4,9 @@ import com.rakestone.gateway.pipeline.ProgressFlag;
 import com.rakestone.transport.AgentThread;
 import com.rakestone.transport.TcpNetwork;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import net.openhft.affinity.Affinity;
 import org.agrona.concurrent.Agent;
 import org.slf4j.Logger;
@@ -22,8 +24,12 @@ final class PinnedJournalAgent implements Agent {
     private final int cpuIndex;
     private final AgentThread spinThread;
     private final ProgressFlag writeProgress = new ProgressFlag();
+    private final BooleanSupplier isLagging;
+    private BitSet allowedCpus = new BitSet();
+    private boolean wasLagging;
 
-    PinnedJournalAgent(Agent writer, int cpuIndex, Duration spinDuration) {
+    PinnedJournalAgent(Agent writer, int cpuIndex, Duration spinDuration, BooleanSupplier isLagging) {
+        this.isLagging = isLagging;
         this.writer = writer;
         this.cpuIndex = cpuIndex;
         spinThread = new AgentThread(
@@ -32,6 +38,7 @@ final class PinnedJournalAgent implements Agent {
 
     @Override
     public void onStart() {
+        allowedCpus = Affinity.getAffinity();
         if (pinCurrentThread()) {
             LOG.info("The journal thread runs on CPU {}, which handles its disk's interrupts", cpuIndex);
             spinThread.start(List.of(new Spinner()), error -> LOG.warn("The journal's spin thread failed", error));
@@ -41,6 +48,7 @@ final class PinnedJournalAgent implements Agent {
 
     @Override
     public int doWork() throws Exception {
+        updateAffinity();
         int workCount = writer.doWork();
         if (workCount > 0) {
             writeProgress.recordProgress();
@@ -58,6 +66,19 @@ final class PinnedJournalAgent implements Agent {
     @Override
     public String roleName() {
         return writer.roleName();
+    }
+
+    /** A catch-up keeps the writer busy, which would delay the writers of other replicas on the same CPU. */
+    private void updateAffinity() {
+        if (isLagging.getAsBoolean() == wasLagging) {
+            return;
+        }
+        wasLagging = !wasLagging;
+        if (wasLagging) {
+            Affinity.setAffinity(allowedCpus);
+        } else {
+            pinCurrentThread();
+        }
     }
 
     private boolean pinCurrentThread() {

@@ -23,15 +23,20 @@ class PinnedJournalAgentTest {
     void writerRunsOnlyOnGivenCpu() throws Exception {
         int cpuIndex = allowedCpus.nextSetBit(0);
 
-        assertThat(readWriterAffinity(cpuIndex).stream()).containsExactly(cpuIndex);
+        assertThat(readWriterAffinity(cpuIndex, false).stream()).containsExactly(cpuIndex);
     }
 
     @Test
     void cpuOutsideProcessAffinityIsNotUsed() throws Exception {
-        assertThat(readWriterAffinity(allowedCpus.nextClearBit(0))).isEqualTo(allowedCpus);
+        assertThat(readWriterAffinity(allowedCpus.nextClearBit(0), false)).isEqualTo(allowedCpus);
     }
 
-    private static BitSet readWriterAffinity(int cpuIndex) throws Exception {
+    @Test
+    void writerOfLaggingReplicaIsNotPinned() throws Exception {
+        assertThat(readWriterAffinity(allowedCpus.nextSetBit(0), true)).isEqualTo(allowedCpus);
+    }
+
+    private static BitSet readWriterAffinity(int cpuIndex, boolean isLagging) throws Exception {
         CompletableFuture<BitSet> affinity = new CompletableFuture<>();
         Agent writer = new Agent() {
             @Override
@@ -46,7 +51,8 @@ class PinnedJournalAgentTest {
         };
         try (AgentThread thread = new AgentThread("journal", new TcpNetwork().createPoller(), 0, 10)) {
             thread.start(
-                    List.of(new PinnedJournalAgent(writer, cpuIndex, Duration.ZERO)), affinity::completeExceptionally);
+                    List.of(new PinnedJournalAgent(writer, cpuIndex, Duration.ZERO, () -> isLagging)),
+                    affinity::completeExceptionally);
             return affinity.get(30, TimeUnit.SECONDS);
         }
     }
