@@ -2,13 +2,19 @@ package com.rakestone.storage.journal;
 
 import com.rakestone.storage.Position;
 import com.rakestone.storage.disk.StorageException;
+import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.Agent;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Group commit: each duty cycle makes one synced write of the batches that arrived during the previous one. It never
  * waits for more, and never creates, renames or extends a file.
  */
 final class JournalWriter implements Agent, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(JournalWriter.class);
+    private static final long SLOW_WRITE_THRESHOLD_MS = 50;
+
     private final JournalContext context;
     private final RecordRing ring;
     private final SegmentPreparer preparer;
@@ -79,9 +85,19 @@ final class JournalWriter implements Agent, AutoCloseable {
         if (block.isEmpty()) {
             return false;
         }
+        writeBlock(syncedIndex);
+        return true;
+    }
+
+    private void writeBlock(long syncedIndex) {
+        long startTimeNs = context.environment().clock().nanoTime();
         file.writeBlock(block, syncedIndex);
         segment.setReadableLength(file.getLength());
-        return true;
+        long durationMs =
+                TimeUnit.NANOSECONDS.toMillis(context.environment().clock().nanoTime() - startTimeNs);
+        if (durationMs >= SLOW_WRITE_THRESHOLD_MS) {
+            LOG.warn("A synced journal write took {} ms", durationMs);
+        }
     }
 
     private boolean addBatch() {
