@@ -27,6 +27,7 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [Journal format: truncation, stale blocks and restart](journal-format.md)
 - [Snapshot files: installing many files atomically](snapshot-files.md)
 - [Retention: when and how segments are archived](retention.md)
+- [Deleting files beside a synced journal](file-deletion.md)
 - [Storing a day of events](event-store.md)
 - [Finding a request's outcome by client order ID](order-id-index.md)
 - [Restarting under load](restart-time.md)

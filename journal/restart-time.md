@@ -3,7 +3,7 @@
 ## Problem
 
 A killed replica should be a caught-up standby within 5 s while 410,000 entries a second arrive, with a million working
-orders. In the first run it took 54 s. Every figure here is from a shared machine with a load average of 15 to 150, so CPU
+orders. In the first run it took 54 s. Until "On an idle machine", every figure is from a shared machine with a load average of 15 to 150, so CPU
 times mean more than elapsed times. **No run under that contention met the 5 s.**
 
 With `t` entries after the snapshot, an absence of `d` seconds that includes a start of `s`, and a replay of `r` entries a
@@ -30,9 +30,39 @@ increasing IDs and 1.1 to 1.5 µs with random ones. Its profile is flat and most
 | A starting replica waits one failure timeout for the other standby before it takes a snapshot from the primary | It may connect to the primary first. Not measured. |
 | Catch-up is limited to 192 MiB/s unless a commit waits for it | Reasoning only: unpaced, the receiver writes 1 MiB blocks to the shared disk. |
 
+## On an idle machine
+
+With the changes above, four late restarts took 6.2 to 7.6 s: 1.85 s to start, then 0.93 million entries a second. Each row
+below compares variants on one otherwise idle 32-vCPU virtual machine, alternately. Rows used different builds and snapshot phases.
+
+| Change | Restarts without, s | With, s | Kept |
+|---|---|---|---|
+| JDK 25's ahead-of-time cache instead of the class data archive. Creating it takes 7 s, once per build. | 5.6, 6.0, 5.0, 5.1 | 4.8, 4.7, 4.4, 5.2 | Yes |
+| A short warm-up during the start, which also loads the logging and TOML libraries beside the command line's | 5.7, 4.0 | 4.6, 3.7 | Yes |
+| The same, with the cache trained for 5 s instead of 1 s on both sides | 5.6, 6.1 | 3.8, 3.8 | The training stays at 1 s, since the first command waits for it |
+| 24 compiler threads, all started at once | 3.8, 3.8 | 6.8, 5.0 | No |
+| 4 compiler threads instead of the default | 5.1, 5.5, 5.1 | 4.4, 3.4, 3.4 | Yes |
+| Catch-up at 96 instead of 192 MiB/s | 3.7, 3.7, 3.1 | 3.3, 3.4, 3.5 | No; p99 did not clearly improve |
+
+[The engine's lower cost per entry](engine-instruction-count.md) gave the rest of the gain.
+
+**The compiler did matter, although 93% of the engine's samples in a long replay were in C2 code.** Sampling the applied index every 200 ms showed 30,000
+to 70,000 entries in the first 0.6 s of the replay. With the short warm-up, a trial of 1.4 s, it was 400,000 to 710,000. More compiler
+threads then seemed the next step, and made it worse.
+
+Once compiled, the replay ran at either about 1.25 or 2.0 million entries a second, and switched in both directions within one
+restart. Sharing a physical core with a spinning thread would explain that; it was not confirmed. The default trap limits, the
+parallel collector and disabling Agrona's bounds checks made no difference beyond the noise (two runs each, on a busy machine).
+
+## Orders' latency during a restart
+
+Replicas on one host pin their journal threads to [the same CPU](journal-cpu.md), and one that is catching up keeps it busy. It now
+leaves that CPU while it lags. The worst second's p99 fell from 10.1, 8.7 and 9.9 ms to 6.5, 4.9 and 4.2 ms. Before that
+change, one rebuild had raised p99 by a factor of 2.11.
+
+With random IDs and the slower engine, orders once waited 70 to 90 ms for several seconds, during both a restart and a rebuild.
+Two later runs did not repeat it, and the cause was not found.
+
 ## Not changed
 
 - **Pre-touching the heap** took 0.3 to 0.9 s. Without it, one thread would touch the tables' 719 MiB anyway.
-- **A wrong guess: the replay is slow because it is not compiled yet.** 93% of the engine's samples were in C2 code.
-- **Prefetching across batches** during a replay was not built. Prefetching was 14% of the engine's time with increasing IDs
-  and 26% with random ones, which bounds the gain.
