@@ -24,7 +24,7 @@ file at 100 MiB/s. These are medians of six alternating runs, with percentiles w
 
 Freeing the whole file in one call blocked the writers for 9 to 32 ms in each of twelve runs.
 
-**A wrong guess: shorter background I/O delays the journal less.** At an equal byte rate, the number of operations mattered more.
+**A wrong guess: shorter background I/O always delays the journal less.** At 100 MiB/s, the number of operations mattered more.
 
 ## Decision
 
@@ -33,7 +33,7 @@ Freeing the whole file in one call blocked the writers for 9 to 32 ms in each of
 - Every other long file is renamed, and then truncated in 256 KiB steps at 64 MiB/s. That covers merged index runs, the previous
   day's events, surplus segments, and the recycled segments that a restart discards. Near the low-space threshold, files are
   deleted at once.
-- Background I/O uses 256 KiB chunks, except where [retention](retention.md) says otherwise.
+- Background I/O uses 256 KiB chunks, except archives and event pages, which are slow enough that [short writes](retention.md) are better.
 
 With all three, the longest wait outside snapshots and faults was 10 ms, and the median of each second's p99 fell from 10.4 to
 4.6 ms (one run each, of 232 and 56 s). They were not measured separately in a cluster.
