@@ -10,6 +10,8 @@ import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.LimitType;
 import com.rakestone.protocol.sbe.DisconnectEntryEncoder;
 import com.rakestone.protocol.sbe.Reason;
+import java.util.HashSet;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -68,6 +70,28 @@ class WaitingRequestTest {
         assertEvents(member.output.events);
         member.advanceTime(1);
         assertEvents(member.output.events, "DENIED 1 ALLOCATION_UNAVAILABLE");
+    }
+
+    /** Each entry finds another order overdue. A pass over the queue for each of them would stall the engine. */
+    @Test
+    void longQueueExpiresInFewPasses() {
+        int orderCount = 1000;
+        long intervalNs = 1000;
+        for (int id = 1; id <= orderCount; id++) {
+            groups.sendOrder(2, buy(id, 300, 20));
+            member.advanceTime(intervalNs);
+        }
+        groups.isolatedGroupIds.addAll(Set.of(3, 4));
+        groups.exchangeMessages();
+        member.advanceTime(GroupsFixture.MAX_WAIT_NS - orderCount * intervalNs);
+
+        Set<Integer> deniedCounts = new HashSet<>();
+        for (int step = 0; step < 5 * orderCount; step++) {
+            member.advanceTime(intervalNs);
+            deniedCounts.add(member.output.events.size());
+        }
+
+        assertThat(deniedCounts).containsExactlyInAnyOrder(1, orderCount);
     }
 
     @Test

@@ -61,6 +61,10 @@ public final class Allocations {
 
     /** Returns the journal time from which waiting requests are retried, or {@link Long#MAX_VALUE}. */
     public long getNextTimerNs() {
+        return Math.max(getRetryDueTimeNs(), state.shared.waitingRequests.getNextRetryTimeNs());
+    }
+
+    private long getRetryDueTimeNs() {
         if (state.shared.answers.size() > 0) {
             return 0;
         }

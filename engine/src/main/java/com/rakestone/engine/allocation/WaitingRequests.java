@@ -13,6 +13,7 @@ import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.AllocationEntryDecoder;
 import com.rakestone.protocol.sbe.AllocationKind;
 import com.rakestone.protocol.sbe.DisconnectEntryDecoder;
+import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -24,6 +25,15 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class WaitingRequests {
     /** At this size the older half stops waiting. */
     static final int MAX_WAITING_COUNT = 8192;
+
+    /**
+     * Each request that stays in the queue delays the next pass by this much journal time, several times the cost of
+     * its retry. Almost any entry can make a pass due, so a backlog would otherwise cost entries times queue length.
+     */
+    private static final long RETRY_DELAY_PER_REQUEST_NS = TimeUnit.MICROSECONDS.toNanos(5);
+
+    /** A queue of up to this size is retried without a delay. */
+    private static final int UNDELAYED_REQUEST_COUNT = 8;
 
     private static final int NO_STRATEGY = 0;
 
@@ -75,7 +85,7 @@ public final class WaitingRequests {
 
     public void applyMessage(AllocationEntryDecoder message) {
         boolean isRecall = message.kind() == AllocationKind.RECALL_ALL || message.kind() == AllocationKind.RECALL_HALF;
-        if (isRecall && answers.size() > 0) {
+        if (isRecall && answers.size() > 0 && isRetryDue()) {
             // The waiting orders use their grants before a recall can take them back.
             retryRequests(0, NO_STRATEGY);
         }
@@ -84,10 +94,14 @@ public final class WaitingRequests {
 
     /** Follows every entry except an allocation message, so that consecutive grants cost one pass over the queue. */
     public void finishEntry() {
-        if (allocations.getNextTimerNs() <= context.journalTimeNs) {
+        if (isRetryDue()) {
             allocations.fireDueTimer();
             retryRequests(0, NO_STRATEGY);
         }
+    }
+
+    private boolean isRetryDue() {
+        return allocations.getNextTimerNs() <= context.journalTimeNs;
     }
 
     /** The first {@code expiredCount} requests, those of {@code expiredStrategyId} and the overdue ones stop waiting. */
@@ -109,6 +123,8 @@ public final class WaitingRequests {
                 enqueueFrame(arrivalIndex, arrivalTimeNs);
             }
         }
+        queue.setNextRetryTimeNs(context.journalTimeNs
+                + Math.max(0, queue.size() - UNDELAYED_REQUEST_COUNT) * RETRY_DELAY_PER_REQUEST_NS);
         allocations.discardAnswers();
         checks.sendRequests();
     }

@@ -30,6 +30,15 @@ public final class WaitingRequestTable extends SlotTable {
         return getInt(NO_ROW, NEXT);
     }
 
+    /** Returns the earliest journal time of the next pass over the queue. The sentinel's arrival time stores it. */
+    public long getNextRetryTimeNs() {
+        return get(NO_ROW, ARRIVAL_TIME_NS);
+    }
+
+    public void setNextRetryTimeNs(long timeNs) {
+        set(NO_ROW, ARRIVAL_TIME_NS, timeNs);
+    }
+
     public int appendRow() {
         int row = allocateRow();
         set(getInt(NO_ROW, TAIL), NEXT, row);
