@@ -14,9 +14,9 @@ from ._wire import MessageType, encode_frame
 from .key import Key
 
 RECONNECT_INTERVAL_S = 0.1
-HEARTBEAT_INTERVAL_S = 0.1
+HEARTBEAT_INTERVAL_S = 0.05
 SILENCE_TIMEOUT_S = 1.0
-SEND_SUSPENSION_TIMEOUT_S = 0.2
+SEND_SUSPENSION_TIMEOUT_S = 0.15
 """Nothing is sent to a replica that is silent this long, so a primary behind a one-way partition hands over."""
 
 

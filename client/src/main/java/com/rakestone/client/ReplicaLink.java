@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The connection to one replica: it reconnects, sends heartbeats, detects silence and tracks the announced epoch. */
 final class ReplicaLink implements AutoCloseable {
-    private static final long HEARTBEAT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long HEARTBEAT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long MAX_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long RECONNECT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long SILENCE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
 
@@ -22,7 +23,7 @@ final class ReplicaLink implements AutoCloseable {
      * Nothing is sent to a replica that has been silent this long. A primary whose frames are lost in one direction
      * then stops hearing its strategies, and hands over. A replica sends a frame at least every 100 ms.
      */
-    private static final long SEND_SUSPENSION_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long SEND_SUSPENSION_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(150);
 
     private final InetSocketAddress address;
     private final Dialer dialer;
@@ -42,7 +43,7 @@ final class ReplicaLink implements AutoCloseable {
     /** Between two connections, at least one call leaves the primary epoch at 0. */
     void maintainConnection(long nowNs) {
         // A long gap between polls is this process's own pause, so it does not count as the replica's silence.
-        long elapsedNs = Math.min(nowNs - lastPollTimeNs, HEARTBEAT_INTERVAL_NS);
+        long elapsedNs = Math.min(nowNs - lastPollTimeNs, MAX_POLL_INTERVAL_NS);
         lastPollTimeNs = nowNs;
         connection = dialer.poll(nowNs);
         if (connection == null) {

@@ -138,7 +138,7 @@ class FailoverTest {
     void r10SilentPrimaryReceivesNothingUntilItIsHeardAgain() {
         fixture.advanceTime(5, HEARTBEAT_INTERVAL);
         fixture.sendCancels(1);
-        assertThat(oldPrimary.heartbeatCount).isEqualTo(2);
+        assertThat(oldPrimary.heartbeatCount).isEqualTo(1);
         assertThat(oldPrimary.takeRequests()).isEmpty();
 
         oldPrimary.announceEpoch(3);

@@ -1,9 +1,9 @@
 package com.rakestone.gateway.strategy;
 
-/** Measures how long a strategy has been silent. A client sends a frame at least every 100 ms while it is polled. */
+/** Measures how long a strategy has been silent. The frames of a polled client are at most 150 ms apart. */
 final class SilenceTimer {
     // In ticks of 50 ms.
-    private static final int RESPONSIVE_TICK_COUNT = 5;
+    private static final int RESPONSIVE_TICK_COUNT = 3;
     private static final int DISCONNECT_TICK_COUNT = 100;
 
     private boolean hasPolledSinceTick;
