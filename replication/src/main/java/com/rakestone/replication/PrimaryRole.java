@@ -4,6 +4,7 @@ import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.ReplicaRole;
 import com.rakestone.storage.journal.Batch;
 import com.rakestone.storage.journal.BatchBuilder;
+import com.rakestone.storage.journal.JournalDamage;
 import org.agrona.DirectBuffer;
 
 /** Seals entries into batches, streams them to the standbys, and commits what two replicas hold. */
@@ -108,7 +109,13 @@ final class PrimaryRole extends VotingRole {
     }
 
     private boolean isFollowedBy(Peer peer) {
-        return peer.isResponsive() && peer.hasRole(ReplicaRole.STANDBY, epoch);
+        return peer.isResponsive() && peer.hasRole(ReplicaRole.STANDBY, epoch) && !needsDamagedEntry(peer);
+    }
+
+    /** Such a standby can neither complete a commit nor accept a handover, and a repair starts only after a step-down. */
+    private boolean needsDamagedEntry(Peer peer) {
+        JournalDamage damage = core.journal.getDamage();
+        return damage != null && peer.journalSender.getAcknowledgedIndex(epoch) <= damage.lastIntactIndex();
     }
 
     /**

@@ -126,6 +126,23 @@ class CatchUpTest extends GroupFixture {
         assertThat(group.getPrimary()).isSameAs(standbyA);
     }
 
+    /** The only reachable standby needs the primary's damaged entry, so neither a commit nor a handover is possible. */
+    @Test
+    void r9DamagedPrimaryStepsDownIfNoStandbyCanFollowIt() {
+        standbyB.kill();
+        damageJournal(primary);
+        standbyA.kill();
+        standbyB.start();
+        group.runUntil(() -> primary.getStatus().detail().contains("journal is damaged"));
+        assertThat(primary.getRole()).isEqualTo(ReplicaRole.PRIMARY);
+
+        group.runFor(1000);
+        assertThat(primary.getRole()).isEqualTo(ReplicaRole.STANDBY);
+
+        standbyA.start();
+        group.awaitConvergence();
+    }
+
     @Test
     void damageThatLaterSnapshotCoversNeedsNoRepair() {
         standbyB.kill();
