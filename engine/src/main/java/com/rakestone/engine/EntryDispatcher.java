@@ -110,6 +110,13 @@ final class EntryDispatcher implements RequestProcessor {
     }
 
     @Override
+    public void applyDeferredRequest(DirectBuffer buffer, int frameOffset) {
+        requests.setIdKnownUnused(true);
+        dispatchValidEntry(buffer, frameOffset);
+        requests.setIdKnownUnused(false);
+    }
+
+    @Override
     public long resolveOrderId(int strategyId, long targetId) {
         return requests.resolveOrderId(strategyId, targetId);
     }

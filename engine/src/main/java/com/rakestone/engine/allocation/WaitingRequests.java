@@ -68,7 +68,7 @@ public final class WaitingRequests {
         }
         dependencies.wrapRequest(buffer, frameOffset);
         checks.beginAttempt(context.index, false);
-        if (!attemptRequest(buffer, frameOffset)) {
+        if (!attemptRequest(buffer, frameOffset, false)) {
             frame.setMemory(0, frame.capacity(), (byte) 0);
             frame.putBytes(0, buffer, frameOffset, Frame.getFrameLength(buffer, frameOffset));
             enqueueFrame(context.index, context.journalTimeNs);
@@ -112,6 +112,7 @@ public final class WaitingRequests {
             int row = queue.getOldest();
             long arrivalIndex = queue.get(row, ARRIVAL_INDEX);
             long arrivalTimeNs = queue.get(row, ARRIVAL_TIME_NS);
+            boolean isDeferred = queue.isSet(row, WaitingRequestTable.IS_DEFERRED);
             queue.getBytes(row, FRAME, frame.byteArray(), 0);
             queue.removeOldest();
             int strategyId = dependencies.wrapRequest(frame, 0);
@@ -119,7 +120,7 @@ public final class WaitingRequests {
                     || strategyId == expiredStrategyId
                     || context.journalTimeNs - arrivalTimeNs >= group.getMaxAllocationWaitNs();
             checks.beginAttempt(arrivalIndex, isExpired);
-            if (!attemptRequest(frame, 0)) {
+            if (!attemptRequest(frame, 0, isDeferred)) {
                 enqueueFrame(arrivalIndex, arrivalTimeNs);
             }
         }
@@ -130,11 +131,15 @@ public final class WaitingRequests {
     }
 
     /** Returns false if the request must wait. */
-    private boolean attemptRequest(DirectBuffer buffer, int frameOffset) {
+    private boolean attemptRequest(DirectBuffer buffer, int frameOffset, boolean isDeferred) {
         if (queue.size() > 0 && dependencies.dependsOnWaitingRequest()) {
             return false;
         }
-        processor.applyRequest(buffer, frameOffset);
+        if (isDeferred) {
+            processor.applyDeferredRequest(buffer, frameOffset);
+        } else {
+            processor.applyRequest(buffer, frameOffset);
+        }
         return !checks.isDeferred();
     }
 
@@ -142,6 +147,7 @@ public final class WaitingRequests {
         int row = queue.appendRow();
         queue.set(row, ARRIVAL_INDEX, arrivalIndex);
         queue.set(row, ARRIVAL_TIME_NS, arrivalTimeNs);
+        queue.setFlag(row, WaitingRequestTable.IS_DEFERRED, checks.isDeferred());
         queue.setBytes(row, FRAME, frame, 0);
         dependencies.blockDependents();
     }

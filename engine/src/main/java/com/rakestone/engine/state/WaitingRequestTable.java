@@ -17,6 +17,9 @@ public final class WaitingRequestTable extends SlotTable {
     /** In the sentinel only: the newest request, or the sentinel itself. */
     private static final Column TAIL = LAYOUT.addRowNumber();
 
+    /** Whether the last attempt deferred the request, rather than leaving it behind another. */
+    public static final Column IS_DEFERRED = LAYOUT.addFlag();
+
     public static final Column ARRIVAL_INDEX = LAYOUT.addLong();
     public static final Column ARRIVAL_TIME_NS = LAYOUT.addLong();
     public static final BytesColumn FRAME =

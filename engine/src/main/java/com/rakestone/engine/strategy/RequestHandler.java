@@ -35,6 +35,8 @@ public final class RequestHandler {
     /** Of the request between {@link #beginRequest} and {@link #publishOutcome}. */
     private long fingerprint;
 
+    private boolean isIdKnownUnused;
+
     public RequestHandler(Components components) {
         state = components.state();
         strategies = state.strategies;
@@ -43,6 +45,11 @@ public final class RequestHandler {
         lifecycle = components.lifecycle();
         admission = new OrderAdmission(components, outcome);
         amendment = new OrderAmendment(components, admission, outcome);
+    }
+
+    /** While set, no request's ID is looked up in the event history, where a miss decodes a whole page. */
+    public void setIdKnownUnused(boolean isIdKnownUnused) {
+        this.isIdKnownUnused = isIdKnownUnused;
     }
 
     public void applyNewOrder(RequestEntry entry) {
@@ -97,7 +104,7 @@ public final class RequestHandler {
         fingerprint = fieldHash == EventHistory.NOT_FOUND ? 1 : fieldHash;
         if (clientOrderId > strategies.get(strategyId, HIGHEST_CLIENT_ORDER_ID)) {
             strategies.set(strategyId, HIGHEST_CLIENT_ORDER_ID, clientOrderId);
-        } else if (answerUnusableId(strategyId, clientOrderId)) {
+        } else if (!isIdKnownUnused && answerUnusableId(strategyId, clientOrderId)) {
             return false;
         }
         outcome.reset(clientOrderId);
