@@ -126,3 +126,32 @@ had been replaced beforehand for its 100 ms commits, and its replacement was lit
 `SEQUENCE` violations, and each listed one was a recording in group 3 that began at sequence 5. The last run's log shows four `SESSION_DOWN`
 events before the load, from venues that started late. `verify` had read `partial_day` from only one host, and now reads it from each.
 The histories were deleted before that change, so they were not checked again.
+[promise-check.md](promise-check.md#the-sequence-violations) shows that the recorder was the cause.
+
+### `per-account` again, with one criterion for one group and for four
+
+New machines of the same kind, with nothing else running. Every loaded group's primary was killed after 10 s. Longest waits in ms:
+
+| Requests/s for each group | Group 1 | Group 2 | Group 3 | Group 4 |
+|---|---|---|---|---|
+| Alone: 275,000 | 1,055, in the first second | 8,965 | 175 | 242 |
+| Together: 275,000 | 387 | 4,483 | 207 | 405 |
+| Together: 250,000 | 148 | 3,434 | 583 | 185 |
+| *After a machine of group 2 was replaced:* | | | | |
+| Alone: 300,000 | 261 | 4,640 | | |
+| Alone: 275,000 | | 264, 269 and 429 | | |
+| Together: 250,000 | 269 | 211 | 179 | 336 |
+| | 233 | 777 | 918 | 193 |
+| | 619 | 188 | 7,550 | 300 |
+| Together: 225,000 | 374 | 170 | 194 | 478 |
+| | 177 | 159 | 137 | 169 |
+| | 534 | 3,749 | 228 | 149 |
+
+Four groups held 3.6 times 275,000/s in two of three runs, so the target is still missed. A group failed in 3 of 9 runs alone and in 4 of 32
+together, at lower rates: nothing suggests that groups slow each other, but a joint run has four chances to fail. `verify` passed all four
+runs at 250,000/s, 80 million requests. The others were not verified.
+
+Five of the six failures after a kill were examined. Each first takeover that was read took about 0.1 s, and the backlog grew afterwards,
+while the new primary lost 0.3 to 1.4 cores to CPU steal. In three it retransmitted 500 to 1,800 segments a second. In two its commits took
+120 to 200 ms with a full window and a half-idle tunnel thread; the one disk that was tested afterwards was fast. The network under the
+tunnels is the likely cause of both, which was not confirmed.
