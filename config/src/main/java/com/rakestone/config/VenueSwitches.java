@@ -20,6 +20,8 @@ import java.util.List;
  * @param bustProbability the probability that a fill is busted shortly afterwards
  * @param maxRequestsPerSecond the throttle of each logon; 0 for none
  * @param cancelOnDisconnect whether a session's orders are canceled when its logon ends
+ * @param idleSpin whether a venue that spins does so without traffic too, which keeps its own wakeup out of measured
+ *     latencies. Off by default because it takes a core; {@code bench} turns it on (journal/thread-layout.md).
  */
 public record VenueSwitches(
         @Default("0.1") @Range(max = 1_000) double backgroundOrdersPerSecond,
@@ -31,7 +33,8 @@ public record VenueSwitches(
         @Default("0") @Range(max = 1) double unsolicitedCancelProbability,
         @Default("0") @Range(max = 1) double bustProbability,
         @Default("0") @Range(max = 100_000_000) int maxRequestsPerSecond,
-        @Default("false") boolean cancelOnDisconnect) {
+        @Default("false") boolean cancelOnDisconnect,
+        @Default("false") boolean idleSpin) {
 
     public static final VenueSwitches DEFAULTS = Toml.createDefaults(VenueSwitches.class);
 

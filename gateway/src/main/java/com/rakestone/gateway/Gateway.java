@@ -141,9 +141,8 @@ public final class Gateway implements AutoCloseable {
         invalidation.recordFailure(failure);
     }
 
-    /** Any thread: returns whether many committed entries are not applied yet. */
-    boolean isLagging() {
-        return pipeline.isLagging;
+    Pipeline getPipeline() {
+        return pipeline;
     }
 
     /** Returns what the HTTP endpoints read. Its functions may be called on any thread. */

@@ -63,7 +63,7 @@ public final class GatewayProcess implements AutoCloseable {
         try {
             gateway = Gateway.open(identity, GatewayOptions.create(identity), openEnvironment(identity, threads));
             GatewayProcess process = new GatewayProcess(gateway, threads);
-            threads.start(gateway.getAgents(), gateway::isLagging, process::onStageFailure);
+            threads.start(gateway.getAgents(), gateway.getPipeline(), process::onStageFailure);
             // Last, so that loading its classes does not delay a restarted replica's recovery.
             process.monitoring = MonitoringServer.start(gateway.createMonitoringOptions(LIVENESS_TIMEOUT));
             return process;

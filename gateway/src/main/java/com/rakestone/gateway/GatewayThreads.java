@@ -2,11 +2,13 @@ package com.rakestone.gateway;
 
 import com.rakestone.config.GatewaySettings.ThreadLayout;
 import com.rakestone.config.NodeTuning;
+import com.rakestone.gateway.pipeline.Pipeline;
 import com.rakestone.gateway.pipeline.Stage;
 import com.rakestone.storage.disk.DiskInterrupts;
 import com.rakestone.transport.AgentThread;
 import com.rakestone.transport.TransportContext;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,8 +16,10 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.agrona.ErrorHandler;
 import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.SystemNanoClock;
 
 /** Assigns a gateway's stages to threads. */
 final class GatewayThreads implements StageThreads, AutoCloseable {
@@ -47,13 +51,13 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
     }
 
     /** On a shared thread, agents run in the order of their stages, so an order crosses them in one duty cycle. */
-    void start(List<StageAgent> agents, BooleanSupplier isLagging, ErrorHandler errorHandler) {
+    void start(List<StageAgent> agents, Pipeline pipeline, ErrorHandler errorHandler) {
         for (Worker worker : workers.values()) {
             List<Agent> ownAgents = agents.stream()
                     .filter(agent ->
                             getWorker(agent.stage(), agent.instanceIndex()).equals(worker))
                     .sorted(Comparator.comparing(StageAgent::stage))
-                    .map(agent -> applyAffinity(agent, isLagging))
+                    .flatMap(agent -> applyTuning(agent, pipeline))
                     .toList();
             worker.thread().start(ownAgents, errorHandler);
         }
@@ -62,6 +66,19 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
     @Override
     public void close() {
         workers.values().forEach(worker -> worker.thread().close());
+    }
+
+    private Stream<Agent> applyTuning(StageAgent agent, Pipeline pipeline) {
+        Agent placedAgent = applyAffinity(agent, () -> pipeline.isLagging);
+        Duration spinDuration = tuning.getSpinDuration();
+        return spinDuration.isZero()
+                ? Stream.of(placedAgent)
+                : Stream.of(
+                        placedAgent,
+                        new SpinKeepaliveAgent(
+                                () -> pipeline.areOrdersExpected(agent.stage()),
+                                SystemNanoClock.INSTANCE,
+                                spinDuration));
     }
 
     private Agent applyAffinity(StageAgent agent, BooleanSupplier isLagging) {

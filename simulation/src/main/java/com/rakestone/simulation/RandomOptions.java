@@ -103,7 +103,8 @@ final class RandomOptions {
                 drawProbability(random),
                 allowsBusts ? drawProbability(random) : 0,
                 random.nextInt(8) == 0 ? random.nextInt(200, 1000) : 0,
-                random.nextInt(6) == 0);
+                random.nextInt(6) == 0,
+                false);
     }
 
     private static long drawLatencyNs(RandomGenerator random) {

@@ -75,8 +75,10 @@ public final class VenueProcess implements AutoCloseable {
                 options.switches().reportLatencyUs() > 0 ? LATENCY_BLOCK_TIMEOUT_MS : IDLE_BLOCK_TIMEOUT_MS;
         NodeTuning tuning = NodeTuning.of(
                 configuration, configuration.getVenue(options.name()).address());
+        long spinDurationNs = tuning.getSpinDuration().toNanos();
+        boolean isAlwaysSpinning = options.switches().idleSpin() && spinDurationNs > 0;
         AgentThread tradingThread = new AgentThread(
-                "venue", context.poller(), tuning.getSpinDuration().toNanos(), blockTimeoutMs);
+                "venue", context.poller(), isAlwaysSpinning ? Long.MAX_VALUE : spinDurationNs, blockTimeoutMs);
         AgentThread backgroundThread =
                 new AgentThread("venue-background", context.network().createPoller(), 0, IDLE_BLOCK_TIMEOUT_MS);
         resources.push(backgroundThread);

@@ -39,7 +39,9 @@ public record ClusterOptions(
                 .layout(layout)
                 .durability(durability)
                 .venueNames(venues)
-                .venueSwitches(VenueSwitches.DEFAULTS.withOverrides(venueOverrides))
+                .venueSwitches(VenueSwitches.DEFAULTS
+                        .withOverrides(List.of("idle_spin=true"))
+                        .withOverrides(venueOverrides))
                 .strategies(trace.strategies().stream()
                         .map(strategy -> new StrategyConfiguration(strategy.id(), strategy.accounts()))
                         .toList())

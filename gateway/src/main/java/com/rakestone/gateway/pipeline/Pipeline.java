@@ -90,6 +90,25 @@ public final class Pipeline {
         historyTasks = new TaskQueue(wakeups.getWakeup(Stage.HISTORY, 0));
     }
 
+    public boolean hasResponsiveStrategy() {
+        for (int index = 0; index < strategyChannels.size(); index++) {
+            if (strategyChannels.get(index).hasResponsiveStrategy) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether a strategy is connected, and its next order would wait for {@code stage}. */
+    public boolean areOrdersExpected(Stage stage) {
+        boolean isOnOrderPath = switch (stage) {
+            case SEQUENCER, JOURNAL -> true;
+            case STRATEGY, ENGINE -> servingEpoch != 0;
+            default -> false;
+        };
+        return isOnOrderPath && hasResponsiveStrategy();
+    }
+
     /** Returns the channel of the stage that owns every connection of a strategy. */
     public StrategyChannel getChannel(int strategyId) {
         return strategyChannels.get(strategyId % strategyChannels.size());

@@ -48,7 +48,7 @@ final class HealthMonitor {
     void poll() {
         if (timer.pollTick(clock.nanoTime())) {
             replica.setPipelineStuck(updateIdleTickCounts() > stuckTickCount);
-            replica.setReachability(pipeline.reachableVenueCount, hasResponsiveStrategy());
+            replica.setReachability(pipeline.reachableVenueCount, pipeline.hasResponsiveStrategy());
             if (pipeline.isLagging != replica.isLagging()) {
                 pipeline.isLagging = replica.isLagging();
             }
@@ -68,14 +68,5 @@ final class HealthMonitor {
             maxTickCount = Math.max(maxTickCount, idleTickCounts[index]);
         }
         return maxTickCount;
-    }
-
-    private boolean hasResponsiveStrategy() {
-        for (int index = 0; index < pipeline.strategyChannels.size(); index++) {
-            if (pipeline.strategyChannels.get(index).hasResponsiveStrategy) {
-                return true;
-            }
-        }
-        return false;
     }
 }
