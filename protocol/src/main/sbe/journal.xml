@@ -20,7 +20,6 @@
     </enum>
     <enum name="CommandType" encodingType="uint8">
       <validValue name="APPLY_TOPOLOGY">1</validValue>
-      <validValue name="EXTEND_TOPOLOGY">2</validValue>
       <validValue name="REVOKE_KEYS">3</validValue>
       <validValue name="APPLY_SYMBOLS">4</validValue>
       <validValue name="SET_LIMITS">5</validValue>
@@ -38,7 +37,6 @@
       <validValue name="QUERY_POSITIONS">17</validValue>
       <validValue name="QUERY_LIMITS">18</validValue>
       <validValue name="QUERY_LIMIT_HISTORY">19</validValue>
-      <validValue name="QUERY_HALTS">20</validValue>
       <validValue name="QUERY_OPEN_ORDERS">21</validValue>
       <validValue name="QUERY_TOPOLOGY">22</validValue>
       <validValue name="TRANSFER_PRIMARY" description="Only records the request">23</validValue>

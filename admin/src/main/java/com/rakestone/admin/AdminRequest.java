@@ -22,7 +22,6 @@ public sealed interface AdminRequest {
                 Command.QueryExposure.class,
                 Command.QueryLimits.class,
                 Command.QueryLimitHistory.class,
-                Command.QueryHalts.class,
                 Command.QueryAllocations.class,
                 Command.QueryOpenOrders.class,
                 Command.QueryPage.class,

@@ -57,7 +57,7 @@ class AdminClientTest {
         GroupResult result = client.execute(1, command, TIMEOUT);
 
         assertThat(result)
-                .isEqualTo(new GroupResult(1, Outcome.DONE, "", 77, 0, false, new ResultData.Halts(List.of())));
+                .isEqualTo(new GroupResult(1, Outcome.DONE, "", 77, 0, false, new ResultData.LimitRows(List.of())));
         assertThat(replicas)
                 .extracting(replica -> replica.receivedCommands.size())
                 .containsExactly(0, 1, 0);

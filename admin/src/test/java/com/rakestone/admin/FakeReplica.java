@@ -22,7 +22,7 @@ final class FakeReplica {
     final List<AdminRequest.Execute> receivedCommands = new ArrayList<>();
     ReplicaStatus.Role role = ReplicaStatus.Role.STANDBY;
     boolean isFrozen;
-    Function<Command, ResultData> answerFactory = command -> new ResultData.Halts(List.of());
+    Function<Command, ResultData> answerFactory = command -> new ResultData.LimitRows(List.of());
     Runnable beforeReply = () -> {};
 
     private final List<AdminChannel> channels = new ArrayList<>();

@@ -4,6 +4,7 @@ import com.rakestone.admin.AdminClient;
 import com.rakestone.admin.AdminRequest;
 import com.rakestone.admin.CommandOrigin;
 import com.rakestone.admin.GroupResult;
+import com.rakestone.admin.status.ReplicaStatus;
 import com.rakestone.client.GatewayClient;
 import com.rakestone.client.NewOrder;
 import com.rakestone.client.SendResult;
@@ -85,7 +86,15 @@ public final class KillSwitchBenchmark {
 
     /** Every order that is journaled after this wall-clock time is denied. */
     private long queryJournalingTimeNs(HaltTarget target) {
-        return executeCommand(new Command.QueryHalts()).getData(ResultData.Halts.class).halts().stream()
+        return admin
+                .getStatus(TIMEOUT)
+                .groups()
+                .get(0)
+                .findPrimary()
+                .flatMap(ReplicaStatus::engine)
+                .orElseThrow()
+                .halts()
+                .stream()
                 .filter(halt -> halt.target().equals(target))
                 .findFirst()
                 .orElseThrow()

@@ -98,10 +98,6 @@ public final class CommandEncoder {
         if (command instanceof Command.ApplyTopology apply) {
             rows.stageTopology(apply.topology());
             return CommandType.APPLY_TOPOLOGY;
-        } else if (command instanceof Command.ExtendTopology extend) {
-            extend.routes().forEach(rows::stageRoute);
-            extend.strategies().forEach(rows::stageStrategy);
-            return CommandType.EXTEND_TOPOLOGY;
         } else if (command instanceof Command.ApplySymbols apply) {
             apply.symbols().forEach(rows::stageSymbol);
             return CommandType.APPLY_SYMBOLS;
@@ -150,8 +146,6 @@ public final class CommandEncoder {
             return encodeName(CommandType.QUERY_LIMIT_HISTORY, query.account());
         } else if (command instanceof Command.QueryOpenOrders query) {
             return encodeTarget(CommandType.QUERY_OPEN_ORDERS, query.target());
-        } else if (command instanceof Command.QueryHalts) {
-            return CommandType.QUERY_HALTS;
         } else if (command instanceof Command.QueryTopology) {
             return CommandType.QUERY_TOPOLOGY;
         } else if (command instanceof Command.QueryPage page) {

@@ -100,14 +100,14 @@ final class StagedRows {
                 .venueName(requireName("venue", session.venue())));
     }
 
-    void stageRoute(Topology.Route route) {
+    private void stageRoute(Topology.Route route) {
         stageRow(new StagedRouteEncoder()
                 .wrap(buffer, 0)
                 .account(requireName("account", route.account()))
                 .sessionId(requireId("sessionId", route.sessionId())));
     }
 
-    void stageStrategy(Topology.Strategy strategy) {
+    private void stageStrategy(Topology.Strategy strategy) {
         StagedPermissionEncoder row = new StagedPermissionEncoder()
                 .wrap(buffer, 0)
                 .strategyId(requireId("strategyId", strategy.strategyId()));

@@ -14,7 +14,6 @@ import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.LimitType;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
-import com.rakestone.engine.api.Topology;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.LimitTable;
@@ -102,13 +101,11 @@ class BulkCommandTest {
 
     @Test
     void commandWithoutRowsDoesNotApplyTheRowsOfAnother() {
-        ResultData expectedTopology =
-                fixture.applyCommand(new Command.QueryTopology()).data();
-        stageCommand(new Command.ExtendTopology(List.of(), List.of(new Topology.Strategy(9, List.of("MAIN")))));
+        stageCommand(new Command.LoadPositions(List.of(new OpeningPosition("MAIN", "XYZ", 5))));
 
-        fixture.applyCommand(new Command.ExtendTopology(List.of(), List.of()));
+        fixture.applyCommand(new Command.LoadPositions(List.of()));
 
-        assertThat(fixture.applyCommand(new Command.QueryTopology()).data()).isEqualTo(expectedTopology);
+        assertThat(fixture.engine.getExposure("MAIN").positions()).isEmpty();
     }
 
     @Test

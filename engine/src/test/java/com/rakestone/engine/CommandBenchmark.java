@@ -52,9 +52,10 @@ public final class CommandBenchmark {
         int overrideCount = StagingTable.MAX_ROW_COUNT - ACCOUNT_COUNT;
         timeCommand(
                 "config apply",
-                new Command.ExtendTopology(
+                new Command.ApplyTopology(EngineFixture.extendTopology(
+                        EngineFixture.createTopology(Capacities.DEFAULTS),
                         generateRows(4 * ACCOUNT_COUNT, row -> new Topology.Route(getAccount(row / 4), 1 + row % 4)),
-                        generateRows(ACCOUNT_COUNT, row -> new Topology.Strategy(row + 1, List.of(getAccount(row))))));
+                        generateRows(ACCOUNT_COUNT, row -> new Topology.Strategy(row + 1, List.of(getAccount(row)))))));
         timeCommand("symbols apply, new symbols", createSymbols(1000));
         timeCommand("symbols apply, every band raised", createSymbols(1100));
         timeCommand("limits apply, new overrides", new Command.ApplyLimits(createLimits(overrideCount, 1), false));

@@ -71,9 +71,9 @@ class CommandTest {
     void haltKeepsOrdersAndAdmitsCancels() {
         fixture.openOrder(buy(1, 10, 20));
         long index = fixture.applyCommand(new Command.Halt(HaltTarget.FIRM)).journalIndex();
-        assertThat(fixture.applyCommand(new Command.QueryHalts()).data())
-                .isEqualTo(new ResultData.Halts(List.of(new ResultData.ActiveHalt(
-                        HaltTarget.FIRM, false, new Attribution(index, fixture.wallClockNs, "ana", "test")))));
+        assertThat(fixture.engine.getSummary().halts())
+                .containsExactly(new ResultData.ActiveHalt(
+                        HaltTarget.FIRM, false, new Attribution(index, fixture.wallClockNs, "ana", "test")));
         assertDenied(fixture.replaceOrder(buy(2, 5, 20), 1), Reason.HALTED);
         assertAcked(fixture.cancelOrder(3, 1));
     }
@@ -144,8 +144,10 @@ class CommandTest {
 
     @Test
     void strategyAndAccountCanBeAddedWhileTrading() {
-        fixture.applyCommand(new Command.ExtendTopology(
-                List.of(new Topology.Route("THIRD", 2)), List.of(new Topology.Strategy(600, List.of("THIRD")))));
+        fixture.applyCommand(new Command.ApplyTopology(EngineFixture.extendTopology(
+                EngineFixture.createTopology(Capacities.DEFAULTS),
+                List.of(new Topology.Route("THIRD", 2)),
+                List.of(new Topology.Strategy(600, List.of("THIRD"))))));
         fixture.applyCommand(
                 new Command.SetLimits(LimitValues.ofAccount(EngineFixture.createUnboundedLimits("THIRD"))));
         fixture.applyEntry(fixture.prepareLogon(600));

@@ -106,6 +106,16 @@ final class EngineFixture {
                 Topology.Sharing.SINGLE_GROUP);
     }
 
+    static Topology extendTopology(Topology base, List<Topology.Route> routes, List<Topology.Strategy> strategies) {
+        return new Topology(
+                base.rulesVersion(),
+                base.capacities(),
+                base.sessions(),
+                Stream.concat(base.routes().stream(), routes.stream()).toList(),
+                Stream.concat(base.strategies().stream(), strategies.stream()).toList(),
+                base.sharing());
+    }
+
     static AccountLimits createUnboundedLimits(String account) {
         return new AccountLimits(account, UNBOUNDED, UNBOUNDED, UNBOUNDED, UNBOUNDED, UNBOUNDED, UNBOUNDED);
     }

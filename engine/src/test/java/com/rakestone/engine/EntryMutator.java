@@ -120,8 +120,10 @@ final class EntryMutator {
                 List.of(new SymbolLimits("MAIN", order.symbol(), amount, amount)));
         return pickElement(List.of(
                 new Command.ApplyTopology(EngineFixture.createTopology(Capacities.MINIMAL)),
-                new Command.ExtendTopology(
-                        List.of(new Topology.Route("THIRD", 1)), List.of(new Topology.Strategy(3, List.of()))),
+                new Command.ApplyTopology(EngineFixture.extendTopology(
+                        EngineFixture.createTopology(Capacities.MINIMAL),
+                        List.of(new Topology.Route("THIRD", 1)),
+                        List.of(new Topology.Strategy(3, List.of())))),
                 new Command.RevokeKeys(Role.STRATEGY, 2, 1),
                 new Command.ApplySymbols(List.of(new SymbolDefinition(order.symbol(), order.price(), 1, 1, 5000))),
                 new Command.SetLimits(LimitValues.of("MAIN", "*", type -> amount)),

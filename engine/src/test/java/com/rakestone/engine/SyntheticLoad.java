@@ -228,13 +228,16 @@ final class SyntheticLoad extends RecordingOutput implements EventHistory {
         fixture.applyCommand(new Command.ApplySymbols(IntStream.range(0, SYMBOL_COUNT)
                 .mapToObj(index -> new SymbolDefinition("S" + index, PRICE, 100, 100, 1000))
                 .toList()));
+        Topology topology = EngineFixture.createTopology(Capacities.DEFAULTS);
         for (int strategyId = 1; strategyId <= STRATEGY_COUNT; strategyId++) {
             String account = "A" + strategyId;
-            fixture.applyCommand(new Command.ExtendTopology(
+            topology = EngineFixture.extendTopology(
+                    topology,
                     IntStream.rangeClosed(1, 4)
                             .mapToObj(sessionId -> new Topology.Route(account, sessionId))
                             .toList(),
-                    List.of(new Topology.Strategy(strategyId, List.of(account)))));
+                    List.of(new Topology.Strategy(strategyId, List.of(account))));
+            fixture.applyCommand(new Command.ApplyTopology(topology));
             fixture.applyCommand(
                     new Command.SetLimits(LimitValues.ofAccount(EngineFixture.createUnboundedLimits(account))));
             if (fixture.getLogonNumber(strategyId) == 0) {

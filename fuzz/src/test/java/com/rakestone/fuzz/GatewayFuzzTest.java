@@ -4,6 +4,7 @@ import com.code_intelligence.jazzer.junit.FuzzTest;
 import com.rakestone.admin.AdminJson;
 import com.rakestone.admin.AdminRequest;
 import com.rakestone.admin.CommandOrigin;
+import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.LimitValues;
@@ -76,9 +77,13 @@ class GatewayFuzzTest {
                                 false),
                         new Command.ApplySymbols(ClusterOptions.SYMBOLS),
                         new Command.LoadPositions(List.of(new OpeningPosition("ACCOUNT1", "AAA", -5))),
-                        new Command.ExtendTopology(
+                        new Command.ApplyTopology(new Topology(
+                                Topology.RULES_VERSION,
+                                Capacities.MINIMAL,
+                                List.of(new Topology.Session(1, 1, "ALPHA")),
                                 List.of(new Topology.Route("NEW", 1)),
-                                List.of(new Topology.Strategy(9, List.of("NEW")))),
+                                List.of(new Topology.Strategy(9, List.of("NEW"))),
+                                Topology.Sharing.SINGLE_GROUP)),
                         new Command.OpenDay(20300108),
                         new Command.QueryExposure("ACCOUNT1", true))
                 .map(command -> new AdminRequest.Execute(origin, command));

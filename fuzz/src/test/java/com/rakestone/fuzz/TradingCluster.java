@@ -90,7 +90,7 @@ final class TradingCluster {
     }
 
     void assertGroupCommits() {
-        cluster.getOperator().executeCommand(1, new Command.QueryHalts());
+        cluster.getOperator().executeCommand(1, new Command.QueryTopology());
         cluster.runUntil(() -> group.replicas().stream()
                         .filter(GatewayNode::isRunning)
                         .map(replica -> replica.getEngine().getAppliedIndex())

@@ -126,10 +126,6 @@ public final class CommandHandler {
         long commandId = entry.commandId();
         return switch (entry.type()) {
             case APPLY_TOPOLOGY -> CommandEffect.ofCount(topology.applyTopology());
-            case EXTEND_TOPOLOGY -> {
-                staging.discardRowsOfOtherCommands(commandId);
-                yield CommandEffect.ofCount(topology.extendTopology());
-            }
             case REVOKE_KEYS -> CommandEffect.ofCount(topology.revokeKeys(entry));
             case APPLY_SYMBOLS ->
                 CommandEffect.ofCount(

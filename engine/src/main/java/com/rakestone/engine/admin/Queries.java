@@ -50,7 +50,7 @@ public final class Queries {
                 group.get(GroupTable.OPEN_ORDER_COUNT),
                 state.counters.getCounters(),
                 state.sessions.streamIds().mapToObj(this::describeSession).toList(),
-                getHalts().halts(),
+                state.halts.streamRows().mapToObj(this::describeHalt).toList(),
                 alarms.listActiveAlarms(),
                 alarms.streamOverLimitAccounts()
                         .mapToObj(state.accounts::getName)
@@ -90,11 +90,6 @@ public final class Queries {
                 .streamChanges()
                 .filter(change -> account.isEmpty() || change.account().equals(account))
                 .toList());
-    }
-
-    ResultData.Halts getHalts() {
-        return new ResultData.Halts(
-                state.halts.streamRows().mapToObj(this::describeHalt).toList());
     }
 
     Topology getTopology() {

@@ -28,7 +28,6 @@ final class QueryCommands {
             case QUERY_LIMIT_HISTORY -> queries.getLimitHistory(entry.targetName());
             case QUERY_ALLOCATIONS -> answerPage(entry, false, page -> queries.getAllocations(page, false));
             case QUERY_SYMBOL_ALLOCATIONS -> answerPage(entry, true, page -> queries.getAllocations(page, true));
-            case QUERY_HALTS -> queries.getHalts();
             case QUERY_OPEN_ORDERS -> halts.findOpenOrders(entry);
             case QUERY_TOPOLOGY -> new ResultData.CurrentTopology(queries.getTopology());
             default -> null;

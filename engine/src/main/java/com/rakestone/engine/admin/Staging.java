@@ -102,13 +102,6 @@ public final class Staging {
         return handler;
     }
 
-    /** A command without rows has no entry that begins its staging, and may arrive between the rows of another. */
-    void discardRowsOfOtherCommands(long commandId) {
-        if (!rows.isStaging(commandId)) {
-            beginCommand(commandId);
-        }
-    }
-
     boolean hasStaleRows() {
         return rows.hasStaleRows() || state.limits.getInactiveOverrides().hasStaleRows();
     }
@@ -119,7 +112,10 @@ public final class Staging {
     }
 
     private void requireRowsOf(long commandId, RowHandler handler) {
-        discardRowsOfOtherCommands(commandId);
+        // A command without rows has no entry that begins its staging, and may arrive between the rows of another.
+        if (!rows.isStaging(commandId)) {
+            beginCommand(commandId);
+        }
         requireNoRefusal();
         if (rows.size() > 0 && findHandler(1) != handler) {
             throw createTypeRefusal(1);

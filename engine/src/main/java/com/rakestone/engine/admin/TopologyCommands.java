@@ -28,7 +28,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Changes who may trade where: sessions, routes, permissions, capacities and key generations. */
 final class TopologyCommands {
@@ -60,24 +59,6 @@ final class TopologyCommands {
         Validation.requireRange("settings row count", topologies.size(), 1, 1);
         replaceTopology(topologies.get(0));
         return (long) sessions.size() + routes.size() + strategies.size();
-    }
-
-    long extendTopology() {
-        Topology current = queries.getTopology();
-        List<Topology.Route> routes = decodeRoutes();
-        List<Topology.Strategy> strategies = decodeStrategies();
-        if (!routes.isEmpty() && !current.sharing().accounts().isEmpty()) {
-            throw new CommandRefusal("routes of a group with shared accounts change only with the whole topology");
-        }
-        replaceTopology(new Topology(
-                current.rulesVersion(),
-                current.capacities(),
-                current.sessions(),
-                Stream.concat(current.routes().stream(), routes.stream()).toList(),
-                Stream.concat(current.strategies().stream(), strategies.stream())
-                        .toList(),
-                current.sharing()));
-        return (long) routes.size() + strategies.size();
     }
 
     long revokeKeys(CommandEntryDecoder entry) {

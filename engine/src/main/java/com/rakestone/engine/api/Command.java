@@ -12,9 +12,6 @@ public sealed interface Command {
     /** Replaces the topology. Sessions, routes and strategies can be removed only while the trading day is closed. */
     record ApplyTopology(Topology topology) implements Command {}
 
-    /** Adds accounts with their routes, strategies and permissions, and removes nothing. */
-    record ExtendTopology(List<Topology.Route> routes, List<Topology.Strategy> strategies) implements Command {}
-
     /** Invalidates the generations of a key below {@code minGeneration}. A minimum is never lowered. */
     record RevokeKeys(Role role, int principalId, int minGeneration) implements Command {}
 
@@ -76,9 +73,6 @@ public sealed interface Command {
 
     /** Returns the retained {@link ResultData.LimitChanges}, oldest first, of one account or of all. */
     record QueryLimitHistory(String account) implements Command {}
-
-    /** Returns {@link ResultData.Halts}. */
-    record QueryHalts() implements Command {}
 
     /** Returns {@link ResultData.OpenOrders}: after a kill, what the venues have not confirmed yet. */
     record QueryOpenOrders(HaltTarget target) implements Command {}

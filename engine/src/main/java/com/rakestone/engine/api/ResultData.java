@@ -23,8 +23,6 @@ public sealed interface ResultData {
         }
     }
 
-    record Halts(List<ActiveHalt> halts) implements ResultData {}
-
     /** {@code sample} holds at most {@link #MAX_SAMPLE_SIZE} of the {@code orderCount} orders. */
     record OpenOrders(long orderCount, List<OpenOrder> sample) implements ResultData {
         public static final int MAX_SAMPLE_SIZE = 100;

@@ -86,7 +86,7 @@ class AdminAgentTest {
     void roleLimitsTheCommands(Role role, Outcome expectedKillOutcome, Outcome expectedCloseOutcome) {
         Client client = fixture.connect(role);
 
-        assertThat(client.executeCommand(new Command.QueryHalts()).outcome()).isEqualTo(Outcome.DONE);
+        assertThat(client.executeCommand(new Command.QueryTopology()).outcome()).isEqualTo(Outcome.DONE);
         assertThat(client.executeCommand(KILL).outcome()).isEqualTo(expectedKillOutcome);
         assertThat(client.executeCommand(new Command.CloseDay()).outcome()).isEqualTo(expectedCloseOutcome);
         assertThat(gateway.engine.getSummary().halts()).hasSize(expectedKillOutcome == Outcome.DONE ? 1 : 0);

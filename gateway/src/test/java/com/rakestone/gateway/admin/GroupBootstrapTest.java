@@ -54,7 +54,7 @@ class GroupBootstrapTest {
         long entryCount = fixture.gateway.engine.getAppliedIndex();
 
         fixture.becomePrimary(6);
-        AdminReply reply = fixture.connect(Role.ADMIN_VIEW).executeCommand(new Command.QueryHalts());
+        AdminReply reply = fixture.connect(Role.ADMIN_VIEW).executeCommand(new Command.QueryTopology());
 
         assertThat(reply.result().orElseThrow().journalIndex()).isEqualTo(entryCount + 1);
     }

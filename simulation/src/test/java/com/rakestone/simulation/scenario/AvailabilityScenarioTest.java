@@ -129,7 +129,7 @@ class AvailabilityScenarioTest extends ClusterScenario {
     @Test
     void adminCommandCompletesAfterPrimaryHostRestarts() {
         startCluster();
-        executeCommand(new Command.QueryHalts());
+        executeCommand(new Command.QueryOpenOrders(HaltTarget.FIRM));
         group.replicas().forEach(replica -> replica.getDisk().crashAtOperation(1, true));
         long startTimeNs = cluster.getTimeNs();
 
