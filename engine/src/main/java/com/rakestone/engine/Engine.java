@@ -93,7 +93,7 @@ public final class Engine {
     }
 
     /** Applies the committed entry whose frame header is at {@code frameOffset}. */
-    public void apply(long index, DirectBuffer buffer, int frameOffset) {
+    public void applyEntry(long index, DirectBuffer buffer, int frameOffset) {
         beginEntry(index);
         dispatcher.dispatchEntry(buffer, frameOffset);
     }

@@ -105,7 +105,7 @@ public final class CommandBenchmark {
     private long timeStep(List<byte[]> frames) {
         long startNs = THREADS.getCurrentThreadCpuTime();
         for (byte[] frame : frames) {
-            load.engine.apply(load.engine.getAppliedIndex() + 1, new UnsafeBuffer(frame), 0);
+            load.engine.applyEntry(load.engine.getAppliedIndex() + 1, new UnsafeBuffer(frame), 0);
         }
         return THREADS.getCurrentThreadCpuTime() - startNs;
     }

@@ -45,7 +45,7 @@ final class EngineFixture {
     record JournalEntry(long epoch, long index, long journalTimeNs, long wallClockNs, UnsafeBuffer frame) {
         void applyTo(Engine engine) {
             engine.beginBatch(epoch, journalTimeNs, wallClockNs);
-            engine.apply(index, frame, 0);
+            engine.applyEntry(index, frame, 0);
         }
 
         /** Takes the path of a gateway. */

@@ -6,6 +6,7 @@ import com.rakestone.storage.journal.Batch;
 import com.rakestone.storage.journal.BatchBuilder;
 import com.rakestone.storage.journal.JournalDamage;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** Seals entries into batches, streams them to the standbys, and commits what two replicas hold. */
 final class PrimaryRole extends VotingRole {
@@ -86,7 +87,7 @@ final class PrimaryRole extends VotingRole {
     @Override
     void doWork() {
         if (!hasStartedEpoch() && hasJournalCapacity(0)) {
-            batchBuilder.claim(Replica.EPOCH_STARTED_TYPE, 0);
+            batchBuilder.append(Replica.EPOCH_STARTED_TYPE, new UnsafeBuffer(), 0, 0);
             sealBatch();
         }
         advanceCommitIndex();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rakestone.protocol.Frame;
 import com.rakestone.storage.journal.Batch;
 import com.rakestone.storage.journal.BatchBuilder;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** The contents of a batch whose entry bodies are derived from its position. Equal values mean equal bytes. */
 public record TestBatch(long epoch, long firstIndex, int entryCount, int bodyLength) {
@@ -35,9 +36,10 @@ public record TestBatch(long epoch, long firstIndex, int entryCount, int bodyLen
 
     public Batch encode() {
         BatchBuilder builder = new BatchBuilder(Batch.HEADER_LENGTH + entryCount * (Frame.HEADER_LENGTH + bodyLength));
+        UnsafeBuffer body = new UnsafeBuffer(new byte[bodyLength]);
         for (int i = 0; i < entryCount; i++) {
-            builder.getBuffer()
-                    .setMemory(builder.claim(1, bodyLength), bodyLength, (byte) (31 * epoch + firstIndex + i));
+            body.setMemory(0, bodyLength, (byte) (31 * epoch + firstIndex + i));
+            builder.append(1, body, 0, bodyLength);
         }
         return builder.seal(epoch, firstIndex, getJournalTimeNs(), 7);
     }

@@ -123,7 +123,7 @@ public final class Replay implements AutoCloseable {
         if (output.listener != null) {
             listener.onEntry(buffer, frameOffset);
         }
-        engine.apply(index, buffer, frameOffset);
+        engine.applyEntry(index, buffer, frameOffset);
         if (engine.getTradingDay() != tradingDay) {
             beginDay(listener);
             if (checkpoints != null) {

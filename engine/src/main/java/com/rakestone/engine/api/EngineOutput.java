@@ -15,7 +15,7 @@ public interface EngineOutput {
      */
     void onEvent(int strategyId, Event event);
 
-    /** The state image follows at once if the logon requested one. */
+    /** If the logon requested a state image, its first frames follow at once, and the rest during later entries. */
     void onLogonAccepted(AcceptedLogon logon);
 
     /** One complete ImageOrder, ImagePosition or ImageEnd frame, header included. The buffer is reused. */

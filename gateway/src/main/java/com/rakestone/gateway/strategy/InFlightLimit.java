@@ -27,7 +27,7 @@ final class InFlightLimit {
         timer = new IntervalTimer(ADJUSTMENT_INTERVAL_NS, nowNs);
     }
 
-    int get() {
+    int getLimit() {
         return limit;
     }
 

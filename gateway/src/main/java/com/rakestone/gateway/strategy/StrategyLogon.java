@@ -44,7 +44,7 @@ final class StrategyLogon {
 
     /** Returns false if this strategy must wait. Its later requests stay in the socket, in order. */
     boolean offerRequest(int type, DirectBuffer buffer, int offset) {
-        if (writePacer.getInFlightCount() >= stage.inFlightLimit.get()
+        if (writePacer.getInFlightCount() >= stage.inFlightLimit.getLimit()
                 || !outcomePrefetch.prepareLookup(RequestJournal.getClientOrderId(buffer, offset))) {
             return false;
         }

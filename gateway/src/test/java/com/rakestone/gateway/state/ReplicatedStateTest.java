@@ -16,6 +16,7 @@ import com.rakestone.storage.journal.Batch;
 import com.rakestone.storage.journal.BatchBuilder;
 import com.rakestone.storage.memory.MemoryDisk;
 import java.util.List;
+import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.CompositeAgent;
 import org.junit.jupiter.api.Test;
@@ -71,7 +72,7 @@ class ReplicatedStateTest {
     private void applyEntries(int entryCount) throws Exception {
         BatchBuilder builder = new BatchBuilder(Batch.MAX_LENGTH);
         for (int index = 0; index < entryCount; index++) {
-            builder.claim(TickEntryEncoder.TEMPLATE_ID, TickEntryEncoder.BLOCK_LENGTH);
+            builder.append(TickEntryEncoder.TEMPLATE_ID, new ExpandableArrayBuffer(), 0, TickEntryEncoder.BLOCK_LENGTH);
         }
         state.applyBatch(builder.seal(EPOCH, state.getEngine().getAppliedIndex() + 1, 0, 0));
         runSnapshotAgents();

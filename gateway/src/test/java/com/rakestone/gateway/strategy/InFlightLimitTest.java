@@ -14,10 +14,10 @@ class InFlightLimitTest {
     @Test
     void sustainedBacklogLowersLimitUntilItEnds() {
         runIntervals(10, 0);
-        assertThat(limit.get()).isEqualTo(InFlightLimit.MIN_LIMIT);
+        assertThat(limit.getLimit()).isEqualTo(InFlightLimit.MIN_LIMIT);
 
         runIntervals(20, Pipeline.NO_BACKLOG);
-        assertThat(limit.get()).isEqualTo(MAX_LIMIT);
+        assertThat(limit.getLimit()).isEqualTo(MAX_LIMIT);
     }
 
     @Test
@@ -25,7 +25,7 @@ class InFlightLimitTest {
         for (int index = 0; index < 10; index++) {
             runIntervals(1, nowNs + 1);
         }
-        assertThat(limit.get()).isEqualTo(MAX_LIMIT);
+        assertThat(limit.getLimit()).isEqualTo(MAX_LIMIT);
     }
 
     @Test
@@ -33,23 +33,23 @@ class InFlightLimitTest {
         limit.setExcessLatency(5 * InFlightLimit.ADJUSTMENT_INTERVAL_NS);
 
         runIntervals(10, 0);
-        assertThat(limit.get()).isEqualTo(MAX_LIMIT);
+        assertThat(limit.getLimit()).isEqualTo(MAX_LIMIT);
 
         runIntervals(1, 0);
-        assertThat(limit.get()).isEqualTo(MAX_LIMIT / 2);
+        assertThat(limit.getLimit()).isEqualTo(MAX_LIMIT / 2);
     }
 
     @Test
     void limitGrowsDuringBacklogOfTakeover() {
         limit.onTakeover(nowNs);
-        assertThat(limit.get()).isEqualTo(InFlightLimit.TAKEOVER_LIMIT);
+        assertThat(limit.getLimit()).isEqualTo(InFlightLimit.TAKEOVER_LIMIT);
 
         runIntervals(30, 0);
-        assertThat(limit.get()).isEqualTo(MAX_LIMIT);
+        assertThat(limit.getLimit()).isEqualTo(MAX_LIMIT);
 
         nowNs = InFlightLimit.TAKEOVER_DURATION_NS;
         runIntervals(10, 0);
-        assertThat(limit.get()).isEqualTo(InFlightLimit.MIN_LIMIT);
+        assertThat(limit.getLimit()).isEqualTo(InFlightLimit.MIN_LIMIT);
     }
 
     private void runIntervals(int intervalCount, long backlogStartTimeNs) {

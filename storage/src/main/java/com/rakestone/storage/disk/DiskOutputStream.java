@@ -9,7 +9,7 @@ public final class DiskOutputStream extends OutputStream {
     private final ByteBuffer chunk;
     private final int sectorLength;
     private long chunkOffset;
-    private boolean closed;
+    private boolean isClosed;
 
     /** Overwrites any file called {@code name}. {@code chunk} is from {@link Disk#allocateBuffer}, borrowed until closed. */
     public DiskOutputStream(Disk disk, String name, ByteBuffer chunk) {
@@ -55,8 +55,8 @@ public final class DiskOutputStream extends OutputStream {
     /** Writes the last partial chunk, syncs the file and closes it. */
     @Override
     public void close() {
-        if (!closed) {
-            closed = true;
+        if (!isClosed) {
+            isClosed = true;
             try (file) {
                 writeLastChunk();
                 file.sync();
@@ -77,7 +77,7 @@ public final class DiskOutputStream extends OutputStream {
 
     /** Closes the incomplete file without writing. */
     public void abort() {
-        closed = true;
+        isClosed = true;
         file.close();
     }
 }

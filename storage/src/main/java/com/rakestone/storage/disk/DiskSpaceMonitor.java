@@ -6,7 +6,7 @@ public final class DiskSpaceMonitor {
     private final Disk archiveDisk;
     private final long lowBytes;
     private volatile long freeBytes;
-    private volatile boolean low;
+    private volatile boolean isLow;
 
     public DiskSpaceMonitor(Disk dataDisk, Disk archiveDisk, long lowBytes) {
         this.dataDisk = dataDisk;
@@ -17,8 +17,8 @@ public final class DiskSpaceMonitor {
 
     public void sample() {
         freeBytes = Math.min(dataDisk.getFreeBytes(), archiveDisk.getFreeBytes());
-        long hysteresisBytes = low ? lowBytes / 4 : 0;
-        low = freeBytes - hysteresisBytes < lowBytes;
+        long hysteresisBytes = isLow ? lowBytes / 4 : 0;
+        isLow = freeBytes - hysteresisBytes < lowBytes;
     }
 
     public long getFreeBytes() {
@@ -26,6 +26,6 @@ public final class DiskSpaceMonitor {
     }
 
     public boolean isLow() {
-        return low;
+        return isLow;
     }
 }

@@ -6,9 +6,8 @@ import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
 
 /**
- * Deletes a long file by renaming it and then truncating it in paced steps. A
- * file system that discards freed blocks otherwise stalls the journal's writes for about 0.2 ms per MiB. See
- * journal/file-deletion.md.
+ * Deletes a long file by renaming it and then truncating it in paced steps. A file system that discards freed blocks
+ * otherwise stalls the journal's writes for about 0.2 ms per MiB. See journal/file-deletion.md.
  *
  * <p>Any thread may delete. One thread runs the agent.
  */

@@ -4,7 +4,6 @@ import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.BatchHeaderEncoder;
 import com.rakestone.storage.disk.Checksum;
 import org.agrona.DirectBuffer;
-import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Collects entries and seals them into a {@link Batch}. Reusable and allocation-free. */
@@ -27,25 +26,16 @@ public final class BatchBuilder {
         return bodyLength <= buffer.capacity() - length - Frame.HEADER_LENGTH;
     }
 
-    /** Adds an entry and returns the offset in {@link #getBuffer()} at which the caller encodes its body. */
-    public int claim(int type, int bodyLength) {
+    public void append(int type, DirectBuffer body, int bodyOffset, int bodyLength) {
         if (bodyLength < 0 || bodyLength > Batch.MAX_ENTRY_BODY_LENGTH || !hasCapacity(bodyLength)) {
             throw new IllegalArgumentException(
                     "Entry of type %d with bodyLength %d does not fit: batch length %d, capacity %d"
                             .formatted(type, bodyLength, length, buffer.capacity()));
         }
-        int bodyOffset = Frame.putHeader(buffer, length, type, bodyLength);
-        length = bodyOffset + bodyLength;
+        int offset = Frame.putHeader(buffer, length, type, bodyLength);
+        buffer.putBytes(offset, body, bodyOffset, bodyLength);
+        length = offset + bodyLength;
         entryCount++;
-        return bodyOffset;
-    }
-
-    public void append(int type, DirectBuffer body, int bodyOffset, int bodyLength) {
-        buffer.putBytes(claim(type, bodyLength), body, bodyOffset, bodyLength);
-    }
-
-    public MutableDirectBuffer getBuffer() {
-        return buffer;
     }
 
     /** Returns the length that the batch would have if it were sealed now. */

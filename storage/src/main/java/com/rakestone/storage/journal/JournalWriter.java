@@ -26,7 +26,7 @@ final class JournalWriter implements Agent, AutoCloseable {
     private SegmentFile file;
     private long lastIndex;
     private long lastJournalTimeNs;
-    private boolean failed;
+    private boolean hasFailed;
 
     JournalWriter(
             JournalContext context,
@@ -60,7 +60,7 @@ final class JournalWriter implements Agent, AutoCloseable {
 
     /** Makes at most one write. Returns false if nothing is queued or the next segment is not prepared yet. */
     boolean writeQueuedRecords() {
-        if (failed) {
+        if (hasFailed) {
             throw new StorageException("An earlier write to the journal in " + context.disk() + " failed");
         }
         if (!ring.hasRecord()) {
@@ -71,7 +71,7 @@ final class JournalWriter implements Agent, AutoCloseable {
             ring.release();
             return written;
         } catch (RuntimeException e) {
-            failed = true;
+            hasFailed = true;
             throw e;
         }
     }

@@ -21,7 +21,7 @@ public final class OfflineJournalReader {
     private long firstIndex;
     private long lastEpoch;
     private long entryCount;
-    private boolean stopped;
+    private boolean isStopped;
 
     private OfflineJournalReader(Disk disk, Disk archiveDisk, long fromIndex, JournalVisitor visitor) {
         this.disk = disk;
@@ -73,7 +73,7 @@ public final class OfflineJournalReader {
 
     /** Returns false if a source was pruned, so that they must be listed again. */
     private boolean readSources(List<BatchSource> sources) {
-        for (int i = 0; i < sources.size() && !stopped; i++) {
+        for (int i = 0; i < sources.size() && !isStopped; i++) {
             BatchSource source = sources.get(i);
             if (source.getLastIndex() >= nextIndex && !source.readBatches(nextIndex, this::visitBatch, problems::add)) {
                 return false;
@@ -95,7 +95,7 @@ public final class OfflineJournalReader {
         nextIndex = batch.getLastIndex() + 1;
         lastEpoch = batch.getEpoch();
         entryCount += batch.getEntryCount();
-        stopped = !visitor.onBatch(batch);
-        return !stopped;
+        isStopped = !visitor.onBatch(batch);
+        return !isStopped;
     }
 }

@@ -16,7 +16,7 @@ final class SegmentArchiver implements AutoCloseable {
     private long lastIndex;
     private long firstArchivedIndex;
     private long lastArchivedIndex;
-    private boolean active;
+    private boolean isActive;
 
     SegmentArchiver(Disk disk, Disk archiveDisk) {
         reader = new SegmentReader(disk);
@@ -25,20 +25,20 @@ final class SegmentArchiver implements AutoCloseable {
 
     void start(SegmentRange range) {
         lastIndex = range.lastIndex();
-        active = range.getFirstIndex() <= lastIndex && reader.openAt(range.segment(), range.getFirstIndex());
+        isActive = range.getFirstIndex() <= lastIndex && reader.openAt(range.segment(), range.getFirstIndex());
     }
 
     boolean isActive() {
-        return active;
+        return isActive;
     }
 
     /** Returns the number of segment bytes read. Once {@link #isActive()} is false, the archive is durable. */
     int archiveChunk() {
         long startOffset = reader.getNextBlockOffset();
-        while (active && reader.getNextBlockOffset() - startOffset < writer.getChunkLength()) {
-            active = archiveBatch() && reader.getLastIndex() < lastIndex;
+        while (isActive && reader.getNextBlockOffset() - startOffset < writer.getChunkLength()) {
+            isActive = archiveBatch() && reader.getLastIndex() < lastIndex;
         }
-        if (!active) {
+        if (!isActive) {
             finishArchive();
             reader.close();
         }

@@ -38,7 +38,7 @@ public final class MemoryDisk implements Disk {
     private long crashOperation = NEVER;
     private long failedOperation = NEVER;
     private int processNumber;
-    private boolean locked;
+    private boolean isLocked;
     private BiConsumer<String, DirectBuffer> syncObserver = (name, sectors) -> {};
 
     public MemoryDisk() {
@@ -77,7 +77,7 @@ public final class MemoryDisk implements Disk {
     /** Ends the current process and cancels scheduled faults. A new process may use the disk at once. */
     public void crashProcess() {
         processNumber++;
-        locked = false;
+        isLocked = false;
         cancelScheduledFaults();
     }
 
@@ -196,12 +196,12 @@ public final class MemoryDisk implements Disk {
 
     @Override
     public Lock lock() {
-        if (locked) {
+        if (isLocked) {
             throw new StorageException("Data directory " + this + " is in use");
         }
-        locked = true;
+        isLocked = true;
         int owner = processNumber;
-        return () -> locked &= owner != processNumber;
+        return () -> isLocked &= owner != processNumber;
     }
 
     @Override

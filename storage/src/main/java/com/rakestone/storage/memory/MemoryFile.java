@@ -13,7 +13,7 @@ final class MemoryFile implements DiskFile {
     private final Inode inode;
     private final OpenMode mode;
     private final int processNumber;
-    private boolean closed;
+    private boolean isClosed;
 
     MemoryFile(MemoryDisk disk, String name, Inode inode, OpenMode mode) {
         this.disk = disk;
@@ -73,7 +73,7 @@ final class MemoryFile implements DiskFile {
 
     @Override
     public void close() {
-        closed = true;
+        isClosed = true;
     }
 
     private void beginModification() {
@@ -88,7 +88,7 @@ final class MemoryFile implements DiskFile {
         if (processNumber != disk.getProcessNumber()) {
             throw new SimulatedCrashException();
         }
-        if (closed) {
+        if (isClosed) {
             throw new IllegalStateException(name + " is closed");
         }
     }

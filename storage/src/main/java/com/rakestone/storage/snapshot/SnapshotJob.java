@@ -15,7 +15,7 @@ public abstract sealed class SnapshotJob permits SnapshotWriter, SnapshotSender,
 
     private final IoRateLimiter rateLimiter;
     private volatile SnapshotStatus status = SnapshotStatus.IN_PROGRESS;
-    private volatile boolean aborted;
+    private volatile boolean isAborted;
 
     SnapshotJob(IoRateLimiter rateLimiter) {
         this.rateLimiter = rateLimiter;
@@ -27,14 +27,14 @@ public abstract sealed class SnapshotJob permits SnapshotWriter, SnapshotSender,
 
     /** Ends the job and removes its partial files. A job that is already in its last step still completes. */
     public final void abort() {
-        aborted = true;
+        isAborted = true;
     }
 
     /** Runs one step if the rate allows. An ending job runs {@code onEnd} before its status changes. */
     final boolean poll(Consumer<SnapshotJob> onEnd) {
         SnapshotStatus outcome = SnapshotStatus.FAILED;
         try {
-            if (!aborted) {
+            if (!isAborted) {
                 int byteCount = rateLimiter.isReady() ? runStep() : 0;
                 if (byteCount != DONE) {
                     rateLimiter.recordBytes(byteCount);

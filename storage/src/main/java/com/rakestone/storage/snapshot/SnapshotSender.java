@@ -55,11 +55,6 @@ public final class SnapshotSender extends SnapshotJob {
         return totalLength;
     }
 
-    /** Returns how many bytes {@link #read} can return now. */
-    public int getReadableLength() {
-        return pipe.getReadableLength();
-    }
-
     /** Copies up to {@code maxLength} further bytes of the stream, and returns their count; 0 if none is ready. */
     public int read(MutableDirectBuffer target, int offset, int maxLength) {
         return pipe.read(target, offset, maxLength);

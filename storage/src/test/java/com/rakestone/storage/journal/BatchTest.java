@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.rakestone.protocol.Frame;
 import com.rakestone.storage.TestBatch;
+import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +43,7 @@ class BatchTest {
         BatchBuilder builder = new BatchBuilder(Batch.HEADER_LENGTH + Frame.HEADER_LENGTH + 10);
 
         assertThat(builder.hasCapacity(10)).isTrue();
-        assertThatThrownBy(() -> builder.claim(1, 11)).hasMessageContaining("bodyLength 11");
+        assertThatThrownBy(() -> builder.append(1, new ExpandableArrayBuffer(), 0, 11))
+                .hasMessageContaining("bodyLength 11");
     }
 }
