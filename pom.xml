@@ -36,6 +36,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <prometheus.version>1.10.0</prometheus.version>
     <sbe.version>1.38.1</sbe.version>
+    <!-- Most test JVMs exit before the optimizing compiler pays off. A module sets 4 to use it. -->
+    <test.compilation.level>1</test.compilation.level>
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.*</errorprone.options>
   </properties>
 
@@ -167,7 +169,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <argLine>--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED</argLine>
+            <argLine>--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED -XX:+UseSerialGC -XX:TieredStopAtLevel=${test.compilation.level}</argLine>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           </configuration>
         </plugin>

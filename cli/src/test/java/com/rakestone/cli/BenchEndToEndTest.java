@@ -184,7 +184,10 @@ class BenchEndToEndTest {
         arguments.add("--output=" + getOutputDirectory());
         SETTINGS.forEach(setting -> arguments.add("--set=" + setting));
         for (String option : ClusterTestBase.NODE_JVM_OPTIONS) {
-            arguments.addAll(List.of("--gateway-jvm-option=" + option, "--venue-jvm-option=" + option));
+            arguments.addAll(List.of(
+                    "--gateway-jvm-option=" + option,
+                    "--venue-jvm-option=" + option,
+                    "--strategy-jvm-option=" + option));
         }
         CommandRun.execute("bench --strategy-spin=off", arguments.toArray()).expectDone();
         JsonNode report = readReport();

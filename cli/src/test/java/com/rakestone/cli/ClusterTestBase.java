@@ -27,8 +27,9 @@ abstract class ClusterTestBase {
     /** On two cores, the optimizing compilers of several JVMs would take most of the time of a short test. */
     static final String NODE_JVM_OPTION = "-XX:TieredStopAtLevel=1";
 
-    /** Touching the whole heap in advance would lengthen each start. */
-    static final List<String> NODE_JVM_OPTIONS = List.of(NODE_JVM_OPTION, "-XX:-AlwaysPreTouch");
+    /** Touching the whole heap in advance and verifying bytecode would lengthen each start. */
+    static final List<String> NODE_JVM_OPTIONS =
+            List.of(NODE_JVM_OPTION, "-XX:-AlwaysPreTouch", "-XX:-BytecodeVerificationRemote");
 
     /** Small tables shorten the start of each gateway. */
     static final List<String> SETTINGS = List.of(

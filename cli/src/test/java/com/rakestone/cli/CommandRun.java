@@ -33,8 +33,17 @@ record CommandRun(int exitCode, String output, String errors) {
     }
 
     CommandRun expectOutput(String... fragments) {
-        assertThat(output).containsSubsequence(fragments);
+        assertContainsInOrder(output, fragments);
         return this;
+    }
+
+    /** AssertJ's containsSubsequence takes quadratic time: a minute for an audit export. */
+    static void assertContainsInOrder(String text, String... fragments) {
+        String remainder = text;
+        for (String fragment : fragments) {
+            assertThat(remainder).contains(fragment);
+            remainder = remainder.substring(remainder.indexOf(fragment) + fragment.length());
+        }
     }
 
     void expectRefusal(String... fragments) {

@@ -73,8 +73,8 @@ class PerVenueCommandsTest extends ClusterTestBase {
 
         Path export = directory.resolve("audit.csv");
         run("audit export", "--output=" + export).expectDone();
-        assertThat(TextFiles.read(export))
-                .containsSubsequence("LOAD_POSITIONS", "POSITION_LIMIT", "LOAD_POSITIONS", "ACCEPTED");
+        CommandRun.assertContainsInOrder(
+                TextFiles.read(export), "LOAD_POSITIONS", "POSITION_LIMIT", "LOAD_POSITIONS", "ACCEPTED");
     }
 
     private List<String> findUsedSeries(int groupId) {
