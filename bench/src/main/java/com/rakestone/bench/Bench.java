@@ -119,7 +119,7 @@ public final class Bench {
         output.accept("Checking the history");
         return files.writeResults(
                 files.createHistory(
-                        LedgerSource.openAll(cluster.getConfiguration().venues()), metadata, 0),
+                        LedgerSource.openAll(cluster.getConfiguration().venues(), LedgerSource.ALL_DAYS), metadata, 0),
                 generator,
                 Optional.of(new ClusterObservations(
                         cluster.getConfiguration(), metadata, faults, periods, resources, failures)));

@@ -2,6 +2,9 @@ package com.rakestone.cli;
 
 import com.rakestone.protocol.Prices;
 import java.time.Duration;
+import java.time.LocalDate;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
 import picocli.CommandLine;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
@@ -28,8 +31,30 @@ public final class Converters {
         }
     }
 
+    /** Converts a date to the integer YYYYMMDD. */
+    public static final class TradingDay implements ITypeConverter<Integer> {
+        @Override
+        public Integer convert(String text) {
+            return toTradingDay(parseDate(text));
+        }
+    }
+
+    public static int toTradingDay(LocalDate date) {
+        return Integer.parseInt(date.format(DateTimeFormatter.BASIC_ISO_DATE));
+    }
+
     static void registerAll(CommandLine commandLine) {
+        commandLine.registerConverter(LocalDate.class, Converters::parseDate);
         commandLine.registerConverter(Duration.class, Converters::parseSeconds);
+    }
+
+    private static LocalDate parseDate(String text) {
+        try {
+            return LocalDate.parse(
+                    text, text.contains("-") ? DateTimeFormatter.ISO_LOCAL_DATE : DateTimeFormatter.BASIC_ISO_DATE);
+        } catch (DateTimeParseException invalidDate) {
+            throw new TypeConversionException("'" + text + "' is not a date in the form YYYYMMDD or YYYY-MM-DD");
+        }
     }
 
     private static Duration parseSeconds(String text) {

@@ -29,6 +29,7 @@ class TradingDayTest extends ClusterTestBase {
         startNextDay();
         cluster.stop();
         auditStoppedCluster(firstDay);
+        exportLedgerOfEachDay(firstDay);
     }
 
     private void openPositionAndCutLimit() {
@@ -96,9 +97,22 @@ class TradingDayTest extends ClusterTestBase {
 
         Path export = directory.resolve("audit.csv");
         run("audit export", day, "--output=" + export).expectDone();
-        run("audit export --day 20000101", "--output=" + export).expectErrorLine(ExitCodes.BAD_INPUT, "no trading day");
-        assertThat(TextFiles.read(export))
-                .containsSubsequence("FILLED", "'=volatile", "KILL", "SessionDownEntry", "CLOSE_DAY", "DAY_EXPIRED");
+        run("audit export --day 2000-01-01", "--output=" + export)
+                .expectErrorLine(ExitCodes.BAD_INPUT, "no trading day");
+        CommandRun.assertContainsInOrder(
+                TextFiles.read(export), "FILLED", "'=volatile", "KILL", "SessionDownEntry", "CLOSE_DAY", "DAY_EXPIRED");
+    }
+
+    private void exportLedgerOfEachDay(int firstDay) {
+        Path ledger = directory.resolve("venue.csv");
+        run("export-ledger --output", directory).expectDone();
+        assertThat(TextFiles.read(ledger).lines())
+                .anyMatch(row -> row.contains(",LOGON,"))
+                .filteredOn(row -> row.contains(",NEW,"))
+                .hasSize(2);
+        assertThat(ledger).content().contains(",ACCEPTED,").doesNotContain(",FILLED,", ",CANCELED,");
+        run("export-ledger --day " + firstDay + " --output", directory).expectDone();
+        assertThat(ledger).content().contains(",FILLED,", ",CANCELED,");
     }
 
     private void awaitEvent(String text) {

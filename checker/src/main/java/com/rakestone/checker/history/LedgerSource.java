@@ -5,7 +5,6 @@ import com.rakestone.protocol.NameTable;
 import com.rakestone.venue.ledger.LedgerReader;
 import com.rakestone.venue.ledger.LedgerRow;
 import com.rakestone.venue.ledger.LedgerRowType;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -14,20 +13,33 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a simulated venue's ledger as the rows of venue.csv. */
-public record LedgerSource(Supplier<LedgerReader> ledgerOpener) implements RowSource<VenueRow> {
+/** Reads a simulated venue's ledger as the rows of venue.csv: every session row, and the others of {@code tradingDay}. */
+public record LedgerSource(Supplier<LedgerReader> ledgerOpener, int tradingDay) implements RowSource<VenueRow> {
+    public static final int ALL_DAYS = 0;
+
     /** The ledger's end-of-day rows have no counterpart in a history. */
     private static final Map<LedgerRowType, VenueRowType> ROW_TYPES = Stream.of(VenueRowType.values())
             .collect(Collectors.toMap(type -> LedgerRowType.valueOf(type.name()), type -> type));
 
-    public static LedgerSource ofDirectory(Path venueDataDirectory) {
-        return new LedgerSource(() -> LedgerReader.open(LedgerReader.getLedgerPath(venueDataDirectory)));
+    public static List<RowSource<VenueRow>> openAll(List<VenueConfiguration> venues, int tradingDay) {
+        return venues.stream()
+                .<RowSource<VenueRow>>map(venue -> new LedgerSource(() -> openLedger(venue), tradingDay))
+                .toList();
     }
 
-    public static List<RowSource<VenueRow>> openAll(List<VenueConfiguration> venues) {
-        return venues.stream()
-                .<RowSource<VenueRow>>map(venue -> ofDirectory(venue.dataDirectory()))
-                .toList();
+    /** Returns the latest trading day of any arrival, or {@link #ALL_DAYS} if there is none. */
+    public static int findLatestDay(List<VenueConfiguration> venues) {
+        int latestDay = ALL_DAYS;
+        for (VenueConfiguration venue : venues) {
+            try (LedgerReader ledger = openLedger(venue)) {
+                for (LedgerRow row = ledger.readRow(); row != null; row = ledger.readRow()) {
+                    if (row.getType().isArrival()) {
+                        latestDay = Math.max(latestDay, row.getTradingDay());
+                    }
+                }
+            }
+        }
+        return latestDay;
     }
 
     @Override
@@ -35,7 +47,16 @@ public record LedgerSource(Supplier<LedgerReader> ledgerOpener) implements RowSo
         return new Converter(ledgerOpener.get());
     }
 
-    private static final class Converter implements RowReader<VenueRow> {
+    private static LedgerReader openLedger(VenueConfiguration venue) {
+        return LedgerReader.open(LedgerReader.getLedgerPath(venue.dataDirectory()));
+    }
+
+    private boolean isSelected(LedgerRow row) {
+        boolean isSessionRow = !row.getType().isArrival() && !row.getType().isReport();
+        return tradingDay == ALL_DAYS || isSessionRow || row.getTradingDay() == tradingDay;
+    }
+
+    private final class Converter implements RowReader<VenueRow> {
         private final LedgerReader ledger;
         private final List<String> accounts = new ArrayList<>();
         private final List<String> symbols = new ArrayList<>();
@@ -50,7 +71,7 @@ public record LedgerSource(Supplier<LedgerReader> ledgerOpener) implements RowSo
         public @Nullable VenueRow readRow() {
             for (LedgerRow source = ledger.readRow(); source != null; source = ledger.readRow()) {
                 VenueRowType type = ROW_TYPES.get(source.getType());
-                if (type != null) {
+                if (type != null && isSelected(source)) {
                     row.type = type;
                     copyFields(source);
                     return row;

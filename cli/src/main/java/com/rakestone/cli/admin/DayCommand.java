@@ -1,6 +1,7 @@
 package com.rakestone.cli.admin;
 
 import com.rakestone.admin.status.ClusterStatus;
+import com.rakestone.cli.Converters;
 import com.rakestone.cli.ExitCodes;
 import com.rakestone.cli.Report;
 import com.rakestone.config.AdminRole;
@@ -67,10 +68,7 @@ public final class DayCommand {
             LocalDate day = date == null ? findNextDay(session.getStatus()) : date;
             report.addValue("trading_day", day);
             return executeAndReport(
-                    session,
-                    HaltTarget.FIRM,
-                    new Command.OpenDay(Integer.parseInt(day.format(DateTimeFormatter.BASIC_ISO_DATE))),
-                    report);
+                    session, HaltTarget.FIRM, new Command.OpenDay(Converters.toTradingDay(day)), report);
         }
 
         private static LocalDate findNextDay(ClusterStatus status) {

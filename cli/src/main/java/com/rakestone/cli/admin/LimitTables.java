@@ -76,7 +76,6 @@ final class LimitTables {
 
     /** Adds the listed changes of a limits file, and the number of those that the groups did not list. */
     static void addFileChanges(GroupResults results, Report report) {
-        addChanges(results, report);
         report.addValue(
                 "unlisted_change_count",
                 results.results().stream()
@@ -84,6 +83,7 @@ final class LimitTables {
                                 ? result.affectedCount() - listed.changes().size()
                                 : 0)
                         .sum());
+        addChanges(results, report);
     }
 
     static Optional<Number> toCell(long limit, boolean isNotional) {

@@ -2,9 +2,8 @@ package com.rakestone.cli.bench;
 
 import com.rakestone.checker.csv.HistoryDirectory;
 import com.rakestone.checker.history.LedgerSource;
-import com.rakestone.checker.history.RowSource;
-import com.rakestone.checker.history.VenueRow;
 import com.rakestone.cli.ConfigurationOption;
+import com.rakestone.cli.Converters;
 import com.rakestone.cli.ExitCodes;
 import com.rakestone.cli.Report;
 import com.rakestone.cli.ReportingCommand;
@@ -13,6 +12,7 @@ import com.rakestone.supervisor.FileTrees;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -31,6 +31,14 @@ public final class ExportLedgerCommand extends ReportingCommand {
     @Option(names = "--venue", paramLabel = "NAME", split = ",", description = "The venues to export (default: all).")
     List<String> venueNames = new ArrayList<>();
 
+    @Option(
+            names = "--day",
+            paramLabel = "YYYYMMDD",
+            converter = Converters.TradingDay.class,
+            description = "The trading day (default: the latest in these ledgers).")
+    @Nullable
+    Integer tradingDay;
+
     @Override
     protected int buildReport(Report report) {
         List<VenueConfiguration> venues = venueNames.isEmpty()
@@ -39,12 +47,13 @@ public final class ExportLedgerCommand extends ReportingCommand {
                         .distinct()
                         .map(configuration.get()::getVenue)
                         .toList();
-        List<RowSource<VenueRow>> ledgers = LedgerSource.openAll(venues);
-        // A missing ledger must fail before an existing file is overwritten.
-        ledgers.forEach(ledger -> ledger.openReader().close());
+        // This also makes a missing ledger fail before an existing file is overwritten.
+        int latestDay = LedgerSource.findLatestDay(venues);
+        int exportedDay = tradingDay == null ? latestDay : tradingDay;
         Path file = outputDirectory.resolve(HistoryDirectory.VENUE_FILE_NAME);
         FileTrees.createDirectories(outputDirectory);
-        HistoryDirectory.writeLedgers(file, ledgers);
+        HistoryDirectory.writeLedgers(file, LedgerSource.openAll(venues, exportedDay));
+        report.addValue("trading_day", exportedDay);
         report.addValue("file", file.toString());
         return ExitCodes.DONE;
     }

@@ -3,6 +3,7 @@ package com.rakestone.cli.inspect;
 import com.rakestone.audit.replay.GroupJournal;
 import com.rakestone.audit.replay.ReplayOptions;
 import com.rakestone.bench.support.Cleanup;
+import com.rakestone.cli.Converters;
 import com.rakestone.cli.Report;
 import com.rakestone.cli.ReportingCommand;
 import com.rakestone.cli.Table;
@@ -27,7 +28,11 @@ abstract class ReplayCommand extends ReportingCommand {
     @Mixin
     final DataOptions data = new DataOptions();
 
-    @Option(names = "--day", paramLabel = "YYYYMMDD", description = "Only this trading day (default: all).")
+    @Option(
+            names = "--day",
+            paramLabel = "YYYYMMDD",
+            converter = Converters.TradingDay.class,
+            description = "Only this trading day (default: all).")
     int tradingDay = ReplayOptions.ALL_DAYS;
 
     @Option(

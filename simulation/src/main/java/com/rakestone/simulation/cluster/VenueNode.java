@@ -47,7 +47,7 @@ public final class VenueNode extends Node {
 
     /** Returns the ledger in the form that the history checker reads. */
     public RowSource<VenueRow> getLedger() {
-        return new LedgerSource(() -> LedgerReader.open(disk));
+        return new LedgerSource(() -> LedgerReader.open(disk), LedgerSource.ALL_DAYS);
     }
 
     /** Crashes the process at its next ledger write, after it has read requests and before it has recorded them. */
