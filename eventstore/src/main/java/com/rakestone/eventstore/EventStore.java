@@ -14,7 +14,7 @@ import org.agrona.CloseHelper;
  * {@link EventReader} and {@link OutcomeLookup}.
  */
 public final class EventStore implements EventHistory, AutoCloseable {
-    private static final int STATE_VERSION = 1;
+    private static final int STATE_VERSION = 2;
     private static final int STATE_HEADER_LENGTH = 3 * Integer.BYTES;
 
     private final EventStoreOptions options;

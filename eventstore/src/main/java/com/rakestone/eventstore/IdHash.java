@@ -7,8 +7,9 @@ final class IdHash {
 
     private IdHash() {}
 
+    /** With a multiple of {@code strategyId}, strategies that multiply a counter by the same constant would collide. */
     static long compute(int strategyId, long clientOrderId) {
-        return mixBits(clientOrderId + strategyId * 0x9E3779B97F4A7C15L) & MAX_VALUE;
+        return mixBits(clientOrderId + mixBits(strategyId)) & MAX_VALUE;
     }
 
     /** Maps {@code hash} to one of {@code bucketCount} buckets, preserving the order of hashes. */

@@ -70,7 +70,7 @@ class EventStoreSnapshotTest {
         byte[] state = {0, 0, 0, 9};
 
         assertThatThrownBy(() -> EventStore.open(new StoreFixture(1).createContext(), state))
-                .hasMessage("Event store state has version=9, expected 1");
+                .hasMessage("Event store state has version=9, expected 2");
     }
 
     private static void takeSnapshotsUnderLoad(StoreFixture fixture) {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventHistory;
 import com.rakestone.protocol.sbe.EventType;
+import java.util.HashSet;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class EventStoreTest {
@@ -78,10 +80,23 @@ class EventStoreTest {
         assertThat(outcome.sequence).isEqualTo(4_970);
     }
 
+    /** Each collision costs disk reads. */
+    @Test
+    void fibonacciHashedIdsOfSeveralStrategiesDoNotCollide() {
+        Set<Long> hashes = new HashSet<>();
+        for (int strategyId = 1; strategyId <= 10; strategyId++) {
+            for (long counter = 1; counter <= 100; counter++) {
+                hashes.add(IdHash.compute(strategyId, (counter * 0x9E3779B97F4A7C15L) & Long.MAX_VALUE));
+            }
+        }
+
+        assertThat(hashes).hasSize(1000);
+    }
+
     @Test
     void idsWithEqualHashesAreDistinguished() {
         long firstId = 5;
-        long collidingId = firstId - 0x9E3779B97F4A7C15L;
+        long collidingId = firstId + IdHash.mixBits(1) - IdHash.mixBits(2);
         assertThat(IdHash.compute(2, collidingId)).isEqualTo(IdHash.compute(1, firstId));
         appendOutcome(1, 1, firstId);
         appendOutcome(2, 1, Long.MAX_VALUE);
