@@ -5,21 +5,24 @@ import org.jspecify.annotations.Nullable;
 
 /** Whether this replica is able to lead. Only liveness depends on it. */
 final class Health {
-    /** The time without a completed journal write after which the disk counts as stalled. */
+    /** The duration of a journal write, or of an entry's wait for its sync, at which the disk counts as stalled. */
     private static final long DISK_STALL_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
     final Reachability reachability = new Reachability();
     private final ReplicaCore core;
+    private final SyncDelay syncDelay;
     private boolean isPipelineStuck;
     private boolean isDiskStalled;
 
     Health(ReplicaCore core) {
         this.core = core;
+        syncDelay = new SyncDelay(core.journal);
     }
 
     void update() {
-        long outstandingNs = core.journal.getWriteOutstandingNs(core.clock.getTimeNs());
-        isDiskStalled = outstandingNs >= DISK_STALL_TIMEOUT_NS;
+        long nowNs = core.clock.getTimeNs();
+        long delayNs = Math.max(core.journal.getWriteOutstandingNs(nowNs), syncDelay.updateDelayNs(nowNs));
+        isDiskStalled = delayNs >= DISK_STALL_TIMEOUT_NS;
     }
 
     void setPipelineStuck(boolean isStuck) {

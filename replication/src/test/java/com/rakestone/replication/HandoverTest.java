@@ -62,6 +62,27 @@ class HandoverTest extends GroupFixture {
         assertThat(getTakeoverCount()).isEqualTo(1);
     }
 
+    /** Each write completes before the stall timeout and the handover delay have both passed. */
+    @Test
+    void r10PrimaryWithSlowDiskHandsOver() {
+        for (int timeMs = 1; timeMs <= 500; timeMs++) {
+            primary.isDiskStalled = timeMs % 300 != 0;
+            group.runWithLoad(1);
+        }
+
+        assertThat(getTakeoverCount()).isEqualTo(1);
+    }
+
+    @Test
+    void singleSlowWriteCausesNoHandover() {
+        primary.isDiskStalled = true;
+        group.runWithLoad(400);
+        primary.isDiskStalled = false;
+        group.runWithLoad(1000);
+
+        assertThat(getTakeoverCount()).isZero();
+    }
+
     /** The primary's disk fills while its network works. The failed write stops the process. */
     @Test
     void r10PrimaryWithFullDiskStopsAndIsReplaced() {

@@ -27,7 +27,7 @@ final class HealthMonitor {
     private final long[] idleTickCounts;
     private final long stuckTickCount;
     private final long adminStallTickCount;
-    private long historyIdleTickCount;
+    private final StallDetector historyStall;
     private long adminIdleTickCount;
 
     HealthMonitor(Replica replica, ReplicaOptions options, Pipeline pipeline, Storage storage, NanoClock clock) {
@@ -43,6 +43,7 @@ final class HealthMonitor {
         idleTickCounts = new long[progressFlags.length];
         adminStallTickCount = ADMIN_STALL_TIMEOUT_NS / options.heartbeatIntervalNs();
         stuckTickCount = STUCK_TIMEOUT_MULTIPLE * options.failureTimeoutNs() / options.heartbeatIntervalNs();
+        historyStall = new StallDetector(stuckTickCount);
     }
 
     void poll() {
@@ -52,11 +53,10 @@ final class HealthMonitor {
             if (pipeline.isLagging != replica.isLagging()) {
                 pipeline.isLagging = replica.isLagging();
             }
-            historyIdleTickCount = pipeline.historyProgress.consumeProgress() ? 0 : historyIdleTickCount + 1;
+            historyStall.recordTick(pipeline.historyProgress.consumeProgress());
             adminIdleTickCount = pipeline.adminProgress.consumeProgress() ? 0 : adminIdleTickCount + 1;
-            replica.setImpaired(historyIdleTickCount > stuckTickCount
-                    || adminIdleTickCount > adminStallTickCount
-                    || storage.isDiskSpaceLow());
+            replica.setImpaired(
+                    historyStall.isStalled() || adminIdleTickCount > adminStallTickCount || storage.isDiskSpaceLow());
         }
     }
 
