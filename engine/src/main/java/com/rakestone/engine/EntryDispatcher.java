@@ -166,6 +166,7 @@ final class EntryDispatcher implements RequestProcessor {
             case ExecutionReportEntryDecoder.TEMPLATE_ID -> executions.applyReport(decoders.execution);
             case EntryDecoders.EPOCH_STARTED -> {
                 logons.applyEpochStart();
+                waitingRequests.shortenWaits();
                 staging.discardRows();
             }
             case LogonEntryDecoder.TEMPLATE_ID -> logons.applyLogon(decoders.logon);
@@ -179,7 +180,7 @@ final class EntryDispatcher implements RequestProcessor {
             }
             case DiskSpaceEntryDecoder.TEMPLATE_ID -> alarms.setDiskLow(decoders.diskSpace.isLow() != 0);
             case CommandEntryDecoder.TEMPLATE_ID -> commands.applyCommand(decoders.command);
-            case AllocationEntryDecoder.TEMPLATE_ID -> waitingRequests.applyMessage(decoders.allocation);
+            case AllocationEntryDecoder.TEMPLATE_ID -> allocations.applyMessage(decoders.allocation);
             case AllocationConfirmationEntryDecoder.TEMPLATE_ID ->
                 allocations.applyConfirmation(decoders.allocationConfirmation);
             case StageBeginEntryDecoder.TEMPLATE_ID -> staging.beginCommand(decoders.stageBegin.commandId());

@@ -94,6 +94,37 @@ class WaitingRequestTest {
         assertThat(deniedCounts).containsExactlyInAnyOrder(1, orderCount);
     }
 
+    /** The grant and a recall arrive before the next pass over a long queue is due. */
+    @Test
+    void waitingOrderUsesGrantBeforeRecall() {
+        for (int id = 1; id <= 100; id++) {
+            groups.sendOrder(2, buy(id, 300, 20));
+        }
+        // Another strategy's disconnect causes a pass.
+        member.applyEntry(
+                new DisconnectEntryEncoder().wrap(member.body, 0).strategyId(2).logonNumber(member.getLogonNumber(2)));
+        groups.exchangeMessages();
+        groups.sendOrder(3, buy(1, 400, 20));
+        groups.exchangeMessages();
+        assertEvents(member.output.events);
+
+        groups.advanceTime(GroupsFixture.MAX_WAIT_NS / 100);
+
+        assertAcked(groups.getOutcome(2, 1));
+    }
+
+    @Test
+    void orderResentAfterFailoverWaitsHalfAsLong() {
+        groups.sendOrder(2, buy(1, 300, 20));
+        member.failOver();
+        groups.sendOrder(2, buy(1, 300, 20));
+
+        member.advanceTime(GroupsFixture.MAX_WAIT_NS / 2 - 1);
+        assertEvents(member.output.events);
+        member.advanceTime(1);
+        assertEvents(member.output.events, "DENIED 1 ALLOCATION_UNAVAILABLE");
+    }
+
     @Test
     void orderDoesNotWaitForUnresponsiveHomeGroup() {
         groups.sendOrder(2, buy(1, 300, 20));

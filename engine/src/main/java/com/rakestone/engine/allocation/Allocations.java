@@ -126,7 +126,7 @@ public final class Allocations {
         context.mailbox().confirmMessages(entry.groupId(), entry.number());
     }
 
-    void applyMessage(AllocationEntryDecoder message) {
+    public void applyMessage(AllocationEntryDecoder message) {
         int ownGroupId = state.group.getInt(GroupTable.GROUP_ID);
         if (message.groupId() == 0 || message.groupId() == ownGroupId) {
             raiseInvalidMessage(message);
@@ -142,8 +142,9 @@ public final class Allocations {
         home.fireDueTimer();
     }
 
-    /** Finishes the requests for allocation whose answers the waiting orders have seen. */
+    /** Finishes the requests for allocation whose answers the waiting orders have seen, and the recalls behind them. */
     void discardAnswers() {
+        member.answerPostponedRecalls();
         state.shared.answers.forEachRow(answerDiscarder);
     }
 

@@ -4,8 +4,10 @@ import static com.rakestone.engine.state.AllocationTable.REQUEST_INDEX;
 
 import com.rakestone.engine.state.AccountGroupTable;
 import com.rakestone.engine.state.AllocationTable;
+import com.rakestone.engine.table.KeyedTable;
 import com.rakestone.protocol.sbe.AllocationEntryDecoder;
 import com.rakestone.protocol.sbe.AllocationKind;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /** A group that gets an account's allocations from its home group. It has at most one open request for each. */
@@ -13,11 +15,14 @@ final class MemberRole implements GroupRole {
     private final AllocationContext shared;
     private final AllocationTable allocations;
     private final Balances balances;
+    private final KeyedTable postponedRecalls;
+    private final IntConsumer recallAnswerer = this::answerRecall;
 
     MemberRole(AllocationContext shared) {
         this.shared = shared;
         allocations = shared.tables().allocations;
         balances = shared.balances();
+        postponedRecalls = shared.tables().postponedRecalls;
     }
 
     @Override
@@ -50,8 +55,8 @@ final class MemberRole implements GroupRole {
                 shared.tables().answers.putAnswer(row, message.kind(), message.limitAmount(), message.usageElsewhere());
             }
             case SHARE -> changeAmount(row, message.amount());
-            case RECALL_ALL -> releaseAmount(row, Math.max(0, balances.getUnused(row)));
-            case RECALL_HALF -> releaseAmount(row, Math.max(0, balances.getUnused(row)) / 2);
+            case RECALL_ALL -> applyRecall(row, 1);
+            case RECALL_HALF -> applyRecall(row, 2);
             case FREEZE -> allocations.setFlag(row, AllocationTable.IS_FROZEN, true);
             case UNFREEZE -> allocations.setFlag(row, AllocationTable.IS_FROZEN, false);
             default -> {
@@ -61,7 +66,27 @@ final class MemberRole implements GroupRole {
         return true;
     }
 
-    private void releaseAmount(int row, long amount) {
+    void answerPostponedRecalls() {
+        postponedRecalls.forEachRow(recallAnswerer);
+    }
+
+    /** A recall that follows a grant is postponed until the waiting orders have been retried, or they would starve. */
+    private void applyRecall(int row, int divisor) {
+        if (shared.tables().answers.size() > 0) {
+            postponedRecalls.findOrInsertRow(divisor, row);
+        } else {
+            releaseUnused(row, divisor);
+        }
+    }
+
+    private void answerRecall(int recall) {
+        releaseUnused(
+                postponedRecalls.getInt(recall, KeyedTable.KEY), postponedRecalls.getInt(recall, KeyedTable.OWNER));
+        postponedRecalls.deleteRow(recall);
+    }
+
+    private void releaseUnused(int row, int divisor) {
+        long amount = Math.max(0, balances.getUnused(row)) / divisor;
         if (allocations.isBaseRow(row) && amount > 0) {
             retainUsage(row, amount);
         }

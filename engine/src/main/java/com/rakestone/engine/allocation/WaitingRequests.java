@@ -4,14 +4,11 @@ import static com.rakestone.engine.state.WaitingRequestTable.ARRIVAL_INDEX;
 import static com.rakestone.engine.state.WaitingRequestTable.ARRIVAL_TIME_NS;
 import static com.rakestone.engine.state.WaitingRequestTable.FRAME;
 
-import com.rakestone.engine.state.AnswerTable;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.engine.state.WaitingRequestTable;
 import com.rakestone.protocol.Frame;
-import com.rakestone.protocol.sbe.AllocationEntryDecoder;
-import com.rakestone.protocol.sbe.AllocationKind;
 import com.rakestone.protocol.sbe.DisconnectEntryDecoder;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
@@ -43,7 +40,6 @@ public final class WaitingRequests {
     private final GroupTable group;
     private final StrategyTable strategies;
     private final WaitingRequestTable queue;
-    private final AnswerTable answers;
     private final RequestProcessor processor;
     private final RequestDependencies dependencies;
     private final UnsafeBuffer frame = new UnsafeBuffer(new byte[FRAME.getLength()]);
@@ -57,7 +53,6 @@ public final class WaitingRequests {
         group = shared.state().group;
         strategies = shared.state().strategies;
         queue = shared.tables().waitingRequests;
-        answers = shared.tables().answers;
         dependencies = new RequestDependencies(shared.tables().blockedIds, processor);
     }
 
@@ -71,9 +66,22 @@ public final class WaitingRequests {
         if (!attemptRequest(buffer, frameOffset, false)) {
             frame.setMemory(0, frame.capacity(), (byte) 0);
             frame.putBytes(0, buffer, frameOffset, Frame.getFrameLength(buffer, frameOffset));
-            enqueueFrame(context.index, context.journalTimeNs);
+            long shorteningNs = Math.max(0, group.get(GroupTable.SHORTENED_WAIT_END_NS) - context.journalTimeNs);
+            enqueueFrame(context.index, context.journalTimeNs - shorteningNs);
         }
         checks.sendRequests();
+    }
+
+    /**
+     * Follows a takeover. A resent request may already have waited once, and then for the failover, so it gets half a
+     * wait. The shortening then decreases with time, which keeps the queue in order of expiry.
+     */
+    public void shortenWaits() {
+        if (group.isSet(GroupTable.HAS_SHARED_ACCOUNTS)) {
+            // Every logon has ended, so this pass empties the queue.
+            retryRequests(0, NO_STRATEGY);
+            group.set(GroupTable.SHORTENED_WAIT_END_NS, context.journalTimeNs + group.getMaxAllocationWaitNs() / 2);
+        }
     }
 
     /** Answers a strategy's waiting requests before it disconnects, so that its last cancels take effect. */
@@ -81,15 +89,6 @@ public final class WaitingRequests {
         if (strategies.isCurrentLogon(entry.strategyId(), entry.logonNumber())) {
             retryRequests(0, entry.strategyId());
         }
-    }
-
-    public void applyMessage(AllocationEntryDecoder message) {
-        boolean isRecall = message.kind() == AllocationKind.RECALL_ALL || message.kind() == AllocationKind.RECALL_HALF;
-        if (isRecall && answers.size() > 0 && isRetryDue()) {
-            // The waiting orders use their grants before a recall can take them back.
-            retryRequests(0, NO_STRATEGY);
-        }
-        allocations.applyMessage(message);
     }
 
     /** Follows every entry except an allocation message, so that consecutive grants cost one pass over the queue. */

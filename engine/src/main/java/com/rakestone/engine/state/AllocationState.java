@@ -20,9 +20,21 @@ public final class AllocationState {
     /** The set of (0, allocation) with a deficit or an unanswered demand, which the home group reviews on a timer. */
     public final KeyedTable unsettled = new KeyedTable(KeyedTable.createKeyedLayout(), 0);
 
+    /** The set of (divisor, allocation) that the home group has recalled: a divisor of 1 for all, or 2 for half. */
+    public final KeyedTable postponedRecalls = new KeyedTable(KeyedTable.createKeyedLayout(), 0);
+
     /** The order is part of the snapshot format. */
     Stream<RowTable> streamTables() {
         return Stream.of(
-                accountGroups, peers, outbox, allocations, holders, answers, waitingRequests, blockedIds, unsettled);
+                accountGroups,
+                peers,
+                outbox,
+                allocations,
+                holders,
+                answers,
+                waitingRequests,
+                blockedIds,
+                unsettled,
+                postponedRecalls);
     }
 }

@@ -54,6 +54,9 @@ public final class GroupTable extends ScalarTable {
     /** When the rows of {@link AllocationState#unsettled} are reviewed next; 0 for never. */
     public static final Column NEXT_ALLOCATION_REVIEW_NS = LAYOUT.addLong();
 
+    /** The journal time until which a new request's wait for an allocation is shortened after a takeover. */
+    public static final Column SHORTENED_WAIT_END_NS = LAYOUT.addLong();
+
     /** The kills that have not queued all their cancels yet. */
     public static final Column UNFINISHED_KILL_COUNT = LAYOUT.addRowNumber();
 

@@ -18,7 +18,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * </pre>
  */
 final class SnapshotFormat {
-    static final int VERSION = 7;
+    static final int VERSION = 8;
     static final int END_MARKER = 0;
     static final int CHECKSUM_OFFSET = Integer.BYTES;
     static final int BLOCK_HEADER_LENGTH = 2 * Integer.BYTES;
