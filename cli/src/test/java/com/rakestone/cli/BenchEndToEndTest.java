@@ -22,6 +22,8 @@ class BenchEndToEndTest {
     private static final List<String> SETTINGS = Stream.concat(
                     ClusterTestBase.SETTINGS.stream(), Stream.of("gateway.spin=off"))
             .toList();
+    private static final String LOAD =
+            "load --strategy-jvm-option=" + String.join(" --strategy-jvm-option=", ClusterTestBase.NODE_JVM_OPTIONS);
 
     @TempDir
     Path directory;
@@ -132,15 +134,15 @@ class BenchEndToEndTest {
             String configuration = "--config=" + cluster.getConfigurationFile();
             String output = "--output=" + getOutputDirectory();
 
-            CommandRun.execute("load", configuration, "--rate=500", "--duration=1", "--start-at=2020-01-01T00:00:00Z")
+            CommandRun.execute(LOAD, configuration, "--rate=500", "--duration=1", "--start-at=2020-01-01T00:00:00Z")
                     .expectErrorLine(ExitCodes.BAD_INPUT, "--start-at 2020-01-01T00:00:00Z passed");
-            CommandRun.execute("load", configuration, output, "--rate=500", "--duration=1", "--history")
+            CommandRun.execute(LOAD, configuration, output, "--rate=500", "--duration=1", "--history")
                     .expectDone();
             CommandRun.execute("export-ledger", configuration, output).expectDone();
             CommandRun.execute("verify", getOutputDirectory()).expectDone();
             assertThat(getOutputDirectory().resolve("events.csv")).content().contains("SESSION_DOWN");
 
-            CommandRun.execute("load", configuration, output, "--rate=500", "--duration=1")
+            CommandRun.execute(LOAD, configuration, output, "--rate=500", "--duration=1")
                     .expectDone();
 
             assertThat(readReport().get("acked").longValue()).isGreaterThan(400);

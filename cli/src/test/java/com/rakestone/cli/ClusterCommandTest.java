@@ -18,7 +18,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ClusterCommandTest {
-    private static final String START = "cluster start --jvm-option=" + ClusterTestBase.NODE_JVM_OPTION;
+    private static final String START =
+            "cluster start --jvm-option=" + String.join(" --jvm-option=", ClusterTestBase.NODE_JVM_OPTIONS);
     private static final String SUBMIT =
             "order submit --strategy 1 --id 1 --venue ALPHA --symbol SYM1 --side BUY --quantity 10 --price 95 --wait 30";
 

@@ -24,12 +24,9 @@ import org.junit.jupiter.api.io.TempDir;
 abstract class ClusterTestBase {
     static final Duration TIMEOUT = Duration.ofSeconds(60);
 
-    /** On two cores, the optimizing compilers of several JVMs would take most of the time of a short test. */
-    static final String NODE_JVM_OPTION = "-XX:TieredStopAtLevel=1";
-
-    /** Touching the whole heap in advance and verifying bytecode would lengthen each start. */
+    /** On two cores, the optimizing compiler, touching the heap and verifying bytecode would dominate a short test. */
     static final List<String> NODE_JVM_OPTIONS =
-            List.of(NODE_JVM_OPTION, "-XX:-AlwaysPreTouch", "-XX:-BytecodeVerificationRemote");
+            List.of("-XX:TieredStopAtLevel=1", "-XX:-AlwaysPreTouch", "-XX:-BytecodeVerificationRemote");
 
     /** Small tables shorten the start of each gateway. */
     static final List<String> SETTINGS = List.of(
