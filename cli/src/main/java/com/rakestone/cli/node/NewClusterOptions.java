@@ -1,7 +1,7 @@
 package com.rakestone.cli.node;
 
+import com.rakestone.cli.CommonClusterOptions;
 import com.rakestone.config.ClusterBuilder;
-import com.rakestone.config.Durability;
 import com.rakestone.config.Layout;
 import com.rakestone.config.LimitsFile;
 import com.rakestone.config.StrategyConfiguration;
@@ -11,7 +11,6 @@ import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.supervisor.LocalCluster;
 import com.rakestone.supervisor.ReferenceData;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,16 +20,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options of {@code cluster start} that describe a new cluster. */
-final class NewClusterOptions {
-    @Option(names = "--layout", paramLabel = "LAYOUT", description = "shared (default), per-venue or per-account.")
-    Layout layout = Layout.SHARED;
-
-    @Option(names = "--groups", paramLabel = "N", description = "The groups of the per-account layout (default: 2).")
-    int groupCount = 2;
-
-    @Option(names = "--durability", paramLabel = "MODE", description = "disk (default) or memory.")
-    Durability durability = Durability.DISK;
-
+final class NewClusterOptions extends CommonClusterOptions {
     @Option(
             names = "--venues",
             paramLabel = "NAME",
@@ -59,11 +49,9 @@ final class NewClusterOptions {
     @Nullable
     Path limitsFile;
 
-    @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A configuration key, such as gateway.spin=off.")
-    List<String> settings = new ArrayList<>();
-
-    @Option(names = "--set-venue", paramLabel = "KEY=VALUE", description = "A simulator switch of every venue.")
-    List<String> venueSettings = new ArrayList<>();
+    NewClusterOptions() {
+        groupCount = 2;
+    }
 
     LocalCluster createCluster(Path directory) {
         ClusterBuilder builder = new ClusterBuilder()
