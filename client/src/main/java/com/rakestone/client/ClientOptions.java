@@ -106,7 +106,7 @@ public record ClientOptions(
         /**
          * Makes the gateway cancel the strategy's orders once it has been disconnected for {@code gracePeriod}. Off by
          * default because a slow restart would cost every resting order its priority; turn it on for orders that must
-         * not stay open without their strategy, such as quotes.
+         * not stay open without their strategy, such as quotes. journal/bulk-commands.md has its cost.
          */
         public Builder cancelOnDisconnect(Duration gracePeriod) {
             this.gracePeriod = Optional.of(gracePeriod);
