@@ -36,6 +36,8 @@ abstract class ClusterTestBase {
             "capacities.max_positions=50000",
             "capacities.max_orders_per_second=200000");
 
+    private static final int SYMBOL_COUNT = 100;
+
     private final HttpClient httpClient =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
@@ -59,7 +61,7 @@ abstract class ClusterTestBase {
                 directory,
                 builder,
                 new ReferenceData(
-                        ReferenceData.createDefaultSymbols(),
+                        ReferenceData.createDefaultSymbols().subList(0, SYMBOL_COUNT),
                         ReferenceData.createDefaultLimits(builder.getStrategies())));
     }
 

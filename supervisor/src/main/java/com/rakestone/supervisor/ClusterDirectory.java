@@ -7,11 +7,14 @@ import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.LimitsFile;
 import com.rakestone.config.SymbolsFile;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
-import java.util.stream.Collectors;
+import java.util.spi.ToolProvider;
 
 /** Creates the files of a new local cluster. */
 public final class ClusterDirectory {
@@ -50,14 +53,17 @@ public final class ClusterDirectory {
     }
 
     private static void runFormat(Path configurationFile) {
-        List<String> command = JavaCommand.buildRakestone(
-                List.of("-XX:TieredStopAtLevel=1"), List.of("format", "--config=" + configurationFile));
-        try (ChildProcess child =
-                ChildProcess.start(new ProcessBuilder(command).redirectOutput(ProcessBuilder.Redirect.DISCARD))) {
-            String errors = child.getProcess().errorReader().lines().collect(Collectors.joining("\n"));
-            if (child.getProcess().onExit().join().exitValue() != 0) {
-                throw new AdminException(Outcome.REFUSED, "format failed: " + errors);
-            }
+        StringWriter errors = new StringWriter();
+        int exitCode = ToolProvider.findFirst("rakestone")
+                .orElseThrow(() -> new IllegalStateException("the cli module is not on the class path"))
+                .run(
+                        new PrintWriter(Writer.nullWriter()),
+                        new PrintWriter(errors),
+                        "format",
+                        "--config=" + configurationFile);
+        if (exitCode != 0) {
+            throw new AdminException(
+                    Outcome.REFUSED, "format failed: " + errors.toString().strip());
         }
     }
 }
