@@ -52,6 +52,7 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [Fuzzing through the simulator](fuzzing.md)
 - [The simulated venue as a measuring instrument](simulated-venue.md)
 - [The load generator](load-generator.md)
+- [The duration of `mvn verify`](build-time.md)
 
 ## Operation
 

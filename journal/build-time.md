@@ -1,0 +1,34 @@
+# The duration of `mvn verify`
+
+## Problem
+
+The target is ten minutes on two cores. A fresh clone took 12:29, of which 7:18 were the `cli` module's tests with real processes.
+
+## Options
+
+Each row is one run on two vCPUs of a busy 32-vCPU virtual machine, with temporary files on tmpfs. The Maven cache was empty, or held only
+what `demo` had fetched. Equal tests varied widely: `SimulatorTest` took 15 s in the second run and 41 s in the third.
+
+| Changes, cumulative | Elapsed | CPU time |
+|---|---|---|
+| None | 12:29 | 22:05 |
+| A larger code cache for Maven; C1 and the serial collector in test JVMs; no bytecode verification in test nodes; a linear text assertion | 9:37 | 16:03 |
+| The same JVM options for the remaining test processes | 10:06 | 14:41 |
+| `format` in the calling JVM; 100 symbols in test clusters; a 128 MiB young generation in test JVMs (chosen) | 8:05 | 12:48 |
+
+| Measured by itself | Result |
+|---|---|
+| AssertJ's `containsSubsequence` on one audit export | It is quadratic, and its test took 50 and 68 s. |
+| `SimulatorTest` with C1 only, and with C2 | 20 s and 33 s |
+| A gateway's start with and without bytecode verification | 2.5 s and 2.0 s of user time |
+| A JVM for `format` | About 1.8 s for each cluster |
+
+With C1 only, the code cache is 48 MiB. Maven filled it, which disabled the JIT compiler for the last modules.
+
+## What failed
+
+- Compilation and the static checks alone take 146 s. Huge pages with more metaspace gave 148 s, and higher compile thresholds 140 s.
+- Smaller journal segments, and a smaller young generation in the nodes, did not shorten an 18 s `bench` run.
+- The slow audit test looked like a slow replay. Thread dumps showed that it was in the assertion.
+
+Parallel `cli` test classes were not tried, because their clusters would compete for the cores while checking the one-second limit.
