@@ -54,3 +54,14 @@ The alternatives below were rejected by reasoning, not measured.
 
 After these fixes, `simulate --layout per-venue --seed 7100001 --count 50000` passed, in ten parts: 148,000 simulated seconds with two to four
 groups and the sums checked at every step.
+
+The [promise checks](promise-check.md#an-interrupted-check) then kept accounts at their limits at 200,000 requests/s:
+
+- **A pass for each entry.** Retrying the whole queue after almost every entry stalled the home group. Passes are now spaced by 5 µs per waiting request.
+- **Starved members.** That spacing also skipped the pass before a recall, so a member returned its grant unused. In 20 s without a fault, 685 orders
+  waited the full 400 ms and were denied, none of them in the home group. A member now postpones recalls while it has unused answers, which gave no such
+  denial on the same trace and lowered p99 from 98 to 68 ms. A pass before every recall would have brought the stall back, so it was not tried.
+- **Two waits for one order.** A takeover drops the waiting orders, and the resent ones waited again: 922 ms in all. Their wait is now halved.
+
+About one order in two seconds still waits the full time. The likely cause is an order that needs several exhausted limits at once, and loses one grant
+while it waits for the next. Reserving the first grant was not built: other groups would count it as usage, and deny orders that fit.

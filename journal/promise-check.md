@@ -16,7 +16,9 @@ the microsecond of their order; targets that were denied replaces; retries and c
 account at each limit. They ran at 2,500 to 5,000 requests/s with every fault action of a fault file, singly and overlapping. The
 host was shared, with a load average of 20 to 220, so these runs test safety and say little about waits.
 
-Five more runs used separate machines. [docs/testing.md](../docs/testing.md#separate-machines) has their waits.
+Five more runs used separate machines, mostly at 20,000 or 50,000 requests/s. Of their faults, [the second check](#the-second-check) did not
+repeat these: 1%, 5% and 30% packet loss (longest waits 246, 724 and 878 ms), a full disk (126 ms), and partitions from the standbys (181 ms),
+the venues (426 ms) and the strategies (606 ms).
 
 ## Findings
 
@@ -53,3 +55,77 @@ the strategies as unresponsive, the 200 ms handover delay, and the takeover.
   [write-pacing.md](write-pacing.md).
 - In one run at a load average near 100, a strategy process ended with an empty log, and `bench` exited with 3. The same workload
   passed on a later build. The error now includes the process's exit code.
+
+## An interrupted check
+
+A check at 200,000 requests/s in every layout was cut off. Only its commits remain.
+
+| Commit | Finding | Change |
+|---|---|---|
+| 5b56882 | In `per-venue`, with an account at its notional limit, almost every entry retried the whole queue of waiting orders. The home group's engines fell minutes behind. | Each waiting request delays the next pass by 5 µs. |
+| 2bc4f57 | Outcome lookups were 60% of a retry, and orders waited 1.6 s. | A deferred order skips the lookup. |
+| 4f9204c | A one-way partition waited 1,173 ms. | Detection is 150 ms sooner. |
+| 15640aa | In one simulator seed of 100,000, every standby needed an entry that was damaged on the primary, and the group never traded again. | That primary steps down. |
+| 5d3520e | Recordings started at sequence 5. | See below. |
+
+### The sequence violations
+
+`verify` reported `SEQUENCE` violations in two [scale-out runs](topology.md). Venues that started late had given each strategy four
+`SESSION_DOWN` events before its first logon, and `load` recorded only from the logon. Marking such a history as partial hid the violations, but
+skipped the exposure, report and lifecycle checks. `load` now records a strategy's first run of the day from sequence 1.
+
+## The second check
+
+Another model that had written none of the code wrote a third checker and generator from the docs, in C++ and outside the repository. The checker
+caught all 21 planted breaches, and takes about a minute for 32 million requests. Unlike `verify`, it checks waits, summed exposure and the firm-wide
+rate on separate machines, using the clock of the one venue host. It does not check that a denial was justified.
+
+The workload had 60 Zipf strategies with increasing, decreasing and permuted IDs, immediate and late retries, conflicts and cancel-alls. A tenth of the
+orders were for 16 accounts, whose notional, position or rate limit, or all three, allowed about 70% of the demand. Peak use was 99.8 to 100% of each
+kind of limit. No run broke promises 1 to 4 or the retry rule, and no engine fell into the earlier livelock. The one-second limit failed in three runs.
+
+| Run, at 200,000 requests/s on separate machines | Fixes | Longest wait | Cause |
+|---|---|---|---|
+| `per-venue`, 20 s, no fault | None | 472 ms; 685 `ALLOCATION_UNAVAILABLE` | A |
+| `per-venue`, 80 s, eight faults | None | **3,353 ms** at 20 disk operations/s; 922 ms after a power loss | C and D; B |
+| The first run again | A, C | 405 ms; no such denial | |
+| `shared`, 75 s, four slow disks and a one-way partition | A, C | **5,903 ms** at 300 operations/s; **16,787 ms** later | D; probably E |
+| The same | A to D | **17,591 ms**, on a primary without a fault; **2,824 ms** after a handover | E; probably E |
+| The same | All | 647 ms | |
+| `per-venue`, 160 s, the eight faults and a replaced machine | All | 878 ms | |
+| `per-venue`, 45 s, 30% of the orders at a limit | All | 868 ms, apart from a power loss on a whole group | |
+| `per-account`, 135 s, and `shared`, 120 s | All | 477 and 225 ms, apart from the same | |
+
+| | Cause | Change |
+|---|---|---|
+| A | Since 5b56882, a recall could take a grant back before the next pass used it. | [The recall is postponed](allocations.md#failures). |
+| B | An order that was resent after a failover waited for an allocation twice. | The wait is halved after a takeover. Not measured alone. |
+| C | The disk's stall timer restarted with each write, so writes of 300 ms never caused a handover. | It also measures how long an entry waits for its sync. Alone: 706 ms at 20 operations/s. |
+| D | A late retry needs a disk read, which blocks its strategy. Reads of about 100 ms never reached the history thread's stall timeout. | A tick with progress cancels one blocked tick, not all. |
+| E | The ID hash added the strategy times the golden-ratio constant. The generator multiplied its counter by the same constant, so new IDs collided with other strategies' old ones, and each collision read the disk. | The strategy ID is mixed first. |
+
+The commits are 4057437 (A, B), 63d5782 (C, D) and 9c619aa (E). Afterwards 3,400 fresh `per-venue` simulator seeds and 600 others passed.
+[docs/testing.md](../docs/testing.md#separate-machines) has the wait for each fault.
+
+`bench --chaos` for 40 s on eight cores that other work shared, with all fixes. Only waits failed, all in the first 7 s of a run. Cold JVMs without spare CPU
+are the likely cause, which was not confirmed.
+
+| Layout | Requests/s | Longest wait (ms) | The generator's own longest lag (ms) |
+|---|---|---|---|
+| `shared` | 40,000 | 895 | 47 |
+| `per-account`, one seed twice | 20,000 | **3,088**; **1,190** | 597; 79 |
+| `per-venue`, one seed twice | 2,000 | **1,116**; 558 | 531; 73 |
+
+### Wrong guesses
+
+- A lagging standby showed heavy CPU steal, so its machine was replaced. The new one had up to 51%, and at most 1% after fix E: the steal came with
+  the disk reads.
+- Fix C was expected to cure every slow disk. The journal was not what blocked, since the standbys commit without the primary's disk.
+- The checker reported a rate limit exceeded by 0.6%. It had assumed that the load hosts' clocks were within 50 ms, and they were 70 ms apart. It now
+  bounds each offset from the history and uses the whole second. The same history then peaked at exactly the limit.
+
+### Remaining gaps
+
+- In `per-venue`, a one-way partition and an allocation wait add up, to 878 ms so far. This is the closest to the limit.
+- A disk whose reads take a few milliseconds blocks the history thread in too few ticks for a handover. Hundreds of late retries a second could
+  still saturate it. This was not tested.
