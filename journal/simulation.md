@@ -99,3 +99,15 @@ Five mutations first survived 2,500 seeds:
 | `any-reconciliation-permits-sending` | It needs a reconnect while a commit is slow. Added slow disks on a whole group, resets in every seed, and a fault probability for each protocol phase. |
 | No block checksum | Each batch has its own checksum too. The mutation now removes both. |
 | The engine accepts requests of an earlier logon | Deduplication keeps the order from a second trade, but the strategy gets two answers. Added `DUPLICATE_ANSWER`, which detects it. |
+
+## A report that was late, not lost
+
+Seed 21049491, one of 50,000 in the `per-venue` layout on commit 4057437, failed with `LOST_REPORT`. A whole group had lost power, and
+the same replica led again 140 ms later. One client had stopped sending on its silent connection, so it received no reset. It still counted
+as logged on and idle, and the history was checked at 1.263 s.
+
+Continuing that run showed that the client reconnects after its one-second silence timeout, and receives all three reports at 1.755 s.
+The check was early. It now waits until the current primary has accepted every running strategy's logon, and fails with `NO_PROGRESS` if
+that never happens. The probe orders are sent as early as before.
+
+The timeout was not shortened: a real gateway needs longer than one second to start, so its old connections have timed out by then.

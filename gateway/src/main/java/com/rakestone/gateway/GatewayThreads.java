@@ -69,12 +69,12 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
     }
 
     private Stream<Agent> applyTuning(StageAgent agent, Pipeline pipeline) {
-        Agent placedAgent = applyAffinity(agent, () -> pipeline.isLagging);
+        Agent pinnedAgent = applyAffinity(agent, () -> pipeline.isLagging);
         Duration spinDuration = tuning.getSpinDuration();
         return spinDuration.isZero()
-                ? Stream.of(placedAgent)
+                ? Stream.of(pinnedAgent)
                 : Stream.of(
-                        placedAgent,
+                        pinnedAgent,
                         new SpinKeepaliveAgent(
                                 () -> pipeline.areOrdersExpected(agent.stage()),
                                 SystemNanoClock.INSTANCE,

@@ -52,6 +52,10 @@ public final class StrategyNode extends Node {
         return strategyId;
     }
 
+    public boolean hasRoute(int groupId) {
+        return routes.stream().anyMatch(route -> route.groupId() == groupId);
+    }
+
     public StrategyLog getLog() {
         return log;
     }

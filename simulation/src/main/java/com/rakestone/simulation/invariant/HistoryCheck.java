@@ -22,18 +22,24 @@ import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.ExposureAmounts;
 import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.OpeningPosition;
+import com.rakestone.protocol.sbe.LogonAcceptedDecoder;
 import com.rakestone.simulation.cluster.ClusterOptions;
+import com.rakestone.simulation.cluster.GatewayNode;
+import com.rakestone.simulation.cluster.Node;
 import com.rakestone.simulation.cluster.ReplicaGroup;
 import com.rakestone.simulation.cluster.SimulatedCluster;
 import com.rakestone.simulation.cluster.StrategyLog;
 import com.rakestone.simulation.cluster.StrategyNode;
 import com.rakestone.simulation.cluster.VenueNode;
+import com.rakestone.simulation.cluster.WireFrame;
 import com.rakestone.venue.ledger.LedgerRow;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.agrona.collections.Long2LongHashMap;
 
@@ -41,7 +47,10 @@ import org.agrona.collections.Long2LongHashMap;
 public final class HistoryCheck implements Invariant {
     private static final Duration CUT_POLL_INTERVAL = Duration.ofMillis(10);
 
+    private record Logon(Node strategy, GatewayNode primary, long epoch) {}
+
     private final SimulatedCluster cluster;
+    private final Set<Logon> acceptedLogons = new HashSet<>();
     private final List<Exemption> exemptions = new ArrayList<>();
     private final List<LimitChange> limitChanges = new ArrayList<>();
     private final Long2LongHashMap reportSequencesBySession = new Long2LongHashMap(0);
@@ -99,6 +108,14 @@ public final class HistoryCheck implements Invariant {
     }
 
     @Override
+    public void onFrameSent(WireFrame frame) {
+        if (frame.hasType(WireFrame.Schema.STRATEGY, LogonAcceptedDecoder.TEMPLATE_ID)
+                && frame.source() instanceof GatewayNode primary) {
+            acceptedLogons.add(new Logon(frame.destination(), primary, primary.getPrimaryEpoch()));
+        }
+    }
+
+    @Override
     public void onEvent(StrategyNode strategy, Event event) {
         rowCount++;
     }
@@ -126,7 +143,9 @@ public final class HistoryCheck implements Invariant {
 
     /** Returns whether every report was delivered before the query, and none was made during it. */
     private boolean tryCaptureExposures() {
-        if (!cluster.isSettled() || !cluster.getGroups().stream().allMatch(this::hasJournaledEveryReport)) {
+        if (!cluster.isSettled()
+                || !cluster.getGroups().stream()
+                        .allMatch(group -> hasJournaledEveryReport(group) && hasAcceptedEveryStrategy(group))) {
             return false;
         }
         long initialRowCount = rowCount;
@@ -140,6 +159,14 @@ public final class HistoryCheck implements Invariant {
     private boolean hasJournaledEveryReport(ReplicaGroup group) {
         return group.findPrimary().orElseThrow().getEngine().getSummary().sessions().stream()
                 .allMatch(session -> session.lastReportSequence() == reportSequencesBySession.get(session.sessionId()));
+    }
+
+    /** A client on a half-open connection to an earlier primary appears idle until its silence timeout. */
+    private boolean hasAcceptedEveryStrategy(ReplicaGroup group) {
+        GatewayNode primary = group.findPrimary().orElseThrow();
+        return cluster.getStrategies().stream()
+                .filter(strategy -> strategy.isRunning() && strategy.hasRoute(group.id()))
+                .allMatch(strategy -> acceptedLogons.contains(new Logon(strategy, primary, primary.getPrimaryEpoch())));
     }
 
     private History buildHistory() {

@@ -9,6 +9,7 @@ import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.simulation.cluster.GatewayNode;
 import com.rakestone.simulation.cluster.StrategyNode;
 import java.time.Duration;
 import java.util.Comparator;
@@ -77,6 +78,26 @@ class StrategyScenarioTest extends ClusterScenario {
 
         assertThat(strategy.getTerminationReason()).isEqualTo(TerminationReason.SESSION_SUPERSEDED);
         assertArrivedOrders(order);
+    }
+
+    /** The primary leads again after a power loss, and no reset tells the strategy that its connection is gone. */
+    @Test
+    void strategyOnHalfOpenConnectionReceivesLaterEvents() {
+        startCluster("cancel_on_disconnect=true");
+        TraceRow order = sendOrder();
+        awaitEvent(order, EventType.ACCEPTED);
+
+        group.replicas().forEach(replica -> replica.setPaused(true));
+        cluster.runFor(Duration.ofMillis(200));
+        group.replicas().forEach(GatewayNode::losePower);
+        cluster.resetConnections(primary, venue);
+        group.replicas().forEach(GatewayNode::start);
+        cluster.runUntilSettled();
+        assertThat(group.findPrimary()).contains(primary);
+        assertThat(listEventTypes(order)).doesNotContain(EventType.CANCELED);
+
+        invariants.settleAndCheck();
+        assertThat(listEventTypes(order)).contains(EventType.CANCELED);
     }
 
     /** One strategy queues far more orders than the disks, at one write per millisecond, can commit. */
