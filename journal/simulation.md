@@ -111,3 +111,12 @@ The check was early. It now waits until the current primary has accepted every r
 that never happens. The probe orders are sent as early as before.
 
 The timeout was not shortened: a real gateway needs longer than one second to start, so its old connections have timed out by then.
+
+An independent review ran both versions of the check against mutations of the client, in the `per-venue` layout:
+
+| Mutation | Seeds | Old check | New check |
+|---|---|---|---|
+| None | 21049491 | `LOST_REPORT` | Passes |
+| No silence timeout | 21049491 | `LOST_REPORT` | `NO_PROGRESS` |
+| The last report is never delivered | 1 to 100 | 100 `LOST_REPORT` | 100 `LOST_REPORT` |
+| No logon after the first | 1 to 20 | 19 `NO_PROGRESS` | 19 `NO_PROGRESS` |
