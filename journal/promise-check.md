@@ -121,6 +121,8 @@ are the likely cause, which was not confirmed.
 - A lagging standby showed heavy CPU steal, so its machine was replaced. The new one had up to 51%, and at most 1% after fix E: the steal came with
   the disk reads.
 - Fix C was expected to cure every slow disk. The journal was not what blocked, since the standbys commit without the primary's disk.
+- Fix D assumed that an idle history thread runs in every tick. It runs every 2 ms, and `failure_timeout_ms = 10` makes a tick 1 ms. An idle thread
+  then counted as stalled in 2,284 of 2,999 ticks, and in none at 12, 20, 60 or 200 ms. The detector's tick now lasts at least 4 ms.
 - The checker reported a rate limit exceeded by 0.6%. It had assumed that the load hosts' clocks were within 50 ms, and they were 70 ms apart. It now
   bounds each offset from the history and uses the whole second. The same history then peaked at exactly the limit.
 

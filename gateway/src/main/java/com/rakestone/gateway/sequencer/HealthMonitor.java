@@ -43,17 +43,18 @@ final class HealthMonitor {
         idleTickCounts = new long[progressFlags.length];
         adminStallTickCount = ADMIN_STALL_TIMEOUT_NS / options.heartbeatIntervalNs();
         stuckTickCount = STUCK_TIMEOUT_MULTIPLE * options.failureTimeoutNs() / options.heartbeatIntervalNs();
-        historyStall = new StallDetector(stuckTickCount);
+        historyStall = new StallDetector(stuckTickCount, options.heartbeatIntervalNs(), clock.nanoTime());
     }
 
     void poll() {
-        if (timer.pollTick(clock.nanoTime())) {
+        long nowNs = clock.nanoTime();
+        if (timer.pollTick(nowNs)) {
             replica.setPipelineStuck(updateIdleTickCounts() > stuckTickCount);
             replica.setReachability(pipeline.reachableVenueCount, pipeline.hasResponsiveStrategy());
             if (pipeline.isLagging != replica.isLagging()) {
                 pipeline.isLagging = replica.isLagging();
             }
-            historyStall.recordTick(pipeline.historyProgress.consumeProgress());
+            historyStall.pollProgress(pipeline.historyProgress, nowNs);
             adminIdleTickCount = pipeline.adminProgress.consumeProgress() ? 0 : adminIdleTickCount + 1;
             replica.setImpaired(
                     historyStall.isStalled() || adminIdleTickCount > adminStallTickCount || storage.isDiskSpaceLow());

@@ -2,11 +2,16 @@ package com.rakestone.gateway.sequencer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rakestone.gateway.pipeline.ProgressFlag;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
 
 class StallDetectorTest {
-    private final StallDetector detector = new StallDetector(24);
+    private final ProgressFlag progress = new ProgressFlag();
+    private long timeNs;
+    private long tickIntervalNs = TimeUnit.MILLISECONDS.toNanos(10);
+    private StallDetector detector = new StallDetector(24, tickIntervalNs, timeNs);
 
     @Test
     void r10ConsecutiveSlowReadsAreOneStall() {
@@ -26,10 +31,24 @@ class StallDetectorTest {
         assertThat(countStalledTicks(1000, tick -> true)).isEqualTo(5);
     }
 
+    /** With failure_timeout_ms=10, a tick is shorter than the idle stage's blocking poll. */
+    @Test
+    void idleStageIsNoStallWithShortTickInterval() {
+        tickIntervalNs = TimeUnit.MILLISECONDS.toNanos(1);
+        detector = new StallDetector(40, tickIntervalNs, timeNs);
+
+        assertThat(countStalledTicks(1000, tick -> tick % 3 == 0)).isZero();
+        assertThat(countStalledTicks(200, tick -> false)).isPositive();
+    }
+
     private int countStalledTicks(int tickCount, IntPredicate hasProgressed) {
         int stalledCount = 0;
         for (int tick = 0; tick < tickCount; tick++) {
-            detector.recordTick(hasProgressed.test(tick));
+            if (hasProgressed.test(tick)) {
+                progress.recordProgress();
+            }
+            timeNs += tickIntervalNs;
+            detector.pollProgress(progress, timeNs);
             stalledCount += detector.isStalled() ? 1 : 0;
         }
         return stalledCount;
