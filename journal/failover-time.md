@@ -5,10 +5,10 @@
 At 200,000 requests/s, the longest wait should be 50 ms after a crash, 135 ms after a freeze or partition, 200 ms from a
 freeze with 60,000 requests in doubt, and 20 ms for a handover. Single runs with a failure timeout of 100 ms had given:
 `PAUSE` 153, `PARTITION` 142, `ISOLATE_FROM_VENUE` 361, `STALL_THEN_PAUSE` 529, `TRANSFER_PRIMARY` 24 and `KILL` 69 ms.
-The timeout is now 75 ms. The goal was a distribution, and 500 takeovers without a violation.
+The timeout was then cut to 75 ms. The goal was a distribution, and 500 takeovers without a violation.
 
 Of 1,300 takeovers, 1,145 were in runs without a violation. **One run broke the one-second limit**, and its cause is not proven.
-The sections below cover the first 620, and the last section the other 680.
+The sections below cover the first 620, and "A second series" the other 680. The last section has the current figures.
 
 ## Runs
 
@@ -141,3 +141,18 @@ Rejected without a measurement: a helper process or a thread with its own descri
 freed. Both need native code in the JVM's process. A failure timeout of 25 ms would hide the delay, but a young collection takes 27 to 43 ms.
 
 The failure timeout went from 75 to 60 ms. [flood-control.md](flood-control.md) covers the order in which the backlog is admitted.
+
+## A third series
+
+Commit e1d0d29, on 24 cores of a shared machine. [performance.md](../docs/performance.md#failover) has the distribution.
+
+| Seed | Actions | Seconds | Takeovers | Fenced messages | Longest wait, ms | Violations |
+|---|---|---|---|---|---|---|
+| 201 | `PAUSE`, `TRANSFER_PRIMARY` and `PARTITION` three times each, and `STALL_THEN_PAUSE` | 480 | 499 | 2,802,668 | 513 | 0 |
+| 202 | `KILL` five times, and `TERMINATE` | 180 | 34 | 0 | 856 | 0 |
+
+After a kill, detection took 19 to 35 ms, and the election, the epoch start and the reconciliation together typically 6 to 10 ms.
+
+The new warning for slow writes explained the one long wait. The takeover had taken 56 ms. From 2.7 s later, for two seconds, all three
+replicas logged simultaneous writes of 58 to 228 ms. The killed replica was catching up then, but none of the other 42 restarts had a slow
+write. Why the shared disk stalled is not known.

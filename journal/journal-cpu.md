@@ -42,3 +42,27 @@ The peer and the floor have the same placement as `--sync-cpu`, so the compariso
 
 A block trace shows a write of 52 to 73 µs and a flush of 42 to 57 µs at p50, one operation at a time. Three replicas keep the disk
 80 to 90% busy. About one journal write in eight also writes its inode, probably for the modification time.
+
+To measure that, an experiment wrote without `O_DSYNC` and then synced another, clean file, which flushes the device but writes no inode.
+It alternated with the default every 268 ms within one run of 20 s. Latency to the venue, in µs:
+
+| Write | p50 | p90 | p99 |
+|---|---|---|---|
+| `O_DSYNC` | 473 | 725 | 1,537 |
+| A flush through another file | 450 | 659 | 1,402 |
+
+It was rejected: no interface guarantees that syncing one file makes another durable. The `lazytime` mount option may gain the same, and was not measured.
+
+## In the cluster
+
+Commit 8d8ef9b at 200,000 requests/s on an idle machine, alternately. p50 / p99 in µs:
+
+| System | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Gateway | 501 / 947 | 536 / 1,058 | 474 / 926 |
+| Gateway, `journal_affinity=off` | 714 / 2,114 | 724 / 2,573 | 689 / 2,341 |
+| Aeron Cluster | 803 / 1,380 | 806 / 1,162 | 778 / 1,177 |
+| Aeron Cluster, `--sync-cpu` | 932 / 2,640 | 825 / 2,136 | 748 / 1,924 |
+
+With 60 strategy processes, p99 is 7.9 to 12.1 ms. The guess that they displace the pinned thread was wrong: unpinned, on another machine,
+it was 12.2 to 18.7 ms.

@@ -61,3 +61,27 @@ machine. Neither snapshots nor archiving explain it.
 | The floor | 589 | 1,336 |
 | `threads=split`, two generator threads | 1,533 | 5,251 |
 | `spin=off`, two generator threads | 1,051 | 2,883 |
+
+[journal-cpu.md](journal-cpu.md) found the cause.
+
+## After the journal thread was pinned
+
+Runs of 8 s on an idle machine, alternately. p50 / p99 in µs:
+
+| Variant | Run 1 | Run 2 | Run 3 | Generator's lag, p99 |
+|---|---|---|---|---|
+| Default | 481 / 911 | 441 / 862 | 412 / 797 | 47 to 55 |
+| No snapshots or archives | 485 / 928 | 463 / 836 | 427 / 707 | 45 to 54 |
+| Ten generator threads, which turns their spinning off | 612 / 1,781 | 534 / 1,648 | 557 / 1,536 | 858 to 1,063 |
+
+So neither background I/O nor the default generator explains the distance to the floor.
+
+**Wrong guess:** that a batch's oldest orders, which make the tail, would gain if the engine wrote to the venues after fewer entries. Four
+limits alternated every 67 ms within one run of 20 s on a shared machine. The additional socket writes cost more than they saved.
+
+| Entries before the first write | p50 | p90 | p99 |
+|---|---|---|---|
+| 256 (kept) | 449 | 668 | 1,284 |
+| 96 | 456 | 680 | 1,400 |
+| 48 | 465 | 701 | 1,551 |
+| 24 | 474 | 727 | 1,656 |

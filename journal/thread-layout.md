@@ -46,3 +46,17 @@ Alternating runs at 200,000 requests/s on a shared machine, longest wait in ms:
 | Suspended after slow yields | 1,973 | 815 | 788 |
 
 The host is simply short of cores: the strategies use ten, besides their compilers.
+
+## Spinning while a strategy is connected
+
+Threads used to block 200 ms after their last work. After an idle start, the first 100 ms of orders then waited 2 to 9 ms. Alternating
+runs of 2 s at 200,000 requests/s on an idle machine, p50 / p99 in µs:
+
+| Spin | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| For 200 ms after work | 643 / 3,968 | 542 / 2,878 | 637 / 2,024 |
+| Always | 568 / 978 | 490 / 897 | 451 / 891 |
+
+`SpinKeepaliveAgent` keeps the threads spinning while a strategy is connected, and `bench` sets the venues' `idle_spin`. The two were not
+measured apart. The first second's p99 fell from 3.4–4.0 ms to 0.9–1.0 ms. The cost is that a primary with a connected strategy uses 4.4
+cores at any rate.

@@ -119,3 +119,10 @@ order; a capture still allocates about 1 MiB per snapshot.
 The profile is flat: prefetching takes about 18%, and no other method over 4% by itself. Even default trap limits, no bounds
 checks and a separate event thread together would leave about 400 ns per entry here. The target needs a faster core or more than one
 engine thread, which the `per-account` layout provides.
+
+After that work, a saturated cluster achieved 629,000 to 752,000 requests/s on an idle machine, far less than the replay's gain suggested.
+In a profile on a shared machine, the engine thread's working time was 58% applying, 17% prefetching, 18% encoding and writing venue
+requests, and 5% reading reports.
+
+At 550,000/s the rate holds, but p99 is 59 to 1,330 ms while p50 stays near 1 ms. A suspect, not tested, is the
+[in-flight limit](flood-control.md): at its minimum of 128 and a 2 ms round trip, the busiest strategy gets half of the 115,000/s that it sends.
