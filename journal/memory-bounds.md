@@ -40,3 +40,15 @@ snapshot installation replaces the event store's 145 MiB; the next collection we
   the p99.
 - There is no background scan for damage. Segments are read by the archiver soon after they are sealed, event pages are
   verified at every read and while they are sent to a peer, and a scan would compete with the journal for the disk.
+
+## The ten-times runs
+
+Both had 360 million requests in 1,800 s, on 24 cores of a shared machine, and no takeover.
+
+| Commit | Anonymous MiB, first to last tenth | Longest wait | Violations |
+|---|---|---|---|
+| aa7c661 | 1,650 to 1,686 | About 6 s, once; otherwise 179 ms | 1,053,290, all `WAIT` |
+| 7d646b5 | 1,600 to 1,666 | 106 ms | 0 |
+
+The stall began 199 s into the first run, while the host withheld 4.4 to 6.7 cores. The venues' ledgers and the generator's spool shared the
+gateways' disk. Its cause is not proven, and the second run does not cancel it. Gateways have logged slow journal writes since.
