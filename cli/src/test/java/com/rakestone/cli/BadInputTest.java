@@ -16,6 +16,7 @@ import com.rakestone.protocol.sbe.RefusalReason;
 import com.rakestone.protocol.sbe.Role;
 import com.rakestone.storage.ReplicaIdentity;
 import com.rakestone.storage.metadata.Witness;
+import com.rakestone.supervisor.ChildProcess;
 import com.rakestone.supervisor.LocalNode;
 import com.rakestone.supervisor.LoopbackPorts;
 import com.rakestone.transport.BufferSizes;
@@ -76,11 +77,20 @@ class BadInputTest extends ClusterTestBase {
     @ParameterizedTest
     @CsvSource({"239, 3", "1, 16777215", "2, 3"})
     void everyPortClosesAuthenticatedConnectionWithInvalidFrame(int type, int bodyLength) {
-        getPrincipalsByAddress()
-                .forEach((address, principal) -> assertThat(
-                                sendAuthenticatedFrame(address, principal, createFrame(type, bodyLength)))
+        ChildProcess lastReplica = cluster.getGateway(1, 2).getChild();
+        getPrincipalsByAddress().forEach((address, principal) -> {
+            if (principal.role() == Role.REPLICA) {
+                // The test uses replica 2's identity. A reconnect by that replica would replace this connection.
+                lastReplica.pause();
+            }
+            try {
+                assertThat(sendAuthenticatedFrame(address, principal, createFrame(type, bodyLength)))
                         .as("refusal of %s", principal)
-                        .isEqualTo(RefusalReason.MALFORMED_FRAME));
+                        .isEqualTo(RefusalReason.MALFORMED_FRAME);
+            } finally {
+                lastReplica.resume();
+            }
+        });
     }
 
     @Test
