@@ -63,6 +63,26 @@ change, one rebuild had raised p99 by a factor of 2.11.
 With random IDs and the slower engine, orders once waited 70 to 90 ms for several seconds, during both a restart and a rebuild.
 Two later runs did not repeat it, and the cause was not found.
 
+## A cursor that never reached the tail
+
+In a replication test with a 16 KiB tail, a restarted standby under continuous load stayed one tail behind. A cursor asked the
+prefetcher only for the batches below the tail. Each append evicts about one batch, so if one happened between the request and the
+cursor's next poll, the cursor was below the tail again and could ask only for the evicted batches. It reached the tail only if a
+whole read overlapped no append.
+
+Nothing in this depends on the tail's length. The restarts above did finish, probably because real reads and appends are irregular;
+how long they waited at the 64 MiB tail was not measured.
+
+| Limit of a prefetch | A cursor's lag after 100 cycles with one append each (`JournalTest`) | The standby's lag after 2,000 steps (`CatchUpTest`) |
+|---|---|---|
+| The index before the tail | 72 entries | 65 entries |
+| **The synced index** | 0 | 2 or 3, like a standby that never stopped |
+
+The new limit needs no new invariant: any synced batch could already be evicted, and then requested, at any moment. Its cost is at most
+one prefetch ring of batches that the cursor then reads from memory instead.
+
+**Wrong guess:** that both standbys would have the same applied index in every step. Each varies between 2 and 3 entries behind.
+
 ## Not changed
 
 - **Pre-touching the heap** took 0.3 to 0.9 s. Without it, one thread would touch the tables' 719 MiB anyway.

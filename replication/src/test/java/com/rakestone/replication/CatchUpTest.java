@@ -8,6 +8,20 @@ import org.junit.jupiter.api.Test;
 
 class CatchUpTest extends GroupFixture {
     @Test
+    void restartedStandbyCatchesUpUnderContinuousLoad() {
+        standbyB.kill();
+        group.runWithLoad(1_000);
+        standbyB.start();
+
+        group.runWithLoad(2_000);
+
+        long lastIndex = primary.replica.getLastIndex();
+        assertThat(standbyB.replica.getLastIndex()).isEqualTo(lastIndex);
+        // A standby that never stopped also learns of a commit two or three steps after the append.
+        assertThat(lastIndex - standbyB.getStatus().appliedIndex()).isBetween(2L, 3L);
+    }
+
+    @Test
     void wipedReplicaCopiesSnapshotFromOtherStandbyAndCanLead() {
         startSnapshotTransfer();
         assertThat(standbyB.getStatus().detail()).contains("snapshot from replica 1");

@@ -51,7 +51,8 @@ public final class JournalCursor {
         } else {
             // Read first: the batches before the damage are then certain to be visible.
             JournalDamage damage = channel.getDamage();
-            if (!channel.pollBatch(nextIndex, tail.getFirstIndex() - 1, batch)) {
+            // The limit overlaps the tail, whose start may advance during every read.
+            if (!channel.pollBatch(nextIndex, tail.getSyncedIndex(), batch)) {
                 return damage == null ? CursorStatus.LOADING : journal.reportDamage(nextIndex, damage);
             }
         }

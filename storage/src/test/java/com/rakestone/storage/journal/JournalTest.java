@@ -113,6 +113,25 @@ class JournalTest {
     }
 
     @Test
+    void cursorReachesTheTailAlthoughEveryPrefetchOverlapsAnAppend() {
+        List<TestBatch> expectedBatches = fixture.appendSynced(1, 100);
+        List<TestBatch> batches = new ArrayList<>();
+        JournalCursor cursor = journal.openCursor();
+        cursor.seek(1);
+
+        for (int cycle = 0; cycle < 100; cycle++) {
+            expectedBatches.add(fixture.append(1));
+            for (; cursor.poll() == CursorStatus.READY; cursor.advance()) {
+                batches.add(TestBatch.decode(cursor.getBatch()));
+            }
+            fixture.runWriter();
+            fixture.runBackground();
+        }
+
+        assertThat(batches).isEqualTo(expectedBatches);
+    }
+
+    @Test
     void outstandingTimeGrowsOnlyWhileTheWriterMakesNoProgress() {
         assertThat(journal.getWriteOutstandingNs(50)).isZero();
         fixture.append(1);
