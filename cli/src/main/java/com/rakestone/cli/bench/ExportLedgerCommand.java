@@ -2,9 +2,12 @@ package com.rakestone.cli.bench;
 
 import com.rakestone.checker.csv.HistoryDirectory;
 import com.rakestone.checker.history.LedgerSource;
+import com.rakestone.checker.history.RowSource;
+import com.rakestone.checker.history.VenueRow;
 import com.rakestone.cli.ConfigurationOption;
 import com.rakestone.cli.Converters;
 import com.rakestone.cli.ExitCodes;
+import com.rakestone.cli.OutputFiles;
 import com.rakestone.cli.Report;
 import com.rakestone.cli.ReportingCommand;
 import com.rakestone.config.VenueConfiguration;
@@ -47,12 +50,13 @@ public final class ExportLedgerCommand extends ReportingCommand {
                         .distinct()
                         .map(configuration.get()::getVenue)
                         .toList();
-        // This also makes a missing ledger fail before an existing file is overwritten.
-        int latestDay = LedgerSource.findLatestDay(venues);
-        int exportedDay = tradingDay == null ? latestDay : tradingDay;
+        int exportedDay = tradingDay == null ? LedgerSource.findLatestDay(venues) : tradingDay;
+        List<RowSource<VenueRow>> ledgers = LedgerSource.openAll(venues, exportedDay);
+        // A missing ledger fails here, before the directory is created.
+        ledgers.forEach(ledger -> ledger.openReader().close());
         Path file = outputDirectory.resolve(HistoryDirectory.VENUE_FILE_NAME);
         FileTrees.createDirectories(outputDirectory);
-        HistoryDirectory.writeLedgers(file, LedgerSource.openAll(venues, exportedDay));
+        OutputFiles.replaceFile(file, partialFile -> HistoryDirectory.writeLedgers(partialFile, ledgers));
         report.addValue("trading_day", exportedDay);
         report.addValue("file", file.toString());
         return ExitCodes.DONE;

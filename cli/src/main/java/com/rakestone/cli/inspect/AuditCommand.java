@@ -5,16 +5,10 @@ import com.rakestone.audit.replay.ReplayOptions;
 import com.rakestone.audit.trail.TrailExport;
 import com.rakestone.bench.support.Cleanup;
 import com.rakestone.cli.ExitCodes;
+import com.rakestone.cli.OutputFiles;
 import com.rakestone.cli.Report;
-import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.csv.CsvWriter;
-import com.rakestone.supervisor.FileTrees;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -39,20 +33,12 @@ public final class AuditCommand {
 
         @Override
         int runReplay(ReplayOptions options, Cleanup cleanup, Report report) {
-            if (Files.exists(outputFile) && !Files.isRegularFile(outputFile, LinkOption.NOFOLLOW_LINKS)) {
-                throw new InvalidInputException("--output " + outputFile + " exists and is not a regular file");
-            }
             List<GroupJournal> journals = data.openJournals();
-            Path partialFile = cleanup.acquire(
-                    () -> Path.of(outputFile + "." + ProcessHandle.current().pid() + ".tmp"), FileTrees::delete);
-            try (CsvWriter csv = CsvWriter.create(partialFile, TrailExport.COLUMNS)) {
-                report.addValue("rows", TrailExport.writeRows(journals, options, strategyId, csv));
-            }
-            try {
-                Files.move(partialFile, outputFile, StandardCopyOption.ATOMIC_MOVE);
-            } catch (IOException cause) {
-                throw new UncheckedIOException("cannot write " + outputFile, cause);
-            }
+            OutputFiles.replaceFile(outputFile, partialFile -> {
+                try (CsvWriter csv = CsvWriter.create(partialFile, TrailExport.COLUMNS)) {
+                    report.addValue("rows", TrailExport.writeRows(journals, options, strategyId, csv));
+                }
+            });
             report.addValue("file", outputFile.toString());
             addJournalTable(report, journals);
             return ExitCodes.DONE;

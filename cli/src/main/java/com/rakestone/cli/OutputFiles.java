@@ -1,0 +1,32 @@
+package com.rakestone.cli;
+
+import com.rakestone.bench.support.Cleanup;
+import com.rakestone.config.InvalidInputException;
+import com.rakestone.supervisor.FileTrees;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.function.Consumer;
+
+/** Writes the files of export commands. */
+public final class OutputFiles {
+    private OutputFiles() {}
+
+    /** Passes a temporary path to {@code writer}, and renames it to {@code file} only if {@code writer} succeeds. */
+    public static void replaceFile(Path file, Consumer<Path> writer) {
+        if (Files.exists(file) && !Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
+            throw new InvalidInputException("--output " + file + " exists and is not a regular file");
+        }
+        try (Cleanup cleanup = new Cleanup()) {
+            Path partialFile = cleanup.acquire(
+                    () -> Path.of(file + "." + ProcessHandle.current().pid() + ".tmp"), FileTrees::delete);
+            writer.accept(partialFile);
+            Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException cause) {
+            throw new UncheckedIOException("cannot write " + file, cause);
+        }
+    }
+}
