@@ -2,11 +2,11 @@ package com.rakestone.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rakestone.audit.replay.ReplayOptions;
 import com.rakestone.audit.trail.LimitUsage;
 import com.rakestone.audit.trail.OrderHistory;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.protocol.TradingDays;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -105,6 +105,6 @@ class OrderHistoryTest {
 
     private List<OrderHistory> findHistories(long clientOrderId) {
         return OrderHistory.findAll(
-                journal.writeJournal(), JournalScript.createOptions(ReplayOptions.ALL_DAYS, null), 1, clientOrderId);
+                journal.writeJournal(), JournalScript.createOptions(TradingDays.ALL, null), 1, clientOrderId);
     }
 }

@@ -7,7 +7,7 @@ import com.rakestone.audit.reconcile.Break.Kind;
 import com.rakestone.audit.reconcile.LedgerFile;
 import com.rakestone.audit.reconcile.Reconciliation;
 import com.rakestone.audit.reconcile.SessionSummary;
-import com.rakestone.audit.replay.ReplayOptions;
+import com.rakestone.protocol.TradingDays;
 import com.rakestone.venue.ledger.LedgerField;
 import com.rakestone.venue.ledger.LedgerRow;
 import java.nio.file.Path;
@@ -44,7 +44,7 @@ class ReconciliationTest {
         venue.skipRequests(2);
         venue.submitAcceptedOrder(6, 1);
         journal.addNewOrder(7, 1);
-        Reconciliation result = reconcileDay(ReplayOptions.ALL_DAYS);
+        Reconciliation result = reconcileDay(TradingDays.ALL);
         assertThat(result.getBreaks()).isEmpty();
         assertThat(result.getSessions()).containsExactly(new SessionSummary(1, 1, "ALPHA", 4, 5, 1, 1));
     }
@@ -70,7 +70,7 @@ class ReconciliationTest {
     @Test
     void mismatchNamesTheFieldAndBothValues() {
         venue.rows.get(FILL_ROW).setField(LedgerField.PRICE, 205_000);
-        assertThat(reconcileDay(ReplayOptions.ALL_DAYS).getBreaks())
+        assertThat(reconcileDay(TradingDays.ALL).getBreaks())
                 .extracting(Break::detail)
                 .containsExactly("session 1 report 2 (FILLED): price is 20 in the journal and 20.5 at the venue");
     }
@@ -108,7 +108,7 @@ class ReconciliationTest {
         long settledLength = venue.writeLedger(directory.resolve("earlier")).length();
         venue.addUnreportedFill(1, 1);
         LedgerFile ledger = new LedgerFile("ALPHA", venue.writeLedger(directory).path(), settledLength);
-        assertThat(reconcileLedger(ledger, ReplayOptions.ALL_DAYS).getBreaks()).isEmpty();
+        assertThat(reconcileLedger(ledger, TradingDays.ALL).getBreaks()).isEmpty();
     }
 
     @Test
@@ -126,13 +126,13 @@ class ReconciliationTest {
     @Test
     void breaksBeyondTheListAreCounted() {
         IntStream.range(0, 1500).forEach(index -> venue.addUnreportedFill(1, 1));
-        Reconciliation result = reconcileDay(ReplayOptions.ALL_DAYS);
+        Reconciliation result = reconcileDay(TradingDays.ALL);
         assertThat(result.getBreakCount()).isEqualTo(1500);
         assertThat(result.getBreaks()).hasSize(Reconciliation.MAX_LISTED_BREAKS);
     }
 
     private void assertBreaks(Kind... expected) {
-        assertThat(reconcileDay(ReplayOptions.ALL_DAYS).getBreaks())
+        assertThat(reconcileDay(TradingDays.ALL).getBreaks())
                 .extracting(Break::kind)
                 .containsExactly(expected);
     }

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.rakestone.audit.replay.GroupJournal;
-import com.rakestone.audit.replay.ReplayOptions;
 import com.rakestone.audit.replay.ReplicaJournal;
 import com.rakestone.audit.trail.TrailExport;
 import com.rakestone.config.csv.CsvWriter;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.protocol.TradingDays;
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.memory.MemoryDisk;
 import java.io.StringWriter;
@@ -36,7 +36,7 @@ class TrailExportTest {
     @Test
     void operatorTextStaysText() {
         journal.addCommand(new Command.Halt(HaltTarget.FIRM), "=SUM(1,\"2\")\n@x");
-        assertThat(exportDay(journal.writeJournal(), ReplayOptions.ALL_DAYS))
+        assertThat(exportDay(journal.writeJournal(), TradingDays.ALL))
                 .contains(",\"'=SUM(1,\"\"2\"\")\n@x\",,,,risk-desk,\"FIRM: APPLIED")
                 .contains("max_gross_notional from unset to 1000");
     }
@@ -111,7 +111,7 @@ class TrailExportTest {
     }
 
     private String exportReplicas(ReplicaJournal... replicas) {
-        return exportDay(List.of(new GroupJournal(1, List.of(replicas))), ReplayOptions.ALL_DAYS);
+        return exportDay(List.of(new GroupJournal(1, List.of(replicas))), TradingDays.ALL);
     }
 
     private String exportDay(List<GroupJournal> journals, int tradingDay) {

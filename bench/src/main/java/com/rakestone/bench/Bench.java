@@ -20,6 +20,7 @@ import com.rakestone.bench.support.Ranges;
 import com.rakestone.bench.workload.Workload;
 import com.rakestone.checker.history.LedgerSource;
 import com.rakestone.checker.history.RunMetadata;
+import com.rakestone.protocol.TradingDays;
 import com.rakestone.supervisor.FileTrees;
 import com.rakestone.supervisor.ReferenceData;
 import java.nio.file.Files;
@@ -119,7 +120,7 @@ public final class Bench {
         output.accept("Checking the history");
         return files.writeResults(
                 files.createHistory(
-                        LedgerSource.openAll(cluster.getConfiguration().venues(), LedgerSource.ALL_DAYS), metadata, 0),
+                        LedgerSource.openAll(cluster.getConfiguration().venues(), TradingDays.ALL), metadata, 0),
                 generator,
                 Optional.of(new ClusterObservations(
                         cluster.getConfiguration(), metadata, faults, periods, resources, failures)));

@@ -1,6 +1,7 @@
 package com.rakestone.cli;
 
 import com.rakestone.protocol.Prices;
+import com.rakestone.protocol.TradingDays;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.format.DateTimeFormatter;
@@ -35,12 +36,8 @@ public final class Converters {
     public static final class TradingDay implements ITypeConverter<Integer> {
         @Override
         public Integer convert(String text) {
-            return toTradingDay(parseDate(text));
+            return TradingDays.fromDate(parseDate(text));
         }
-    }
-
-    public static int toTradingDay(LocalDate date) {
-        return Integer.parseInt(date.format(DateTimeFormatter.BASIC_ISO_DATE));
     }
 
     static void registerAll(CommandLine commandLine) {

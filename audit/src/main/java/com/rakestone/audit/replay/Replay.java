@@ -7,6 +7,7 @@ import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.eventstore.EventStore;
 import com.rakestone.eventstore.EventStoreContext;
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.TradingDays;
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.journal.Batch;
 import org.agrona.DirectBuffer;
@@ -50,7 +51,7 @@ public final class Replay implements AutoCloseable {
 
     /** Replays to the end of the selected day, or of the journal. */
     public void run(ReplayListener listener) {
-        if (checkpoints != null && options.tradingDay() != ReplayOptions.ALL_DAYS) {
+        if (checkpoints != null && options.tradingDay() != TradingDays.ALL) {
             checkpoints.loadLatest(engine, options.tradingDay());
         }
         index = engine.getAppliedIndex();
@@ -89,11 +90,11 @@ public final class Replay implements AutoCloseable {
     }
 
     public boolean isDaySelected(int day) {
-        return options.tradingDay() == ReplayOptions.ALL_DAYS || options.tradingDay() == day;
+        return options.tradingDay() == TradingDays.ALL || options.tradingDay() == day;
     }
 
     public boolean isPastSelectedDay() {
-        return options.tradingDay() != ReplayOptions.ALL_DAYS && tradingDay > options.tradingDay();
+        return options.tradingDay() != TradingDays.ALL && tradingDay > options.tradingDay();
     }
 
     @Override

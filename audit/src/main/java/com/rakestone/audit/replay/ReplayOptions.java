@@ -1,13 +1,14 @@
 package com.rakestone.audit.replay;
 
 import com.rakestone.eventstore.EventStoreOptions;
+import com.rakestone.protocol.TradingDays;
 import com.rakestone.storage.disk.Disk;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a replay covers and where it may write.
  *
- * @param tradingDay the only day that the listener receives, or {@link #ALL_DAYS}
+ * @param tradingDay the only day that the listener receives, or {@link TradingDays#ALL}
  * @param scratchDisk an empty directory for the event history of the replayed engine
  * @param checkpointDisk where the state at each day's start is saved and looked up, or null
  */
@@ -17,8 +18,6 @@ public record ReplayOptions(
         @Nullable Disk checkpointDisk,
         EventStoreOptions eventStore,
         ProgressListener progress) {
-    public static final int ALL_DAYS = 0;
-
     @FunctionalInterface
     public interface ProgressListener {
         void onProgress(GroupJournal journal, long index);

@@ -2,6 +2,7 @@ package com.rakestone.checker.history;
 
 import com.rakestone.config.VenueConfiguration;
 import com.rakestone.protocol.NameTable;
+import com.rakestone.protocol.TradingDays;
 import com.rakestone.venue.ledger.LedgerReader;
 import com.rakestone.venue.ledger.LedgerRow;
 import com.rakestone.venue.ledger.LedgerRowType;
@@ -15,8 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a simulated venue's ledger as the rows of venue.csv: every session row, and the others of {@code tradingDay}. */
 public record LedgerSource(Supplier<LedgerReader> ledgerOpener, int tradingDay) implements RowSource<VenueRow> {
-    public static final int ALL_DAYS = 0;
-
     /** The ledger's end-of-day rows have no counterpart in a history. */
     private static final Map<LedgerRowType, VenueRowType> ROW_TYPES = Stream.of(VenueRowType.values())
             .collect(Collectors.toMap(type -> LedgerRowType.valueOf(type.name()), type -> type));
@@ -27,9 +26,9 @@ public record LedgerSource(Supplier<LedgerReader> ledgerOpener, int tradingDay) 
                 .toList();
     }
 
-    /** Returns the latest trading day of any arrival, or {@link #ALL_DAYS} if there is none. */
+    /** Returns the latest trading day of any arrival, or {@link TradingDays#ALL} if there is none. */
     public static int findLatestDay(List<VenueConfiguration> venues) {
-        int latestDay = ALL_DAYS;
+        int latestDay = TradingDays.ALL;
         for (VenueConfiguration venue : venues) {
             try (LedgerReader ledger = openLedger(venue)) {
                 for (LedgerRow row = ledger.readRow(); row != null; row = ledger.readRow()) {
@@ -53,7 +52,7 @@ public record LedgerSource(Supplier<LedgerReader> ledgerOpener, int tradingDay) 
 
     private boolean isSelected(LedgerRow row) {
         boolean isSessionRow = !row.getType().isArrival() && !row.getType().isReport();
-        return tradingDay == ALL_DAYS || isSessionRow || row.getTradingDay() == tradingDay;
+        return tradingDay == TradingDays.ALL || isSessionRow || row.getTradingDay() == tradingDay;
     }
 
     private final class Converter implements RowReader<VenueRow> {

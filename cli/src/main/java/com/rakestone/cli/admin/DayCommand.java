@@ -1,17 +1,16 @@
 package com.rakestone.cli.admin;
 
 import com.rakestone.admin.status.ClusterStatus;
-import com.rakestone.cli.Converters;
 import com.rakestone.cli.ExitCodes;
 import com.rakestone.cli.Report;
 import com.rakestone.config.AdminRole;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.protocol.TradingDays;
 import com.rakestone.supervisor.Polling;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
 import java.util.Comparator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -67,16 +66,13 @@ public final class DayCommand {
         protected int runRequests(AdminSession session, Report report) {
             LocalDate day = date == null ? findNextDay(session.getStatus()) : date;
             report.addValue("trading_day", day);
-            return executeAndReport(
-                    session, HaltTarget.FIRM, new Command.OpenDay(Converters.toTradingDay(day)), report);
+            return executeAndReport(session, HaltTarget.FIRM, new Command.OpenDay(TradingDays.fromDate(day)), report);
         }
 
         private static LocalDate findNextDay(ClusterStatus status) {
             Stream<LocalDate> nextDays = status.streamPrimaryEngines()
                     .filter(engine -> engine.dayState() == EngineSummary.DayState.CLOSED && engine.tradingDay() != 0)
-                    .map(engine -> LocalDate.parse(
-                                    Integer.toString(engine.tradingDay()), DateTimeFormatter.BASIC_ISO_DATE)
-                            .plusDays(1));
+                    .map(engine -> TradingDays.toDate(engine.tradingDay()).plusDays(1));
             return Stream.concat(nextDays, Stream.of(LocalDate.now(ZoneOffset.UTC)))
                     .max(Comparator.naturalOrder())
                     .orElseThrow();

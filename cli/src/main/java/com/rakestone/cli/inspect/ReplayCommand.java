@@ -8,6 +8,7 @@ import com.rakestone.cli.Report;
 import com.rakestone.cli.ReportingCommand;
 import com.rakestone.cli.Table;
 import com.rakestone.eventstore.EventStoreOptions;
+import com.rakestone.protocol.TradingDays;
 import com.rakestone.storage.disk.FileSystemDisk;
 import com.rakestone.supervisor.FileTrees;
 import java.io.IOException;
@@ -33,7 +34,7 @@ abstract class ReplayCommand extends ReportingCommand {
             paramLabel = "YYYYMMDD",
             converter = Converters.TradingDay.class,
             description = "Only this trading day (default: all).")
-    int tradingDay = ReplayOptions.ALL_DAYS;
+    int tradingDay = TradingDays.ALL;
 
     @Option(
             names = "--checkpoint-dir",

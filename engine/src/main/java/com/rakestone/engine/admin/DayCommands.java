@@ -9,9 +9,9 @@ import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.strategy.LogonHandler;
 import com.rakestone.engine.table.SlotTable;
+import com.rakestone.protocol.TradingDays;
 import com.rakestone.protocol.sbe.LogoutReason;
 import java.time.DateTimeException;
-import java.time.format.DateTimeFormatter;
 
 /** Closes and opens trading days. */
 final class DayCommands {
@@ -91,7 +91,7 @@ final class DayCommands {
 
     private static void validateDate(int tradingDay) {
         try {
-            DateTimeFormatter.BASIC_ISO_DATE.parse(Integer.toString(tradingDay));
+            TradingDays.toDate(tradingDay);
         } catch (DateTimeException cause) {
             throw new CommandRefusal("tradingDay " + tradingDay + " is not a date in the form YYYYMMDD");
         }

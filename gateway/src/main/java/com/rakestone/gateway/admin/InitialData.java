@@ -3,12 +3,12 @@ package com.rakestone.gateway.admin;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.LimitsFile;
 import com.rakestone.config.SymbolsFile;
+import com.rakestone.protocol.TradingDays;
 import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
 import java.util.List;
 import org.agrona.concurrent.EpochNanoClock;
 
@@ -20,6 +20,6 @@ public record InitialData(List<SymbolDefinition> symbols, LimitTable limits, int
         return new InitialData(
                 SymbolsFile.read(configuration.symbolsFile()),
                 LimitsFile.read(configuration.limitsFile()),
-                Integer.parseInt(DateTimeFormatter.BASIC_ISO_DATE.format(date)));
+                TradingDays.fromDate(date));
     }
 }

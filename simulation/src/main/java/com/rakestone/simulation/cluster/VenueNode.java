@@ -4,6 +4,7 @@ import com.rakestone.checker.history.LedgerSource;
 import com.rakestone.checker.history.RowSource;
 import com.rakestone.checker.history.VenueRow;
 import com.rakestone.config.VenueConfiguration;
+import com.rakestone.protocol.TradingDays;
 import com.rakestone.storage.memory.MemoryDisk;
 import com.rakestone.storage.memory.SimulatedCrashException;
 import com.rakestone.venue.VenueAgent;
@@ -47,7 +48,7 @@ public final class VenueNode extends Node {
 
     /** Returns the ledger in the form that the history checker reads. */
     public RowSource<VenueRow> getLedger() {
-        return new LedgerSource(() -> LedgerReader.open(disk), LedgerSource.ALL_DAYS);
+        return new LedgerSource(() -> LedgerReader.open(disk), TradingDays.ALL);
     }
 
     /** Crashes the process at its next ledger write, after it has read requests and before it has recorded them. */
