@@ -81,7 +81,7 @@ final class EntryDispatcher implements RequestProcessor {
         int type = Frame.getType(bytes, frameOffset);
         boolean isDispatched = Frame.getBodyLength(bytes, frameOffset) == decoders.getBlockLength(type)
                 && !group.isSet(GroupTable.HAS_SHARED_ACCOUNTS)
-                && tryDispatchOrderEntry(type, bytes, frameOffset + Frame.HEADER_LENGTH);
+                && tryDispatchOrderEntry(type, bytes, frameOffset + Frame.HEADER_LENGTH, false);
         if (isDispatched) {
             timers.fireDueTimers();
         }
@@ -94,7 +94,7 @@ final class EntryDispatcher implements RequestProcessor {
         } else if (group.isSet(GroupTable.HAS_SHARED_ACCOUNTS)) {
             dispatchWithAllocations(buffer, frameOffset);
         } else {
-            dispatchValidEntry(buffer, frameOffset);
+            applyValidEntry(buffer, frameOffset, false);
         }
         timers.fireDueTimers();
     }
@@ -105,15 +105,11 @@ final class EntryDispatcher implements RequestProcessor {
     }
 
     @Override
-    public void applyRequest(DirectBuffer buffer, int frameOffset) {
-        dispatchValidEntry(buffer, frameOffset);
-    }
-
-    @Override
-    public void applyDeferredRequest(DirectBuffer buffer, int frameOffset) {
-        requests.setIdKnownUnused(true);
-        dispatchValidEntry(buffer, frameOffset);
-        requests.setIdKnownUnused(false);
+    public void applyValidEntry(DirectBuffer buffer, int frameOffset, boolean isIdKnownUnused) {
+        body.putBytes(0, buffer, frameOffset + Frame.HEADER_LENGTH, Frame.getBodyLength(buffer, frameOffset));
+        if (!tryDispatchOrderEntry(Frame.getType(buffer, frameOffset), body.byteArray(), 0, isIdKnownUnused)) {
+            dispatchOtherEntry(buffer, frameOffset);
+        }
     }
 
     @Override
@@ -129,28 +125,23 @@ final class EntryDispatcher implements RequestProcessor {
         if (type >= NewOrderEntryDecoder.TEMPLATE_ID && type <= CancelAllEntryDecoder.TEMPLATE_ID) {
             waitingRequests.submitRequest(buffer, frameOffset);
         } else {
-            dispatchValidEntry(buffer, frameOffset);
+            applyValidEntry(buffer, frameOffset, false);
         }
         if (type != AllocationEntryDecoder.TEMPLATE_ID) {
             waitingRequests.finishEntry();
         }
     }
 
-    private void dispatchValidEntry(DirectBuffer buffer, int frameOffset) {
-        body.putBytes(0, buffer, frameOffset + Frame.HEADER_LENGTH, Frame.getBodyLength(buffer, frameOffset));
-        if (!tryDispatchOrderEntry(Frame.getType(buffer, frameOffset), body.byteArray(), 0)) {
-            dispatchOtherEntry(buffer, frameOffset);
-        }
-    }
-
     /** Returns false unless {@code type} is that of a request or an order report. */
-    private boolean tryDispatchOrderEntry(int type, byte[] bytes, int offset) {
+    private boolean tryDispatchOrderEntry(int type, byte[] bytes, int offset, boolean isIdKnownUnused) {
         switch (type) {
-            case NewOrderEntryDecoder.TEMPLATE_ID -> requests.applyNewOrder(request.decodeNewOrder(bytes, offset));
+            case NewOrderEntryDecoder.TEMPLATE_ID ->
+                requests.applyNewOrder(request.decodeNewOrder(bytes, offset), isIdKnownUnused);
             case DeadlineOrderEntryDecoder.TEMPLATE_ID ->
-                requests.applyNewOrder(request.decodeDeadlineOrder(bytes, offset));
+                requests.applyNewOrder(request.decodeDeadlineOrder(bytes, offset), isIdKnownUnused);
             case CancelEntryDecoder.TEMPLATE_ID -> requests.applyCancel(request.decodeCancel(bytes, offset));
-            case ReplaceEntryDecoder.TEMPLATE_ID -> requests.applyReplace(request.decodeReplace(bytes, offset));
+            case ReplaceEntryDecoder.TEMPLATE_ID ->
+                requests.applyReplace(request.decodeReplace(bytes, offset), isIdKnownUnused);
             case CancelAllEntryDecoder.TEMPLATE_ID ->
                 requests.applyCancelAll(request.decodeCommonFields(bytes, offset));
             case OrderReportEntryDecoder.TEMPLATE_ID -> orderReports.applyReport(orderReport.decodeBody(bytes, offset));

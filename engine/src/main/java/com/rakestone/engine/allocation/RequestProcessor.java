@@ -4,11 +4,12 @@ import org.agrona.DirectBuffer;
 
 /** Applies strategy requests on behalf of {@link WaitingRequests}. */
 public interface RequestProcessor {
-    /** Answers a valid request frame, unless its logon has ended or an allocation check defers it. */
-    void applyRequest(DirectBuffer buffer, int frameOffset);
-
-    /** Applies a deferred request again. Its ID has been blocked since the last attempt, so it has no outcome. */
-    void applyDeferredRequest(DirectBuffer buffer, int frameOffset);
+    /**
+     * Applies a valid entry. A request is answered unless its logon has ended or an allocation check defers it.
+     *
+     * @param isIdKnownUnused true for a deferred request, whose ID has been blocked since its last attempt
+     */
+    void applyValidEntry(DirectBuffer buffer, int frameOffset, boolean isIdKnownUnused);
 
     /** Returns the order ID of the order whose chain has {@code targetId}; {@code targetId} itself if there is none. */
     long resolveOrderId(int strategyId, long targetId);

@@ -134,11 +134,7 @@ public final class WaitingRequests {
         if (queue.size() > 0 && dependencies.dependsOnWaitingRequest()) {
             return false;
         }
-        if (isDeferred) {
-            processor.applyDeferredRequest(buffer, frameOffset);
-        } else {
-            processor.applyRequest(buffer, frameOffset);
-        }
+        processor.applyValidEntry(buffer, frameOffset, isDeferred);
         return !checks.isDeferred();
     }
 

@@ -35,8 +35,6 @@ public final class RequestHandler {
     /** Of the request between {@link #beginRequest} and {@link #publishOutcome}. */
     private long fingerprint;
 
-    private boolean isIdKnownUnused;
-
     public RequestHandler(Components components) {
         state = components.state();
         strategies = state.strategies;
@@ -47,16 +45,11 @@ public final class RequestHandler {
         amendment = new OrderAmendment(components, admission, outcome);
     }
 
-    /** While set, no request's ID is looked up in the event history, where a miss decodes a whole page. */
-    public void setIdKnownUnused(boolean isIdKnownUnused) {
-        this.isIdKnownUnused = isIdKnownUnused;
-    }
-
-    public void applyNewOrder(RequestEntry entry) {
+    public void applyNewOrder(RequestEntry entry, boolean isIdKnownUnused) {
         if (entry.accountId >= state.accounts.size() || entry.symbolId >= state.symbols.size()) {
             alarms.raiseMalformedEntry(
                     "accountId " + entry.accountId + " or symbolId " + entry.symbolId + " is unassigned");
-        } else if (beginRequest(entry, hashNewOrder(entry))) {
+        } else if (beginRequest(entry, hashNewOrder(entry), isIdKnownUnused)) {
             admission.admitNewOrder(entry);
             publishOutcome(entry.strategyId);
         }
@@ -64,23 +57,23 @@ public final class RequestHandler {
 
     public void applyCancel(RequestEntry entry) {
         long hash = combineHash(hashType(CancelEntryDecoder.TEMPLATE_ID), entry.origClientOrderId);
-        if (beginRequest(entry, hash)) {
+        if (beginRequest(entry, hash, false)) {
             amendment.cancelOrder(entry);
             publishOutcome(entry.strategyId);
         }
     }
 
-    public void applyReplace(RequestEntry entry) {
+    public void applyReplace(RequestEntry entry, boolean isIdKnownUnused) {
         long hash = combineHash(hashType(ReplaceEntryDecoder.TEMPLATE_ID), entry.origClientOrderId);
         hash = combineHash(combineHash(hash, entry.quantity), entry.price);
-        if (beginRequest(entry, hash)) {
+        if (beginRequest(entry, hash, isIdKnownUnused)) {
             amendment.replaceOrder(entry);
             publishOutcome(entry.strategyId);
         }
     }
 
     public void applyCancelAll(RequestEntry entry) {
-        if (beginRequest(entry, hashType(CancelAllEntryDecoder.TEMPLATE_ID))) {
+        if (beginRequest(entry, hashType(CancelAllEntryDecoder.TEMPLATE_ID), false)) {
             lifecycle.cancelStrategyOrders(entry.strategyId, Reason.CANCEL_ALL);
             publishOutcome(entry.strategyId);
         }
@@ -91,8 +84,12 @@ public final class RequestHandler {
         return amendment.resolveOrderId(strategyId, targetId);
     }
 
-    /** Returns true if the request is new. Otherwise it was ignored or has been answered. */
-    private boolean beginRequest(RequestEntry entry, long fieldHash) {
+    /**
+     * Returns true if the request is new. Otherwise it was ignored or has been answered.
+     *
+     * @param isIdKnownUnused skips the lookup in the event history, where a miss decodes a whole page
+     */
+    private boolean beginRequest(RequestEntry entry, long fieldHash, boolean isIdKnownUnused) {
         int strategyId = entry.strategyId;
         long clientOrderId = entry.clientOrderId;
         if (!strategies.isCurrentLogon(strategyId, entry.logonNumber)) {
