@@ -24,15 +24,10 @@ final class WaitCheck {
 
     /** Returns the wait in nanoseconds. Call it after every event and ledger row. */
     long checkWait(Request request) {
-        timing.clientOrderId = request.clientOrderId;
         timing.groupId = request.groupId;
-        timing.venue = request.venue;
         timing.isRetry = request.isRetry;
         timing.intendedTimeNs = request.intendedTimeNs;
         timing.arrivalTimeNs = run.hasArrivalTimes ? request.deliveryTimeNs : NO_TIME;
-        timing.arrivalEpoch = request.arrivalEpoch;
-        timing.outcome = request.outcome;
-        timing.reason = request.reason;
         timing.outcomeTimeNs = request.outcomeTimeNs;
         timing.waitEndTimeNs = getWaitEndTimeNs(request);
         context.timingListener().onRequest(timing);

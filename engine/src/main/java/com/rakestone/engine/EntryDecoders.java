@@ -52,14 +52,8 @@ final class EntryDecoders {
             .map(type -> type == EPOCH_STARTED ? 0 : -1)
             .toArray();
 
-    final NewOrderEntryDecoder newOrder = registerDecoder(new NewOrderEntryDecoder());
-    final DeadlineOrderEntryDecoder deadlineOrder = registerDecoder(new DeadlineOrderEntryDecoder());
-    final CancelEntryDecoder cancel = registerDecoder(new CancelEntryDecoder());
-    final ReplaceEntryDecoder replace = registerDecoder(new ReplaceEntryDecoder());
-    final CancelAllEntryDecoder cancelAll = registerDecoder(new CancelAllEntryDecoder());
     final LogonEntryDecoder logon = registerDecoder(new LogonEntryDecoder());
     final DisconnectEntryDecoder disconnect = registerDecoder(new DisconnectEntryDecoder());
-    final OrderReportEntryDecoder orderReport = registerDecoder(new OrderReportEntryDecoder());
     final ExecutionReportEntryDecoder execution = registerDecoder(new ExecutionReportEntryDecoder());
     final SessionReconciledEntryDecoder reconciled = registerDecoder(new SessionReconciledEntryDecoder());
     final SessionDownEntryDecoder sessionDown = registerDecoder(new SessionDownEntryDecoder());
@@ -75,6 +69,12 @@ final class EntryDecoders {
 
     EntryDecoders() {
         Stream.of(
+                        new NewOrderEntryDecoder(),
+                        new DeadlineOrderEntryDecoder(),
+                        new CancelEntryDecoder(),
+                        new ReplaceEntryDecoder(),
+                        new CancelAllEntryDecoder(),
+                        new OrderReportEntryDecoder(),
                         new TickEntryDecoder(),
                         new StagedSettingsDecoder(),
                         new StagedSessionDecoder(),

@@ -105,7 +105,7 @@ class LogonTest {
         LogonEntryEncoder logon = fixture.prepareLogon(1);
         logon.flags().stateImage(true);
         fixture.applyEntry(logon);
-        assertThat(fixture.output.logons).endsWith(new AcceptedLogon(1, 1, 2, 1, 5, 5, 7, EngineFixture.FIRST_DAY));
+        assertThat(fixture.output.logons).endsWith(new AcceptedLogon(1, 1, 2, 1, 5, 7, EngineFixture.FIRST_DAY));
         List<UnsafeBuffer> frames = fixture.output.imageFrames;
         assertThat(frames)
                 .map(frame -> Frame.getType(frame, 0))

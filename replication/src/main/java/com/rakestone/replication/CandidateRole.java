@@ -10,17 +10,14 @@ import com.rakestone.protocol.sbe.VoteRefusalDecoder;
  */
 final class CandidateRole extends VotingRole {
     private final Detection detection;
-    private final long startedNs;
     private final Deadline nextRequest;
     private final Deadline electionDeadline;
     private boolean hasRequestedVotes;
-    private long epochSyncedNs;
     private boolean wasRefused;
 
     CandidateRole(ReplicaCore core, long epoch, Detection detection) {
         super(core, epoch);
         this.detection = detection;
-        startedNs = core.clock.readMonotonicNs();
         nextRequest = new Deadline(core.clock, core.options.heartbeatIntervalNs());
         electionDeadline = new Deadline(core.clock, core.options.failureTimeoutNs());
     }
@@ -47,7 +44,6 @@ final class CandidateRole extends VotingRole {
         }
         if (!hasRequestedVotes) {
             hasRequestedVotes = true;
-            epochSyncedNs = core.clock.readMonotonicNs();
             electionDeadline.restart();
         }
         boolean hearsPeer = core.peers[0].isResponsive() || core.peers[1].isResponsive();
@@ -62,8 +58,7 @@ final class CandidateRole extends VotingRole {
     void onVoteGrant(VoteGrantDecoder grant) {
         if (hasRequestedVotes && grant.epoch() == epoch) {
             long epochStartIndex = core.journal.getLastIndex() + 1;
-            core.roles.becomePrimary(new Takeover(
-                    epoch, epochStartIndex, detection, startedNs, epochSyncedNs, core.clock.readMonotonicNs()));
+            core.roles.becomePrimary(new Takeover(epoch, epochStartIndex, detection, core.clock.readMonotonicNs()));
         }
     }
 

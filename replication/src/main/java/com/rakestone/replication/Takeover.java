@@ -4,14 +4,6 @@ package com.rakestone.replication;
  * How this replica became primary. Times are readings of its monotonic clock.
  *
  * @param epochStartIndex the index of the {@code EpochStarted} entry
- * @param campaignStartedNs when the pre-vote was won or skipped
- * @param epochSyncedNs when the promised epoch was synced and votes were requested
  * @param electedNs when the deciding vote arrived
  */
-public record Takeover(
-        long epoch,
-        long epochStartIndex,
-        Detection detection,
-        long campaignStartedNs,
-        long epochSyncedNs,
-        long electedNs) {}
+public record Takeover(long epoch, long epochStartIndex, Detection detection, long electedNs) {}

@@ -21,7 +21,7 @@ public record FaultRecord(
         Optional<Takeover> takeover,
         Map<GatewayId, Long> rejoinTimesNs) {
     /** The first sighting of a primary of a later epoch that trades on all its sessions. */
-    public record Takeover(long timeNs, long epoch, long inDoubtCount) {}
+    public record Takeover(long timeNs, long inDoubtCount) {}
 
     /** Returns when the last target rejoined, if all did. */
     public Optional<Long> getRejoinTimeNs() {

@@ -96,7 +96,7 @@ final class RecoveryWatch {
                 .findLastTakeover()
                 .map(TakeoverReport::inDoubtCount)
                 .orElse(0L);
-        takeover = Optional.of(new FaultRecord.Takeover(System.nanoTime(), primary.epoch(), inDoubtCount));
+        takeover = Optional.of(new FaultRecord.Takeover(System.nanoTime(), inDoubtCount));
         output.accept("takeover in " + getElapsedMs(injectionTimeNs) + " ms: replica " + primary.replicaId()
                 + " trades in epoch " + primary.epoch() + "; " + inDoubtCount + " requests were in doubt");
     }

@@ -3,7 +3,6 @@ package com.rakestone.cli.inspect;
 import com.rakestone.audit.replay.GroupJournal;
 import com.rakestone.audit.replay.ReplayOptions;
 import com.rakestone.audit.trail.TrailExport;
-import com.rakestone.bench.support.Cleanup;
 import com.rakestone.cli.ExitCodes;
 import com.rakestone.cli.OutputFiles;
 import com.rakestone.cli.Report;
@@ -32,7 +31,7 @@ public final class AuditCommand {
         int strategyId = TrailExport.ALL_STRATEGIES;
 
         @Override
-        int runReplay(ReplayOptions options, Cleanup cleanup, Report report) {
+        int runReplay(ReplayOptions options, Report report) {
             List<GroupJournal> journals = data.openJournals();
             OutputFiles.replaceFile(outputFile, partialFile -> {
                 try (CsvWriter csv = CsvWriter.create(partialFile, TrailExport.COLUMNS)) {

@@ -7,7 +7,6 @@ import com.rakestone.audit.replay.ReplayOptions;
 import com.rakestone.audit.trail.LimitUsage;
 import com.rakestone.audit.trail.OrderHistory;
 import com.rakestone.audit.trail.TrailRecord;
-import com.rakestone.bench.support.Cleanup;
 import com.rakestone.cli.ExitCodes;
 import com.rakestone.cli.Report;
 import com.rakestone.cli.Table;
@@ -32,7 +31,7 @@ public final class OrderExplainCommand extends ReplayCommand {
     long clientOrderId;
 
     @Override
-    int runReplay(ReplayOptions options, Cleanup cleanup, Report report) {
+    int runReplay(ReplayOptions options, Report report) {
         if (strategyId < 1 || clientOrderId < 1) {
             throw new InvalidInputException(
                     "--strategy " + strategyId + " and --id " + clientOrderId + " must be positive");

@@ -6,7 +6,6 @@ import com.rakestone.audit.reconcile.Reconciliation;
 import com.rakestone.audit.reconcile.SessionSummary;
 import com.rakestone.audit.replay.GroupJournal;
 import com.rakestone.audit.replay.ReplayOptions;
-import com.rakestone.bench.support.Cleanup;
 import com.rakestone.cli.ExitCodes;
 import com.rakestone.cli.Report;
 import com.rakestone.cli.Table;
@@ -39,7 +38,7 @@ public final class ReconcileCommand extends ReplayCommand {
     Duration settleTime = Duration.ofSeconds(1);
 
     @Override
-    int runReplay(ReplayOptions options, Cleanup cleanup, Report report) {
+    int runReplay(ReplayOptions options, Report report) {
         List<LedgerFile> ledgers =
                 listLedgerPaths().stream().map(LedgerFile::open).toList();
         if (ledgers.stream().map(LedgerFile::venue).distinct().count() < ledgers.size()) {

@@ -52,7 +52,7 @@ abstract class ReplayCommand extends ReportingCommand {
     private long lastProgressNs = System.nanoTime();
 
     /** Adds the results to {@code report} and returns the exit code. */
-    abstract int runReplay(ReplayOptions options, Cleanup cleanup, Report report);
+    abstract int runReplay(ReplayOptions options, Report report);
 
     @Override
     protected final int buildReport(Report report) {
@@ -64,7 +64,7 @@ abstract class ReplayCommand extends ReportingCommand {
                     checkpointDirectory == null ? null : FileSystemDisk.create(checkpointDirectory),
                     EventStoreOptions.defaults(),
                     this::printProgress);
-            return runReplay(options, cleanup, report);
+            return runReplay(options, report);
         }
     }
 

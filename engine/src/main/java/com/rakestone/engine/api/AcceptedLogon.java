@@ -4,7 +4,6 @@ package com.rakestone.engine.api;
  * The result of a successful logon entry.
  *
  * @param logonNumber the number that this logon's request entries must carry; 0 for an observer
- * @param resumeSequence events are to be sent from {@code resumeSequence + 1}
  * @param lastSequence the strategy's last event before the logon
  */
 public record AcceptedLogon(
@@ -12,7 +11,6 @@ public record AcceptedLogon(
         int strategyId,
         int logonNumber,
         long instanceNumber,
-        long resumeSequence,
         long lastSequence,
         long highestClientOrderId,
         int tradingDay) {}

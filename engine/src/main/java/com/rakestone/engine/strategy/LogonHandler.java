@@ -160,18 +160,15 @@ public final class LogonHandler {
 
     private void acceptLogon(LogonEntryDecoder entry, int logonNumber, long instanceNumber) {
         int strategyId = entry.strategyId();
-        boolean sendsImage = entry.flags().stateImage();
-        long lastSequence = strategies.get(strategyId, LAST_SEQUENCE);
         output.onLogonAccepted(new AcceptedLogon(
                 entry.connectionToken(),
                 strategyId,
                 logonNumber,
                 instanceNumber,
-                sendsImage ? lastSequence : entry.lastSequence(),
-                lastSequence,
+                strategies.get(strategyId, LAST_SEQUENCE),
                 strategies.get(strategyId, StrategyTable.HIGHEST_CLIENT_ORDER_ID),
                 state.group.getTradingDay()));
-        if (sendsImage) {
+        if (entry.flags().stateImage()) {
             images.startImage(strategyId, entry.connectionToken());
         }
     }
