@@ -16,7 +16,6 @@ import java.util.List;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.CompositeAgent;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,7 +36,6 @@ public final class Storage implements AutoCloseable {
     private final SnapshotStore snapshots;
     private final JournalStore journalStore;
     private final Agent writerAgent;
-    private @Nullable String openDamage;
 
     private Storage(
             StorageContext environment,
@@ -55,9 +53,9 @@ public final class Storage implements AutoCloseable {
         JournalScan scan = JournalScan.read(disk, identity);
         snapshots = SnapshotStore.open(context, options);
         resources.push(snapshots);
-        openDamage = scan.findDamage(snapshots.getLatestIndex());
-        if (openDamage != null) {
-            LOG.warn("Data directory {} must be rebuilt from the other replicas: {}", disk, openDamage);
+        String damage = scan.findDamage(snapshots.getLatestIndex());
+        if (damage != null) {
+            LOG.warn("Data directory {} must be rebuilt from the other replicas: {}", disk, damage);
             metadata.updateAndSync(metadata.get().withRebuilding(true));
         }
         journalStore = new JournalStore(context, options, scan.repair(options), snapshots);
@@ -128,11 +126,6 @@ public final class Storage implements AutoCloseable {
     /** Returns the last sample of the free space. Thread-safe and non-blocking. */
     public long getFreeDiskBytes() {
         return journalStore.getDiskSpace().getFreeBytes();
-    }
-
-    /** Returns why {@link #open} marked the replica as rebuilding, or null if the journal was intact. */
-    public @Nullable String getOpenDamage() {
-        return openDamage;
     }
 
     /** Closes the files without writing. The agents must have stopped. */

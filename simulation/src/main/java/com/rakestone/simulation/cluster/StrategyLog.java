@@ -30,14 +30,6 @@ public final class StrategyLog {
         return events;
     }
 
-    /** Returns the events of one client order ID, answers to retries included. */
-    public List<Event> listEvents(long clientOrderId) {
-        return events.stream()
-                .map(row -> row.event)
-                .filter(event -> event.clientOrderId == clientOrderId)
-                .toList();
-    }
-
     /** Returns the requests without an answer, in the order in which they were sent. */
     public Collection<TraceRow> getUnansweredRequests() {
         return unansweredRequests.values();

@@ -109,7 +109,9 @@ abstract class ClusterScenario {
 
     List<Event> listEvents(TraceRow request) {
         return cluster.getStrategies().stream()
-                .flatMap(node -> node.getLog().listEvents(request.clientOrderId).stream())
+                .flatMap(node -> node.getLog().getEvents().stream())
+                .map(row -> row.event)
+                .filter(event -> event.clientOrderId == request.clientOrderId)
                 .toList();
     }
 

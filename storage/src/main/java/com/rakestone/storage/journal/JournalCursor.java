@@ -32,10 +32,6 @@ public final class JournalCursor {
         seek(Long.MAX_VALUE);
     }
 
-    public long getNextIndex() {
-        return nextIndex;
-    }
-
     /** Looks for the batch at the cursor's index, without moving. */
     public CursorStatus poll() {
         if (nextIndex > journal.getLastIndex()) {

@@ -47,10 +47,10 @@ class JournalDamageTest {
     @Test
     void r9FlippedBitInLastSegmentMarksTheReplicaRebuilding() {
         flipBitInBlock(3, 5);
+        String damage = JournalScan.read(disk, StorageFixture.IDENTITY).findDamage(0);
         fixture.reopen();
 
-        assertThat(fixture.getStorage().getOpenDamage())
-                .isEqualTo("journal-000000000003.seg is damaged at offset 2688, after index 134");
+        assertThat(damage).isEqualTo("journal-000000000003.seg is damaged at offset 2688, after index 134");
         assertRebuildingWithBatches(67);
     }
 

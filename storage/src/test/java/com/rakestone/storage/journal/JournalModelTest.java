@@ -27,6 +27,7 @@ class JournalModelTest {
 
     private RandomGenerator random;
     private JournalCursor cursor;
+    private long cursorIndex;
     private long epoch = 1;
     private long syncedIndex;
 
@@ -70,10 +71,12 @@ class JournalModelTest {
             case 1 -> takeSnapshot();
             case 2 -> disk.crashAtOperation(random.nextInt(1, 60));
             case 3, 4 -> epoch++;
-            default ->
-                cursor.seek(random.nextLong(
+            default -> {
+                cursorIndex = random.nextLong(
                         fixture.getJournal().getFirstIndex(),
-                        fixture.getJournal().getLastIndex() + 2));
+                        fixture.getJournal().getLastIndex() + 2);
+                cursor.seek(cursorIndex);
+            }
         }
     }
 
@@ -105,7 +108,9 @@ class JournalModelTest {
 
     private void readBatches() {
         for (int i = random.nextInt(20); i > 0 && cursor.poll() == CursorStatus.READY; i--) {
-            assertThat(TestBatch.decode(cursor.getBatch())).isEqualTo(findBatch(cursor.getNextIndex()));
+            TestBatch expectedBatch = findBatch(cursorIndex);
+            assertThat(TestBatch.decode(cursor.getBatch())).isEqualTo(expectedBatch);
+            cursorIndex = expectedBatch.getLastIndex() + 1;
             cursor.advance();
         }
         assertThat(fixture.getJournal().getDamage()).isNull();

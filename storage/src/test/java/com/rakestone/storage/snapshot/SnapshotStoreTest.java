@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.rakestone.storage.Position;
+import com.rakestone.storage.StorageFixture;
 import com.rakestone.storage.disk.DiskFile;
 import com.rakestone.storage.disk.OpenMode;
+import com.rakestone.storage.journal.JournalScan;
 import java.io.IOException;
 import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -68,9 +70,10 @@ class SnapshotStoreTest {
         replica.advanceAndSnapshot();
         replica.storage.runUntilIdle();
         replica.getStore().getSnapshots().forEach(this::damageState);
+        JournalScan scan = JournalScan.read(replica.disk, StorageFixture.IDENTITY);
         replica.storage.reopen();
 
-        assertThat(replica.storage.getStorage().getOpenDamage()).contains("indexes 1 to 62");
+        assertThat(scan.findDamage(replica.getStore().getLatestIndex())).contains("indexes 1 to 62");
         assertThat(replica.storage.isRebuilding()).isTrue();
         assertThat(replica.storage.getJournal().getLastPosition()).isEqualTo(Position.NONE);
     }
