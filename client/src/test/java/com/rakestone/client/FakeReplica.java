@@ -24,7 +24,6 @@ import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.agrona.sbe.MessageEncoderFlyweight;
 
 /** A gateway replica that sends only what a test tells it to, and renders what it receives as text. */
 final class FakeReplica {
@@ -73,11 +72,12 @@ final class FakeReplica {
     }
 
     void announceEpoch(long primaryEpoch) {
-        claimMessage(new RoleAnnouncementEncoder()).primaryEpoch(primaryEpoch);
+        connection.claimMessage(new RoleAnnouncementEncoder()).primaryEpoch(primaryEpoch);
     }
 
     void acceptLogon(long epoch, long lastSequence) {
-        claimMessage(new LogonAcceptedEncoder())
+        connection
+                .claimMessage(new LogonAcceptedEncoder())
                 .epoch(epoch)
                 .instanceNumber(INSTANCE_NUMBER)
                 .lastSequence(lastSequence)
@@ -99,11 +99,6 @@ final class FakeReplica {
         event.sequence = sequence;
         UnsafeBuffer frame = new UnsafeBuffer(new byte[EventCodec.MAX_FRAME_LENGTH]);
         connection.offerFrames(frame, 0, EventCodec.encodeFrame(event, frame.byteArray(), 0));
-    }
-
-    <T extends MessageEncoderFlyweight> T claimMessage(T encoder) {
-        encoder.wrap(connection.getSendBuffer(), connection.claim(encoder.sbeTemplateId(), encoder.sbeBlockLength()));
-        return encoder;
     }
 
     private boolean recordFrame(int type, DirectBuffer buffer, int offset, int length) {

@@ -32,7 +32,7 @@ class StartupTest {
         sendImageFrames(fixture.electPrimary(0, 3, 7));
         FakeReplica primary = fixture.electPrimary(1, 4, 8);
         sendImageFrames(primary);
-        primary.claimMessage(new ImageEndEncoder());
+        primary.connection.claimMessage(new ImageEndEncoder());
         primary.sendEvent(9, EventType.FILLED, 2);
         fixture.exchangeFrames();
 
@@ -99,7 +99,8 @@ class StartupTest {
     }
 
     private static void sendImageFrames(FakeReplica primary) {
-        primary.claimMessage(new ImageOrderEncoder())
+        primary.connection
+                .claimMessage(new ImageOrderEncoder())
                 .orderId(1)
                 .clientOrderId(2)
                 .quantity(30)
@@ -110,7 +111,8 @@ class StartupTest {
                 .venueId(11)
                 .side(Side.BUY)
                 .timeInForce(TimeInForce.DAY);
-        primary.claimMessage(new ImagePositionEncoder())
+        primary.connection
+                .claimMessage(new ImagePositionEncoder())
                 .position(-4)
                 .account("FUND")
                 .symbol("ABC");

@@ -11,6 +11,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,16 @@ public final class Connection implements AutoCloseable {
         int bodyOffset = Frame.putHeader(outbound.buffer, outbound.tail, type, bodyLength);
         outbound.tail = bodyOffset + bodyLength;
         return bodyOffset;
+    }
+
+    /** As {@link #claim} for a fixed-length message, when the send buffer is known to have space for it. */
+    public <E extends MessageEncoderFlyweight> E claimMessage(E encoder) {
+        int bodyOffset = claim(encoder.sbeTemplateId(), encoder.sbeBlockLength());
+        if (bodyOffset == BACK_PRESSURED) {
+            throw new IllegalStateException("the send buffer has no space for frame type " + encoder.sbeTemplateId());
+        }
+        encoder.wrap(outbound.buffer, bodyOffset);
+        return encoder;
     }
 
     /** Appends a frame with a copy of the given body. Returns false if it does not fit. */

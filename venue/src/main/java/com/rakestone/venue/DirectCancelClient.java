@@ -76,10 +76,7 @@ public final class DirectCancelClient implements FrameHandler {
     private void exchangeFrames(Connection connection) {
         if (connection != requestConnection) {
             requestConnection = connection;
-            int offset = connection.claim(VenueDirectCancelEncoder.TEMPLATE_ID, VenueDirectCancelEncoder.BLOCK_LENGTH);
-            new VenueDirectCancelEncoder()
-                    .wrap(connection.getSendBuffer(), offset)
-                    .sessionId(sessionId);
+            connection.claimMessage(new VenueDirectCancelEncoder()).sessionId(sessionId);
         }
         connection.flush();
         connection.poll(this);

@@ -159,9 +159,8 @@ final class TradeConnection extends VenueConnection {
         logonCount = ownSession.getLogonCount();
         reportCursor = new ReportCursor(
                 ownSession, lastReportSequence, TimeUnit.MICROSECONDS.toNanos(switches.reportLatencyUs()));
-        int offset = connection.claim(VenueLogonAcceptedEncoder.TEMPLATE_ID, VenueLogonAcceptedEncoder.BLOCK_LENGTH);
-        acceptedEncoder
-                .wrap(connection.getSendBuffer(), offset)
+        connection
+                .claimMessage(acceptedEncoder)
                 .lastRequestNumber(ownSession.getLastRequestNumber())
                 .lastReportSequence(ownSession.getLastReportSequence())
                 .maxRequestsPerSecond(switches.maxRequestsPerSecond());

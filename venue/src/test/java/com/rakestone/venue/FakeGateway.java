@@ -27,7 +27,6 @@ import java.util.function.IntSupplier;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.agrona.sbe.MessageEncoderFlyweight;
 
 /** Sends venue messages for one strategy, and renders what it receives as text. */
 final class FakeGateway {
@@ -46,7 +45,8 @@ final class FakeGateway {
     }
 
     FakeGateway sendLogon(int sessionId, long epoch, long logonNumber, long lastReportSequence) {
-        claimMessage(new VenueLogonEncoder())
+        connection
+                .claimMessage(new VenueLogonEncoder())
                 .sessionId(sessionId)
                 .epoch(epoch)
                 .logonNumber(logonNumber)
@@ -55,7 +55,8 @@ final class FakeGateway {
     }
 
     FakeGateway sendOrder(long clientOrderId, Side side, long quantity, long price) {
-        claimMessage(new VenueNewOrderEncoder())
+        connection
+                .claimMessage(new VenueNewOrderEncoder())
                 .requestNumber(nextRequestNumber++)
                 .clientOrderId(clientOrderId)
                 .quantity(quantity)
@@ -75,7 +76,8 @@ final class FakeGateway {
     }
 
     FakeGateway sendCancel(long clientOrderId, long orderId) {
-        claimMessage(new VenueCancelOrderEncoder())
+        connection
+                .claimMessage(new VenueCancelOrderEncoder())
                 .requestNumber(nextRequestNumber++)
                 .clientOrderId(clientOrderId)
                 .orderId(orderId)
@@ -85,7 +87,8 @@ final class FakeGateway {
     }
 
     FakeGateway sendReplace(long clientOrderId, long orderId, long quantity, long price) {
-        claimMessage(new VenueReplaceOrderEncoder())
+        connection
+                .claimMessage(new VenueReplaceOrderEncoder())
                 .requestNumber(nextRequestNumber++)
                 .clientOrderId(clientOrderId)
                 .orderId(orderId)
@@ -97,19 +100,20 @@ final class FakeGateway {
     }
 
     FakeGateway sendEndOfDay() {
-        claimMessage(new VenueEndOfDayEncoder())
+        connection
+                .claimMessage(new VenueEndOfDayEncoder())
                 .requestNumber(nextRequestNumber++)
                 .tradingDay(TRADING_DAY);
         return this;
     }
 
     FakeGateway sendDirectCancel(int sessionId) {
-        claimMessage(new VenueDirectCancelEncoder()).sessionId(sessionId);
+        connection.claimMessage(new VenueDirectCancelEncoder()).sessionId(sessionId);
         return this;
     }
 
     FakeGateway sendHeartbeat() {
-        claimMessage(new VenueHeartbeatEncoder());
+        connection.claimMessage(new VenueHeartbeatEncoder());
         return this;
     }
 
@@ -134,11 +138,6 @@ final class FakeGateway {
             workCount = connection.flush() + venueDutyCycle.getAsInt() + connection.poll(handler);
         } while (workCount > 0);
         return messages;
-    }
-
-    private <T extends MessageEncoderFlyweight> T claimMessage(T encoder) {
-        encoder.wrap(connection.getSendBuffer(), connection.claim(encoder.sbeTemplateId(), encoder.sbeBlockLength()));
-        return encoder;
     }
 
     private static String renderMessage(int type, DirectBuffer body) {

@@ -24,7 +24,6 @@ import org.agrona.CloseHelper;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.agrona.sbe.MessageEncoderFlyweight;
 
 /**
  * Plays all three replicas for one warm-up client. It answers each request with typical events, and fails over
@@ -80,7 +79,7 @@ final class WarmUpGateway implements Agent {
             return 0;
         }
         if (!hasPrimary) {
-            claimMessage(primary, new RoleAnnouncementEncoder()).primaryEpoch(++epoch);
+            primary.claimMessage(new RoleAnnouncementEncoder()).primaryEpoch(++epoch);
             hasPrimary = true;
         }
         int frameCount = primary.poll((type, buffer, offset, length) -> answerFrame(primary, type, buffer, offset));
@@ -111,7 +110,8 @@ final class WarmUpGateway implements Agent {
             sequence = new LogonDecoder()
                     .wrap(buffer, offset, LogonDecoder.BLOCK_LENGTH, 0)
                     .lastSequence();
-            claimMessage(connection, new LogonAcceptedEncoder())
+            connection
+                    .claimMessage(new LogonAcceptedEncoder())
                     .epoch(epoch)
                     .instanceNumber(1)
                     .lastSequence(sequence)
@@ -133,10 +133,5 @@ final class WarmUpGateway implements Agent {
             event.reason = REASONS.get((int) (sequence % REASONS.size()));
             connection.offerFrames(frame, 0, EventCodec.encodeFrame(event, frame.byteArray(), 0));
         }
-    }
-
-    private static <E extends MessageEncoderFlyweight> E claimMessage(Connection connection, E encoder) {
-        encoder.wrap(connection.getSendBuffer(), connection.claim(encoder.sbeTemplateId(), encoder.sbeBlockLength()));
-        return encoder;
     }
 }

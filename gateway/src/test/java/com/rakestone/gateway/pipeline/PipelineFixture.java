@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rakestone.protocol.Frame;
 import com.rakestone.transport.BufferSizes;
 import com.rakestone.transport.ClusterSecret;
-import com.rakestone.transport.Connection;
 import com.rakestone.transport.TransportContext;
 import com.rakestone.transport.memory.MemoryNetwork;
 import java.net.InetSocketAddress;
@@ -16,7 +15,6 @@ import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageDecoderFlyweight;
-import org.agrona.sbe.MessageEncoderFlyweight;
 
 /** A pipeline without stages, a simulated network and a manual clock. */
 public final class PipelineFixture {
@@ -45,11 +43,6 @@ public final class PipelineFixture {
             new MemoryNetwork(this::getTimeNs, BUFFER_CAPACITY).createContext("host", new Random(2));
 
     private long timeNs;
-
-    public static <T extends MessageEncoderFlyweight> T claimMessage(Connection connection, T encoder) {
-        encoder.wrap(connection.getSendBuffer(), connection.claim(encoder.sbeTemplateId(), encoder.sbeBlockLength()));
-        return encoder;
-    }
 
     /** Consumes the entries of {@code queue}, as the sequencer does. */
     public static List<Message> drainEntries(ChunkQueue queue) {

@@ -3,7 +3,6 @@ package com.rakestone.gateway.session;
 import static com.rakestone.gateway.pipeline.PipelineFixture.ADDRESS;
 import static com.rakestone.gateway.pipeline.PipelineFixture.BUFFER_SIZES;
 import static com.rakestone.gateway.pipeline.PipelineFixture.SECRET;
-import static com.rakestone.gateway.pipeline.PipelineFixture.claimMessage;
 import static com.rakestone.gateway.pipeline.PipelineFixture.filterByType;
 
 import com.rakestone.gateway.pipeline.PipelineFixture;
@@ -67,7 +66,7 @@ final class SessionFixture {
     }
 
     void acceptLogon(long lastRequestNumber, long lastReportSequence, int maxRequestsPerSecond) {
-        claimMessage(venue, new VenueLogonAcceptedEncoder())
+        venue.claimMessage(new VenueLogonAcceptedEncoder())
                 .lastRequestNumber(lastRequestNumber)
                 .lastReportSequence(lastReportSequence)
                 .maxRequestsPerSecond(maxRequestsPerSecond);
@@ -75,15 +74,13 @@ final class SessionFixture {
     }
 
     void refuseLogon(long venueEpoch) {
-        claimMessage(venue, new VenueLogonRefusedEncoder()).epoch(venueEpoch);
+        venue.claimMessage(new VenueLogonRefusedEncoder()).epoch(venueEpoch);
         runUntilIdle();
     }
 
     void sendReports(long... sequences) {
         for (long sequence : sequences) {
-            claimMessage(venue, new VenueOrderReportEncoder())
-                    .sequence(sequence)
-                    .requestNumber(0);
+            venue.claimMessage(new VenueOrderReportEncoder()).sequence(sequence).requestNumber(0);
         }
         runUntilIdle();
     }

@@ -3,7 +3,6 @@ package com.rakestone.gateway.strategy;
 import static com.rakestone.gateway.pipeline.PipelineFixture.ADDRESS;
 import static com.rakestone.gateway.pipeline.PipelineFixture.BUFFER_SIZES;
 import static com.rakestone.gateway.pipeline.PipelineFixture.SECRET;
-import static com.rakestone.gateway.pipeline.PipelineFixture.claimMessage;
 import static com.rakestone.gateway.pipeline.PipelineFixture.filterByType;
 
 import com.rakestone.engine.api.ReferenceSnapshot;
@@ -95,7 +94,7 @@ final class StrategyFixture {
     }
 
     void sendLogon(long resumeSequence, boolean requestsImage) {
-        claimMessage(client, new LogonEncoder())
+        client.claimMessage(new LogonEncoder())
                 .epoch(EPOCH)
                 .lastSequence(resumeSequence)
                 .flags()
@@ -130,7 +129,7 @@ final class StrategyFixture {
 
     void sendRequests(int requestCount) {
         for (int index = 1; index <= requestCount; index++) {
-            claimMessage(client, new CancelAllEncoder()).clientOrderId(lastSequence + index);
+            client.claimMessage(new CancelAllEncoder()).clientOrderId(lastSequence + index);
         }
         client.flush();
     }
