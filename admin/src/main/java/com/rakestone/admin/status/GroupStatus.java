@@ -31,6 +31,13 @@ public record GroupStatus(int groupId, TradingState state, List<String> reasons,
         return findPrimary(replicas);
     }
 
+    /** Returns the standby that has applied the most entries. */
+    public Optional<ReplicaStatus> findMostCurrentStandby() {
+        return replicas.stream()
+                .filter(replica -> replica.role() == ReplicaStatus.Role.STANDBY)
+                .max(Comparator.comparingLong(replica -> replica.journal().appliedIndex()));
+    }
+
     /** Returns how many committed entries a standby has not applied, by its last heartbeat to the primary. */
     public Optional<Long> findLagEntries(int replicaId) {
         return findPrimary().stream()

@@ -25,7 +25,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -99,9 +98,8 @@ public final class BenchCluster implements AutoCloseable {
     /** Hands the group of {@code primary} over to its most advanced standby, if it has one. */
     public void transferPrimary(GatewayNode primary) {
         try (AdminClient admin = AdminClient.open(getConfiguration(), AdminRole.OPERATE)) {
-            getGroupStatus(primary.getGroupId()).replicas().stream()
-                    .filter(replica -> replica.role() == ReplicaStatus.Role.STANDBY)
-                    .max(Comparator.comparingLong(replica -> replica.journal().appliedIndex()))
+            getGroupStatus(primary.getGroupId())
+                    .findMostCurrentStandby()
                     .ifPresent(standby ->
                             admin.transferPrimary(primary.getGroupId(), standby.replicaId(), REQUEST_TIMEOUT));
         }

@@ -5,12 +5,10 @@ import com.rakestone.admin.AdminRequest;
 import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.Outcome;
 import com.rakestone.admin.status.ClusterStatus;
-import com.rakestone.admin.status.ReplicaStatus;
 import com.rakestone.cli.GroupOption;
 import com.rakestone.cli.Report;
 import com.rakestone.config.AdminRole;
 import com.rakestone.config.GroupConfiguration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -62,9 +60,8 @@ public final class TransferPrimaryCommand extends ChangeCommand {
     private static int selectStandby(ClusterStatus status, int groupId) {
         return status.groups().stream()
                 .filter(group -> group.groupId() == groupId)
-                .flatMap(group -> group.replicas().stream())
-                .filter(replica -> replica.role() == ReplicaStatus.Role.STANDBY)
-                .max(Comparator.comparingLong(replica -> replica.journal().appliedIndex()))
+                .flatMap(group -> group.findMostCurrentStandby().stream())
+                .findFirst()
                 .orElseThrow(() -> new AdminException(
                         Outcome.UNKNOWN,
                         "no standby of group " + groupId + " is reachable: " + String.join("; ", status.reasons())))

@@ -5,6 +5,7 @@ import com.rakestone.cli.Report;
 import com.rakestone.cli.ReportingCommand;
 import com.rakestone.cli.Table;
 import com.rakestone.config.Layout;
+import com.rakestone.protocol.Arguments;
 import com.rakestone.simulation.SimulationSummary;
 import com.rakestone.simulation.Simulator;
 import java.util.HexFormat;
@@ -60,17 +61,11 @@ public final class SimulateCommand extends ReportingCommand {
     }
 
     private void validateOptions() {
-        requirePositive("--count", seedCount);
-        requirePositive("--threads", threadCount);
-        requirePositive("--max-failures", maxFailureCount);
+        Arguments.requirePositive("--count", seedCount);
+        Arguments.requirePositive("--threads", threadCount);
+        Arguments.requirePositive("--max-failures", maxFailureCount);
         if (isTraced && seedCount != 1) {
             throw new IllegalArgumentException("--trace needs --count 1, but --count is " + seedCount);
-        }
-    }
-
-    private static void requirePositive(String option, long value) {
-        if (value < 1) {
-            throw new IllegalArgumentException(option + " is " + value + "; expected at least 1");
         }
     }
 
