@@ -44,7 +44,6 @@
     <dependency>
       <groupId>net.openhft</groupId>
       <artifactId>affinity</artifactId>
-      <version>2026.3</version>
     </dependency>
   </dependencies>
 </project>

@@ -10,6 +10,7 @@ import com.rakestone.bench.fault.Outages;
 import com.rakestone.bench.load.Counter;
 import com.rakestone.bench.load.GeneratorStatistics;
 import com.rakestone.bench.load.LoadRun;
+import com.rakestone.bench.load.StrategyAffinity;
 import com.rakestone.bench.report.ClusterObservations;
 import com.rakestone.bench.report.ResourceMonitor;
 import com.rakestone.bench.report.RunReport;
@@ -21,6 +22,7 @@ import com.rakestone.bench.workload.Workload;
 import com.rakestone.checker.history.LedgerSource;
 import com.rakestone.checker.history.RunMetadata;
 import com.rakestone.protocol.TradingDays;
+import com.rakestone.storage.disk.DiskInterrupts;
 import com.rakestone.supervisor.FileTrees;
 import com.rakestone.supervisor.ReferenceData;
 import java.nio.file.Files;
@@ -31,6 +33,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** One benchmark: starts a fresh cluster, runs a workload with faults, drains, checks, reports and cleans up. */
 public final class Bench {
@@ -39,22 +42,26 @@ public final class Bench {
 
     private static final String LOG_DIRECTORY_NAME = "logs";
 
+    private final BenchOptions options;
     private final Cleanup cleanup;
     private final Consumer<String> output;
     private final RunFiles files;
     private final BenchCluster cluster;
     private final FaultSchedule schedule;
     private final FaultInjector injector;
-    private final List<Duration> replayTimes;
     private final List<String> failures = new ArrayList<>();
 
     private Bench(BenchOptions options, Cleanup cleanup, Consumer<String> output) {
+        this.options = options;
         this.cleanup = cleanup;
         this.output = output;
         files = new RunFiles(options.run(), cleanup);
-        replayTimes = options.replayTimes();
-        replayTimes.forEach(time -> Ranges.requireInRange(
-                "--replay-at", time.toMillis() / 1e3, 0, files.getTrace().countSeconds()));
+        options.replayTimes()
+                .forEach(time -> Ranges.requireInRange(
+                        "--replay-at",
+                        time.toMillis() / 1e3,
+                        0,
+                        files.getTrace().countSeconds()));
         cluster = createCluster(options, files, cleanup);
         schedule = options.scheduleFactory().apply(cluster.getConfiguration());
         injector = cleanup.acquire(() -> new FaultInjector(cluster, schedule));
@@ -96,7 +103,7 @@ public final class Bench {
         long startTimeNs = load.startSending();
         ActivityRecorder activities = new ActivityRecorder(cluster, files.getTrace(), startTimeNs);
         activities.watchSnapshots();
-        replayTimes.forEach(time -> activities.scheduleReplay(time, this::printIndented));
+        options.replayTimes().forEach(time -> activities.scheduleReplay(time, this::printIndented));
         FaultRunner runner =
                 new FaultRunner(cluster, injector, startTimeNs, files.getTrace().durationUs(), this::printIndented);
         CompletableFuture<List<FaultRecord>> runningFaults =
@@ -138,12 +145,22 @@ public final class Bench {
         output.accept("Live page: "
                 + cluster.getConfiguration().groups().get(0).getReplica(0).getPageUrl());
         output.accept("Starting " + files.getTrace().strategies().size() + " strategies");
-        LoadRun load = cleanup.acquire(() -> files.startLoad(cluster.getConfigurationFile()));
+        LoadRun load = cleanup.acquire(this::startLoad);
         load.awaitReady();
         injector.copyDisks();
         // A collection of the workload's garbage during the run would stall the proxies.
         System.gc();
         return load;
+    }
+
+    private LoadRun startLoad() {
+        Supplier<LoadRun> starter = () -> files.startLoad(cluster.getConfigurationFile());
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        if (!options.strategyAffinity().resolve(options.run().processes().isOversubscribed(coreCount))) {
+            return starter.get();
+        }
+        return StrategyAffinity.startRestricted(
+                new DiskInterrupts(Path.of("/")).findCompletionCpu(options.dataDirectory()), starter);
     }
 
     /**

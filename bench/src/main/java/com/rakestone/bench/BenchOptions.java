@@ -3,6 +3,7 @@ package com.rakestone.bench;
 import com.rakestone.bench.cluster.ClusterOptions;
 import com.rakestone.bench.fault.FaultSchedule;
 import com.rakestone.config.ClusterConfiguration;
+import com.rakestone.config.GatewaySettings;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.function.Function;
 /**
  * The parameters of a {@link Bench} run.
  *
+ * @param strategyAffinity whether the strategy processes are restricted to a subset of the CPUs
  * @param dataDirectory the parent of the cluster's temporary directory, which selects the disk that is measured
  * @param scheduleFactory creates the faults, once the cluster's groups and venues are known
  * @param replayTimes when, after time 0, an observer starts to replay the busiest strategy's events
@@ -18,6 +20,7 @@ import java.util.function.Function;
 public record BenchOptions(
         RunOptions run,
         ClusterOptions cluster,
+        GatewaySettings.Toggle strategyAffinity,
         Path dataDirectory,
         Function<ClusterConfiguration, FaultSchedule> scheduleFactory,
         List<Duration> replayTimes) {}

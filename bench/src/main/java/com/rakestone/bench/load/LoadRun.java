@@ -39,15 +39,13 @@ public final class LoadRun implements AutoCloseable {
     public LoadRun(Spool spool, TraceSummary trace, Path configurationFile, ProcessOptions options) {
         this.spool = spool;
         this.trace = trace;
-        jobs = options.planJobs(trace, configurationFile, Runtime.getRuntime().availableProcessors());
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        jobs = options.planJobs(trace, configurationFile, coreCount);
         control = ControlFile.create(spool.directory(), trace.getLastStrategyId());
         for (int index = 0; index < jobs.size(); index++) {
             jobs.get(index).write(getJobFile(index));
             List<String> command = JavaCommand.build(
-                    Stream.concat(
-                                    JavaCommand.readOptions("participant.jvm.options").stream(),
-                                    options.jvmOptions().stream())
-                            .toList(),
+                    options.buildJvmOptions(coreCount),
                     StrategyProcess.class.getName(),
                     List.of(getJobFile(index).toString()));
             processes.add(ChildProcess.start(new ProcessBuilder(command)

@@ -5,7 +5,9 @@ import com.rakestone.bench.support.Partitions;
 import com.rakestone.bench.support.Ranges;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.GatewaySettings;
+import com.rakestone.supervisor.JavaCommand;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -28,6 +30,21 @@ public record ProcessOptions(
     public ProcessOptions {
         Ranges.requireInRange("--strategy-processes", processCount, 0, ClusterConfiguration.MAX_ID);
         Ranges.requireInRange("--strategy-threads", threadsPerProcess, 0, MAX_THREADS_PER_PROCESS);
+    }
+
+    /** Returns whether there are more processes than the cores that a local cluster leaves for spinning threads. */
+    public boolean isOversubscribed(int coreCount) {
+        return coreCount >= MIN_CORES_TO_SPIN && processCount > coreCount / CORES_PER_THREAD;
+    }
+
+    /** The optimizing compilers of many processes would run for seconds after time 0. See journal/load-generator.md. */
+    List<String> buildJvmOptions(int coreCount) {
+        List<String> options = new ArrayList<>(JavaCommand.readOptions("participant.jvm.options"));
+        if (isOversubscribed(coreCount)) {
+            options.add("-XX:TieredStopAtLevel=1");
+        }
+        options.addAll(jvmOptions);
+        return options;
     }
 
     /** Returns one job per process, with the requests balanced over all threads. */

@@ -43,6 +43,15 @@ class ProcessOptionsTest {
         assertThat(planJobs(100, 32)).hasSize(60).noneMatch(StrategyJob::spin);
     }
 
+    @Test
+    void onlyOversubscribedProcessesUseC1AndUserOptionsComeLast() {
+        List<String> userOptions = List.of("-XX:TieredStopAtLevel=4");
+
+        assertThat(new ProcessOptions(60, 0, GatewaySettings.Toggle.AUTO, userOptions).buildJvmOptions(32))
+                .endsWith("-XX:TieredStopAtLevel=1", "-XX:TieredStopAtLevel=4");
+        assertThat(ProcessOptions.DEFAULTS.buildJvmOptions(32)).doesNotContain("-XX:TieredStopAtLevel=1");
+    }
+
     private static List<StrategyJob> planJobs(int processCount, int coreCount) {
         return new ProcessOptions(processCount, 0, GatewaySettings.Toggle.AUTO, List.of())
                 .planJobs(TRACE, Path.of("cluster.toml"), coreCount);

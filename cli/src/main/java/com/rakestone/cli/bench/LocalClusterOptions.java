@@ -6,6 +6,7 @@ import com.rakestone.bench.cluster.ClusterOptions;
 import com.rakestone.bench.fault.FaultSchedule;
 import com.rakestone.cli.CommonClusterOptions;
 import com.rakestone.config.ClusterConfiguration;
+import com.rakestone.config.GatewaySettings;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,6 +25,13 @@ final class LocalClusterOptions extends CommonClusterOptions {
     List<String> venueJvmOptions = new ArrayList<>();
 
     @Option(
+            names = "--strategy-affinity",
+            paramLabel = "MODE",
+            description =
+                    "Whether strategy processes are restricted to under half of the CPUs: auto (default), on or off.")
+    GatewaySettings.Toggle strategyAffinity = GatewaySettings.Toggle.AUTO;
+
+    @Option(
             names = "--data-dir",
             paramLabel = "DIRECTORY",
             description = "Where the cluster keeps its temporary data (default: the output directory).")
@@ -36,6 +44,7 @@ final class LocalClusterOptions extends CommonClusterOptions {
                 run,
                 new ClusterOptions(
                         layout, groupCount, durability, settings, venueSettings, gatewayJvmOptions, venueJvmOptions),
+                strategyAffinity,
                 Objects.requireNonNullElseGet(dataDirectory, run::getWorkDirectory),
                 scheduleFactory,
                 replayTimes);
