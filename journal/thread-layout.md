@@ -60,3 +60,20 @@ runs of 2 s at 200,000 requests/s on an idle machine, p50 / p99 in µs:
 `SpinKeepaliveAgent` keeps the threads spinning while a strategy is connected, and `bench` sets the venues' `idle_spin`. The two were not
 measured apart. The first second's p99 fell from 3.4–4.0 ms to 0.9–1.0 ms. The cost is that a primary with a connected strategy uses 4.4
 cores at any rate.
+
+## An idle cluster
+
+Seven idle processes used 0.5 to 0.7 cores, against a target of 0.5. Their threads woke 7,300 times a second, and a wakeup costs 50 to
+120 µs on a virtual machine. After a second without work, and while no strategy is connected, the strategy, journal, storage and admin
+threads now block for 25 ms instead of 2 or 5. So does a venue's background thread. Sockets and queues still wake them at once.
+
+| Cores, with both clusters running at the same time | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Fixed timeouts | 0.56 | 0.48 | 0.48 |
+| Idle backoff | 0.40 | 0.37 | 0.35 |
+
+A first version missed the second strategy thread. It ran alternately with the old build on a busier host, and the noise nearly hid its
+gain: 0.51 to 0.56 cores against 0.49 to 0.70.
+
+The history thread keeps its 2 ms, because `StallDetector` would take a longer timeout for a slow disk. A fixed 50 ms for the venues was
+rejected: under load it would make their ledger syncs five times as large.

@@ -124,5 +124,15 @@ After that work, a saturated cluster achieved 629,000 to 752,000 requests/s on a
 In a profile on a shared machine, the engine thread's working time was 58% applying, 17% prefetching, 18% encoding and writing venue
 requests, and 5% reading reports.
 
-At 550,000/s the rate holds, but p99 is 59 to 1,330 ms while p50 stays near 1 ms. A suspect, not tested, is the
-[in-flight limit](flood-control.md): at its minimum of 128 and a 2 ms round trip, the busiest strategy gets half of the 115,000/s that it sends.
+At 550,000/s the rate holds, but p99 is 59 to 1,330 ms while p50 stays near 1 ms. **Wrong guess:** that the
+[in-flight limit](flood-control.md) causes this, since at its minimum of 128 and a 2 ms round trip the busiest strategy gets half of its rate.
+Alternating runs of 20 s on 24 cores of a shared machine, with p90 / p99 to the venue in ms and the range of steal in ms/s:
+
+| Minimum limit | Run 1 | Run 2 |
+|---|---|---|
+| 128 (kept) | 1.6 / 9.7 (10 to 750) | 76 / 382 (250 to 1,850) |
+| 512 | 31 / 1,549 (390 to 1,730); the run failed | 12 / 361 (180 to 580) |
+| 4,096, so never lowered | 37 / 86 (70 to 1,100) | 22 / 57 (20 to 110) |
+
+Without the limit, the quietest run still had a p99 of 57 ms. The limit only decides who waits: the engine thread has too little spare time
+at this rate to recover from a slow period.

@@ -28,7 +28,7 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
     /** Paced background I/O is not woken when its next chunk is due. */
     private static final long PACED_BLOCK_TIMEOUT_MS = 2;
 
-    private record Worker(AgentThread thread, TransportContext transport) {}
+    private record Worker(AgentThread thread, TransportContext transport, boolean isIdleBackoffAllowed) {}
 
     private final Map<String, Worker> workers = new LinkedHashMap<>();
     private final NodeTuning tuning;
@@ -59,6 +59,9 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
                     .sorted(Comparator.comparing(StageAgent::stage))
                     .flatMap(agent -> applyTuning(agent, pipeline))
                     .toList();
+            if (worker.isIdleBackoffAllowed()) {
+                worker.thread().enableIdleBackoff(() -> !pipeline.hasResponsiveStrategy());
+            }
             worker.thread().start(ownAgents, errorHandler);
         }
     }
@@ -70,7 +73,7 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
 
     private Stream<Agent> applyTuning(StageAgent agent, Pipeline pipeline) {
         Agent pinnedAgent = applyAffinity(agent, () -> pipeline.isLagging);
-        Duration spinDuration = tuning.getSpinDuration();
+        Duration spinDuration = getSpinDuration(agent.stage());
         return spinDuration.isZero()
                 ? Stream.of(pinnedAgent)
                 : Stream.of(
@@ -96,14 +99,31 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
 
     private Worker createWorker(String name, Stage stage) {
         TransportContext transport = TransportContext.createTcp();
-        AgentThread thread = switch (stage) {
-            case STORAGE, HISTORY -> new AgentThread(name, transport.poller(), 0, PACED_BLOCK_TIMEOUT_MS);
-            case STRATEGY, SEQUENCER, ENGINE, JOURNAL ->
-                new AgentThread(
-                        name, transport.poller(), tuning.getSpinDuration().toNanos(), BLOCK_TIMEOUT_MS);
-            default -> new AgentThread(name, transport.poller(), 0, BLOCK_TIMEOUT_MS);
+        long blockTimeoutMs =
+                stage == Stage.STORAGE || stage == Stage.HISTORY ? PACED_BLOCK_TIMEOUT_MS : BLOCK_TIMEOUT_MS;
+        long spinDurationNs = getSpinDuration(stage).toNanos();
+        return new Worker(
+                new AgentThread(name, transport.poller(), spinDurationNs, blockTimeoutMs),
+                transport,
+                isIdleBackoffAllowed(stage));
+    }
+
+    /** The other stages send heartbeats, or must show progress in most heartbeat intervals. */
+    private boolean isIdleBackoffAllowed(Stage stage) {
+        return switch (stage) {
+            case JOURNAL, STORAGE, ADMIN -> true;
+            case STRATEGY ->
+                tuning.getThreadLayout() != ThreadLayout.SINGLE
+                        && tuning.getFailureTimeout().toMillis() >= AgentThread.IDLE_BLOCK_TIMEOUT_MS;
+            default -> false;
         };
-        return new Worker(thread, transport);
+    }
+
+    private Duration getSpinDuration(Stage stage) {
+        return switch (stage) {
+            case STRATEGY, SEQUENCER, ENGINE, JOURNAL -> tuning.getSpinDuration();
+            default -> Duration.ZERO;
+        };
     }
 
     private String getThreadName(Stage stage, int instanceIndex) {

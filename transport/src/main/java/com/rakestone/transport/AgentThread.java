@@ -2,7 +2,9 @@ package com.rakestone.transport;
 
 import java.lang.invoke.VarHandle;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.agrona.ErrorHandler;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.CompositeAgent;
@@ -14,12 +16,17 @@ import org.jspecify.annotations.Nullable;
  * be half-updated never runs again.
  */
 public final class AgentThread implements AutoCloseable {
+    public static final long IDLE_BLOCK_TIMEOUT_MS = 25;
+
+    private static final long IDLE_THRESHOLD_NS = TimeUnit.SECONDS.toNanos(1);
+
     private final String name;
     private final Poller poller;
     private final long spinDurationNs;
     private final long blockTimeoutMs;
     private final AtomicBoolean mayBlock = new AtomicBoolean();
     private volatile boolean isRunning = true;
+    private BooleanSupplier isIdleBackoffAllowed = () -> false;
     private @Nullable Thread thread;
 
     /**
@@ -32,6 +39,14 @@ public final class AgentThread implements AutoCloseable {
         this.poller = poller;
         this.spinDurationNs = spinDurationNs;
         this.blockTimeoutMs = blockTimeoutMs;
+    }
+
+    /**
+     * Lengthens the block timeout to {@value #IDLE_BLOCK_TIMEOUT_MS} ms after one second without work, while
+     * {@code isAllowed} is true. Call it before {@link #start}.
+     */
+    public void enableIdleBackoff(BooleanSupplier isAllowed) {
+        isIdleBackoffAllowed = isAllowed;
     }
 
     /** Starts the thread. {@code errorHandler} receives the exception that ends it. */
@@ -87,18 +102,20 @@ public final class AgentThread implements AutoCloseable {
                 // The kernel often wakes a thread on its waker's core, where it would wait out a spinner's time slice.
                 Thread.yield();
             } else {
-                blockUntilWork(agent);
+                blockUntilWork(agent, lastWorkTimeNs);
                 lastWorkTimeNs = System.nanoTime();
             }
         }
     }
 
     /** Each duty cycle runs after mayBlock is set, so work published at any time either is seen or causes a wakeup. */
-    private void blockUntilWork(Agent agent) throws Exception {
+    private void blockUntilWork(Agent agent, long lastWorkTimeNs) throws Exception {
         mayBlock.set(true);
         while (isRunning && agent.doWork() == 0) {
             if (mayBlock.get()) {
-                poller.await(blockTimeoutMs);
+                boolean isIdle =
+                        System.nanoTime() - lastWorkTimeNs > IDLE_THRESHOLD_NS && isIdleBackoffAllowed.getAsBoolean();
+                poller.await(isIdle ? Math.max(blockTimeoutMs, IDLE_BLOCK_TIMEOUT_MS) : blockTimeoutMs);
             } else {
                 poller.poll();
             }

@@ -81,6 +81,7 @@ public final class VenueProcess implements AutoCloseable {
                 "venue", context.poller(), isAlwaysSpinning ? Long.MAX_VALUE : spinDurationNs, blockTimeoutMs);
         AgentThread backgroundThread =
                 new AgentThread("venue-background", context.network().createPoller(), 0, IDLE_BLOCK_TIMEOUT_MS);
+        backgroundThread.enableIdleBackoff(() -> true);
         resources.push(backgroundThread);
         resources.push(context.poller());
 
