@@ -7,16 +7,17 @@ import com.rakestone.peer.harness.Measurement;
 import com.rakestone.peer.harness.Threading;
 import com.rakestone.peer.harness.Workspace;
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.nio.channels.DatagramChannel;
+import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 import org.agrona.BitUtil;
-import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -26,6 +27,8 @@ import picocli.CommandLine.Option;
 public final class AeronCommand extends BenchmarkCommand {
     private static final int FAILOVER_HEARTBEAT_TIMEOUT_MS = 100;
     private static final int FAILOVER_TERM_LENGTH_MIB = 4;
+    private static final int MIN_FIRST_PORT = 10_000;
+    private static final int MAX_FIRST_PORT = 32_000;
 
     @Option(names = "--fault", description = "KILL or STOP: signals the leader one second into the measurement.")
     private @Nullable Fault fault;
@@ -99,17 +102,20 @@ public final class AeronCommand extends BenchmarkCommand {
         return Files.writeString(directory.resolve("hosts"), "127.0.0.1 localhost\n");
     }
 
-    private static List<Integer> findFreePorts() throws IOException {
-        List<DatagramChannel> channels = new ArrayList<>();
-        try {
-            while (channels.size() < AeronSettings.MEMBER_COUNT * AeronSettings.Endpoint.values().length) {
-                channels.add(DatagramChannel.open().bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)));
-            }
-            return channels.stream()
-                    .map(channel -> channel.socket().getLocalPort())
-                    .toList();
-        } finally {
-            CloseHelper.closeAll(channels);
+    /** Avoids the ephemeral range, in which one member's sending sockets could take another member's ports. */
+    private static List<Integer> findFreePorts() {
+        return IntStream.iterate(ThreadLocalRandom.current().nextInt(MIN_FIRST_PORT, MAX_FIRST_PORT), port -> port + 1)
+                .filter(AeronCommand::isPortFree)
+                .limit((long) AeronSettings.MEMBER_COUNT * AeronSettings.Endpoint.values().length)
+                .boxed()
+                .toList();
+    }
+
+    private static boolean isPortFree(int port) {
+        try (DatagramSocket socket = new DatagramSocket(port, InetAddress.getLoopbackAddress())) {
+            return socket.isBound();
+        } catch (SocketException inUse) {
+            return false;
         }
     }
 
