@@ -1,7 +1,9 @@
 """The session rules, against scripted replicas."""
 
+import itertools
 import unittest
 from collections.abc import Callable
+from unittest import mock
 
 from fake_replica import TRADING_DAY, FakeReplica, encode_ack
 from rakestone import (
@@ -22,11 +24,15 @@ from rakestone import (
 from rakestone._wire import MessageType
 from support import KEY_TEXT, poll_until, submit_buy
 
+CLOCK_STEP_S = 0.00025
+
 
 class SessionTest(unittest.TestCase):
     """ALPHA is served by group 1 (replicas 0 to 2), and BRAVO by group 2 (replicas 3 to 5, by host name)."""
 
     def setUp(self) -> None:
+        # The client's clock advances only when it is read, so a stall of this process expires no timeout.
+        self.enterContext(mock.patch("rakestone.client.time", monotonic=itertools.count(0.0, CLOCK_STEP_S).__next__))
         self.replicas = [FakeReplica() for _ in range(6)]
         for replica in self.replicas:
             self.addCleanup(replica.close)
