@@ -22,6 +22,9 @@ import org.junit.jupiter.api.TestMethodOrder;
 class MonitoringTest extends ClusterTestBase {
     private static final String MARKUP = "<img src=x onerror=document.body.remove()>";
 
+    /** A scrape of a trading primary. After a takeover, a scrape can return a sample cached from before it. */
+    private String metrics;
+
     @Override
     ClusterBuilder configureCluster(ClusterBuilder builder) {
         return builder.layout(Layout.PER_ACCOUNT).groupCount(2).venueNames(List.of("ALPHA"));
@@ -35,14 +38,17 @@ class MonitoringTest extends ClusterTestBase {
         run("halt --account ACCOUNT3 --author ACCOUNT3-desk --reason", MARKUP).expectDone();
         run("transfer-primary --group 1 --reason ACCOUNT3").expectDone();
         submitRestingOrder(3, 1).expectRefusal("HALTED");
-        await().atMost(TIMEOUT)
-                .untilAsserted(() ->
-                        assertThat(sendGet(getPrimaryUrl() + "/metrics").body()).contains("HALTED", "last_takeover"));
+        metrics = await().atMost(TIMEOUT)
+                .until(
+                        () -> sendGet(getPrimaryUrl() + "/metrics").body(),
+                        body -> body.contains("HALTED")
+                                && body.contains("last_takeover")
+                                && !findMatches("rakestone_session_trading\\S+ 1", body)
+                                        .isEmpty());
     }
 
     @Test
     void metricsShowOrdersControlsAndTakeover() {
-        String metrics = sendGet(getPrimaryUrl() + "/metrics").body();
         // .ci/check-deploy passes this file to promtool.
         TextFiles.write(Path.of("target/metrics.txt"), metrics);
 
@@ -63,8 +69,7 @@ class MonitoringTest extends ClusterTestBase {
     void alertRulesUseExportedMetricsAndHaveRunbooks() {
         String rules = TextFiles.read(Path.of("../deploy/prometheus/alerts.yml"));
 
-        assertThat(findMatches(
-                        "rakestone_\\w+", sendGet(getPrimaryUrl() + "/metrics").body()))
+        assertThat(findMatches("rakestone_\\w+", metrics))
                 // PerVenueCommandsTest checks the metric that only its layout exports.
                 .containsAll(findMatches("rakestone_(?!shared_limit_use_ratio)\\w+", rules));
         assertThat(findMatches("(?<=# )Rakestone\\w+", TextFiles.read(Path.of("../docs/runbooks.md"))))

@@ -15,12 +15,19 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test uses its own strategy and account, so their order does not matter. */
 class TradingCommandsTest extends ClusterTestBase {
+    /** If a venue starts late, every strategy has session events. A new day has none. */
+    @BeforeAll
+    void startDayWithoutEvents() {
+        run("day close").expectDone();
+        run("day open").expectDone();
+    }
 
     @Test
     void orderIsReplacedCanceledAndReplayed() {

@@ -61,13 +61,16 @@ class TradingDayTest extends ClusterTestBase {
 
     private void cancelOrderDuringVenueOutage() {
         LocalNode bravo = cluster.getVenues().get(1);
+        // A venue that started late has already caused a SESSION_DOWN event.
+        long lastSequence =
+                run("events --strategy 1").expectDone().output().lines().count();
         bravo.getChild().kill();
-        awaitEvent("SESSION_DOWN");
+        awaitEvent("SESSION_DOWN", lastSequence);
         run(BUY_AT_BRAVO + " --id 5 --price 95").expectRefusal("SESSION_DOWN");
         run("order cancel --strategy 1 --id 6 --orig-id 2 --wait 0").expectOutput("ACKED");
         submitRestingOrder(1, 7).expectDone().expectOutput("ACCEPTED");
         bravo.start();
-        awaitEvent("CANCEL_REQUESTED");
+        awaitEvent("CANCEL_REQUESTED", lastSequence);
     }
 
     /** The position, the limit and the kill carry over, and IDs are free again. */
@@ -115,8 +118,11 @@ class TradingDayTest extends ClusterTestBase {
         assertThat(ledger).content().contains(",FILLED,", ",CANCELED,");
     }
 
-    private void awaitEvent(String text) {
-        await().atMost(TIMEOUT).until(() -> run("events --strategy 1").output().contains(text));
+    private void awaitEvent(String text, long afterSequence) {
+        await().atMost(TIMEOUT)
+                .until(() -> run("events --strategy 1 --after", afterSequence)
+                        .output()
+                        .contains(text));
     }
 
     private ReplicaStatus getPrimary() {
