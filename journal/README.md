@@ -53,6 +53,7 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [The simulated venue as a measuring instrument](simulated-venue.md)
 - [The load generator](load-generator.md)
 - [The duration of `mvn verify`](build-time.md)
+- [Races in the tests](test-races.md)
 
 ## Operation
 

@@ -1,0 +1,49 @@
+# Races in the tests
+
+CI failed in a `BadInputTest` case that had always passed locally. The test connected with replica 2's identity, and the
+real replica 2 reconnected and replaced that connection before the invalid frame was read. Replacing it is correct: a
+restarted peer must displace its old connection.
+
+## Method
+
+Repetition alone found nothing: 39 runs of a `cli` class or benchmark test passed on 8 overloaded cores. The other races
+were found by reading the tests, or by temporary random sleeps in every agent thread. All runs used tmpfs and the tuning
+of a 32-core host (60 ms failure timeout), without spinning.
+
+| Longest sleep | Runs | Failures |
+|---|---|---|
+| 40 ms | 21 | 0 |
+| 150 ms | 27 | 0 |
+| 300 ms, benchmark tests | 15 | 0 |
+| 400 ms, other tests | 18 | 1 (`MonitoringTest`) |
+| 400 ms, four classes after the fixes | 21 | 0 |
+
+## Races
+
+| Test | Cause | Reproduced by | Fix | Failed before | Failed after |
+|---|---|---|---|---|---|
+| `BadInputTest` | See above | 100 ms delay before the frame | Pause replica 2 | 3 of 3 cases | 0 of 18, with each replica as primary |
+| `TradingCommandsTest` | A late venue gives each strategy session events, which shift its sequences | Venues 3 to 4 s late | Start a new day first | 4 of 4 | 0 of 3 |
+| `TradingDayTest` | Such an event ended the wait for `SESSION_DOWN` | The same | Wait for a later event | 3 of 4 | 0 of 3 |
+| `MonitoringTest` | After an unplanned takeover, the scrape was not of a primary | 400 ms sleeps | Assert on the scrape that the setup waited for | See above | See above |
+| Python `SessionTest` | The scripted replicas only answer heartbeats, and the client suspends those after 150 ms of silence | 200 ms stalls of the test process | A stepped clock | 3 of 3 | 0 of 3 |
+| `PeerBenchmarkTest` | An Aeron sending socket took an ephemeral port chosen for another member | An ephemeral range of 200 ports | Ports below that range | 3 of 8 | 0 of 16 |
+
+Starting the venues before the gateways would fix both late-venue races too, but adds a JVM start to every class.
+
+## Wrong guesses
+
+- A snapshot or replay could be too short for the benchmark to report it. In four runs, each covered at least 167 requests.
+- `interruptedStartLeavesNoProcess` could read an empty command line during `exec`. It passed 42 of 42 runs.
+- Python's cluster tests could depend on timely polling. They passed 8 of 8 runs, with stalls of up to 1.2 s.
+- Iteration order, locale, time zone or core count could change a result. The 18 other modules passed in six JVMs each,
+  one with a German locale at UTC+14, one with 2 cores and one with 32.
+
+## Remaining risks
+
+None of these was observed.
+
+- Three tests release an ephemeral port and bind it again, while other modules' tests run: `TcpConnectionTest`,
+  `VenueProcessTest` and `GatewayProcessTest`.
+- `transfer-primary` is rightly refused while the target's disk is stalled for 250 ms, and three tests expect a transfer.
+- The invalid-frame test fails if its JVM stalls for the peer connection timeout, 600 ms, between handshake and frame.
