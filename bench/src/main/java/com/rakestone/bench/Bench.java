@@ -32,8 +32,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /** One benchmark: starts a fresh cluster, runs a workload with faults, drains, checks, reports and cleans up. */
 public final class Bench {
@@ -154,13 +154,12 @@ public final class Bench {
     }
 
     private LoadRun startLoad() {
-        Supplier<LoadRun> starter = () -> files.startLoad(cluster.getConfigurationFile());
-        int coreCount = Runtime.getRuntime().availableProcessors();
-        if (!options.strategyAffinity().resolve(options.run().processes().isOversubscribed(coreCount))) {
-            return starter.get();
-        }
-        return StrategyAffinity.startRestricted(
-                new DiskInterrupts(Path.of("/")).findCompletionCpu(options.dataDirectory()), starter);
+        boolean isOversubscribed =
+                options.run().processes().isOversubscribed(Runtime.getRuntime().availableProcessors());
+        Executor launcher = options.strategyAffinity().resolve(isOversubscribed)
+                ? new StrategyAffinity(new DiskInterrupts(Path.of("/")).findCompletionCpu(options.dataDirectory()))
+                : Runnable::run;
+        return files.startLoad(cluster.getConfigurationFile(), launcher);
     }
 
     /**

@@ -40,7 +40,7 @@ public final class RemoteLoad {
         try (Cleanup cleanup = new Cleanup()) {
             RunFiles files = new RunFiles(options, cleanup);
             requireRoutes(files.getTrace(), configuration);
-            LoadRun load = cleanup.acquire(() -> files.startLoad(configurationFile));
+            LoadRun load = cleanup.acquire(() -> files.startLoad(configurationFile, Runnable::run));
             load.awaitReady();
             startTime.ifPresent(load::awaitStartTime);
             long startTimeNs = load.startSending();

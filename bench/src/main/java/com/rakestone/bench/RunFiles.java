@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 
@@ -65,13 +66,13 @@ final class RunFiles {
     }
 
     /** Starts the strategy processes. It deletes an earlier report first, which could be taken for this run's. */
-    LoadRun startLoad(Path configurationFile) {
+    LoadRun startLoad(Path configurationFile, Executor launcher) {
         options.outputDirectory().ifPresent(directory -> {
             FileTrees.createDirectories(directory);
             FileTrees.delete(directory.resolve(RunReport.JSON_FILE_NAME));
             FileTrees.delete(directory.resolve(RunReport.HTML_FILE_NAME));
         });
-        return new LoadRun(spool, trace, configurationFile, options.processes());
+        return new LoadRun(spool, trace, configurationFile, options.processes(), launcher);
     }
 
     /** Returns the history, with {@code clockOffsetNs} added to the times of its events. */

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -35,8 +36,12 @@ public final class LoadRun implements AutoCloseable {
     private final ControlFile control;
     private final List<ChildProcess> processes = new ArrayList<>();
 
-    /** Starts the processes. They log on and warm up, and send nothing before {@link #startSending}. */
-    public LoadRun(Spool spool, TraceSummary trace, Path configurationFile, ProcessOptions options) {
+    /**
+     * Starts the processes. They log on and warm up, and send nothing before {@link #startSending}.
+     *
+     * @param launcher runs the start of each process on the calling thread
+     */
+    public LoadRun(Spool spool, TraceSummary trace, Path configurationFile, ProcessOptions options, Executor launcher) {
         this.spool = spool;
         this.trace = trace;
         int coreCount = Runtime.getRuntime().availableProcessors();
@@ -48,9 +53,10 @@ public final class LoadRun implements AutoCloseable {
                     options.buildJvmOptions(coreCount),
                     StrategyProcess.class.getName(),
                     List.of(getJobFile(index).toString()));
-            processes.add(ChildProcess.start(new ProcessBuilder(command)
+            ProcessBuilder builder = new ProcessBuilder(command)
                     .redirectErrorStream(true)
-                    .redirectOutput(getLogFile(index).toFile())));
+                    .redirectOutput(getLogFile(index).toFile());
+            launcher.execute(() -> processes.add(ChildProcess.start(builder)));
         }
     }
 

@@ -16,9 +16,10 @@ class StrategyAffinityTest {
         assumeTrue(allowedCpus.cardinality() >= 2);
         int journalCpu = allowedCpus.nextSetBit(0);
 
-        BitSet childCpus = StrategyAffinity.startRestricted(
-                        OptionalInt.of(journalCpu), () -> DaemonThreads.submit("child", Affinity::getAffinity))
-                .join();
+        BitSet childCpus = new BitSet();
+        new StrategyAffinity(OptionalInt.of(journalCpu))
+                .execute(() -> childCpus.or(
+                        DaemonThreads.submit("child", Affinity::getAffinity).join()));
 
         assertThat(childCpus.stream())
                 .hasSizeBetween(1, allowedCpus.cardinality() / 2)
