@@ -52,3 +52,33 @@ not the lag.
   restart took 14 s, so the freeze removed the quorum for 3.5 s. The freeze now waits for the rejoin.
 - With 8 of 26 chaos faults needing a restart, and restarts taking 12 s on the overloaded machine, a 40 s run had six faults.
   Restarts are now 8 of 62; `--chaos-actions` selects them alone.
+
+## A process per strategy
+
+With 60 processes beside the cluster on 32 cores, p99 to the venue was 8 to 12 ms, ten times that of two processes. The per-second
+series showed two causes, both outside the gateway:
+
+- **The strategies' optimizing compilers.** The first two seconds had a p99 of 20 to 46 ms. With only C1, the first second had 7 ms.
+- **Preemption.** The primary's strategy threads got only 70% of a core. In one run on 24 cores, three placements alternated every 5 s:
+
+| Placement | p99 of a typical second, ms |
+|---|---|
+| Unrestricted | 4.2 |
+| The nodes' spinning threads at nice -10, which needs a privilege | 3.2 |
+| **Strategies on 11 of the 24 CPUs** | 1.5 |
+
+Restricting the nodes to the other 13 CPUs as well showed no further gain in one run. Parking for 400 µs instead of 100 left the strategies at
+8.9 cores against 9.0, and would timestamp events later, so it was not adopted.
+
+`bench` now uses C1 and 45% of the CPUs when there are many processes. This changes the measurement, not the gateway. Alternating runs of
+8 s on 32 cores, with p99 to the venue in ms:
+
+| Host steal, ms/s | Neither | C1 | Affinity | Both |
+|---|---|---|---|---|
+| Means of 12 to 365 | 7.0, 5.9, 6.9 | | | **1.4, 2.5, 0.8** |
+| Means of 3 to 810 | 11.0, 9.2, 8.8 | | 19.5, 27.8, 17.8 | |
+| Means of 85 to 2,440 | | 6.8, 7.6, 5.4 | | 8.1, 3.9, 1.5 |
+| Means of 2,300 to 8,900 | 14.2, 31.5, 31.7 | 8.8, 12.6, 9.8 | | 6.1, 8.0, 9.4 |
+
+The affinity column was an accident. The first version read the core count under the restricted affinity, and so omitted C1. Sixty
+optimizing compilers then saturated 14 CPUs for six seconds. On 24 cores that version had a p99 of 864 ms, which was wrongly attributed to steal.

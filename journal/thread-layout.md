@@ -77,3 +77,21 @@ gain: 0.51 to 0.56 cores against 0.49 to 0.70.
 
 The history thread keeps its 2 ms, because `StallDetector` would take a longer timeout for a slow disk. A fixed 50 ms for the venues was
 rejected: under load it would make their ledger syncs five times as large.
+
+## Other ways to spin
+
+Four variants alternated every 67 ms within each of two runs at 200,000 requests/s, on a host with about 1,000 ms/s of steal. None differs
+by more than the noise, so none was kept. p50 / p99 to the venue in µs:
+
+| Variant | Run 1 | Run 2 |
+|---|---|---|
+| A yield after each empty duty cycle (kept) | 709 / 3,993 | 601 / 2,973 |
+| `Thread.onSpinWait`, with a yield in every 32nd cycle | 707 / 4,263 | 612 / 2,962 |
+| Only the primary spins on the journal's CPU | 693 / 4,089 | 590 / 3,057 |
+| Both | 717 / 3,962 | 583 / 2,644 |
+
+## Four CPUs per gateway
+
+Each gateway was restricted to four CPUs with `taskset`, with `journal_affinity=off` and the tuning of a four-core share. The other
+processes could still use those CPUs. Three runs of 20 s held 200,000 requests/s and passed the checker. Their p50 / p99 to the venue were
+728 / 9,465, 692 / 2,193 and 1,035 / 4,713 µs.
