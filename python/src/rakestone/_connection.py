@@ -16,7 +16,7 @@ from .key import Key
 RECONNECT_INTERVAL_S = 0.1
 HEARTBEAT_INTERVAL_S = 0.05
 SILENCE_TIMEOUT_S = 1.0
-SEND_SUSPENSION_TIMEOUT_S = 0.15
+SEND_SUSPENSION_TIMEOUT_S = 0.1
 """Nothing is sent to a replica that is silent this long, so a primary behind a one-way partition hands over."""
 
 

@@ -21,9 +21,9 @@ final class ReplicaLink implements AutoCloseable {
 
     /**
      * Nothing is sent to a replica that has been silent this long. A primary whose frames are lost in one direction
-     * then stops hearing its strategies, and hands over. A replica sends a frame at least every 100 ms.
+     * then stops hearing its strategies, and hands over. A replica sends a frame about every 50 ms.
      */
-    private static final long SEND_SUSPENSION_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(150);
+    private static final long SEND_SUSPENSION_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final InetSocketAddress address;
     private final Dialer dialer;

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.agrona.BitUtil;
 import org.jspecify.annotations.Nullable;
@@ -91,8 +92,17 @@ public final class Pipeline {
     }
 
     public boolean hasResponsiveStrategy() {
+        return hasChannel(channel -> channel.hasResponsiveStrategy);
+    }
+
+    /** A primary reports silence early, since a handover also waits for its reason to persist. See journal/elections.md. */
+    public boolean areStrategiesReachable() {
+        return servingEpoch == 0 ? hasResponsiveStrategy() : hasChannel(channel -> channel.hasRecentFrame);
+    }
+
+    private boolean hasChannel(Predicate<StrategyChannel> condition) {
         for (int index = 0; index < strategyChannels.size(); index++) {
-            if (strategyChannels.get(index).hasResponsiveStrategy) {
+            if (condition.test(strategyChannels.get(index))) {
                 return true;
             }
         }

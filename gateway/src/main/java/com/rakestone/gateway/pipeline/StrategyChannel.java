@@ -23,8 +23,11 @@ public final class StrategyChannel {
     public final ProgressFlag progress = new ProgressFlag();
     public final Runnable wakeup;
 
-    /** Whether a strategy was heard recently. */
+    /** Whether a strategy was heard in the last 125 to 150 ms. */
     public volatile boolean hasResponsiveStrategy;
+
+    /** Whether a strategy was heard in the last 50 to 75 ms. */
+    public volatile boolean hasRecentFrame;
 
     StrategyChannel(int queueCapacity, Runnable wakeup, Runnable sequencerWakeup) {
         this.wakeup = wakeup;

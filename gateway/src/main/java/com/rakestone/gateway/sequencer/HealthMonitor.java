@@ -50,7 +50,7 @@ final class HealthMonitor {
         long nowNs = clock.nanoTime();
         if (timer.pollTick(nowNs)) {
             replica.setPipelineStuck(updateIdleTickCounts() > stuckTickCount);
-            replica.setReachability(pipeline.reachableVenueCount, pipeline.hasResponsiveStrategy());
+            replica.setReachability(pipeline.reachableVenueCount, pipeline.areStrategiesReachable());
             if (pipeline.isLagging != replica.isLagging()) {
                 pipeline.isLagging = replica.isLagging();
             }

@@ -1,16 +1,21 @@
 package com.rakestone.gateway.strategy;
 
-/** Measures how long a strategy has been silent. The frames of a polled client are at most 150 ms apart. */
+/** Measures how long a strategy has been silent. The frames of a polled client are usually at most 100 ms apart. */
 final class SilenceTimer {
-    // In ticks of 50 ms.
-    private static final int RESPONSIVE_TICK_COUNT = 3;
-    private static final int DISCONNECT_TICK_COUNT = 100;
+    // In ticks of 25 ms.
+    private static final int RECENT_TICK_COUNT = 2;
+    private static final int RESPONSIVE_TICK_COUNT = 5;
+    private static final int DISCONNECT_TICK_COUNT = 200;
 
     private boolean hasPolledSinceTick;
     private int silentTickCount;
 
     boolean isResponsive() {
         return silentTickCount <= RESPONSIVE_TICK_COUNT;
+    }
+
+    boolean hasRecentFrame() {
+        return silentTickCount <= RECENT_TICK_COUNT;
     }
 
     void recordPoll() {

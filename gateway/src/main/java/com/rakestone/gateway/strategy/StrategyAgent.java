@@ -20,7 +20,7 @@ import org.agrona.concurrent.Agent;
 
 /** Serves the connections of a share of the strategies. */
 public final class StrategyAgent implements Agent, AutoCloseable {
-    private static final long TICK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long TICK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(25);
     private static final int MAX_CONNECTIONS_PER_STRATEGY = 16;
     private static final int CHUNK_LIMIT = 16;
     private static final long SOCKET_WRITE_DURATION_NS = TimeUnit.MICROSECONDS.toNanos(15);
@@ -151,11 +151,14 @@ public final class StrategyAgent implements Agent, AutoCloseable {
     private void onTick() {
         checkReferenceData();
         boolean hasResponsiveStrategy = false;
+        boolean hasRecentFrame = false;
         for (int index = 0; index < sessions.size(); index++) {
             sessions.get(index).onTick();
             hasResponsiveStrategy |= sessions.get(index).isResponsive();
+            hasRecentFrame |= sessions.get(index).hasRecentFrame();
         }
         channel.hasResponsiveStrategy = hasResponsiveStrategy;
+        channel.hasRecentFrame = hasRecentFrame;
         removeClosedSessions();
     }
 

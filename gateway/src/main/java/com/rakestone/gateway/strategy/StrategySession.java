@@ -66,6 +66,10 @@ final class StrategySession implements FrameHandler, AutoCloseable {
         return connection.isOpen() && silenceTimer.isResponsive();
     }
 
+    boolean hasRecentFrame() {
+        return connection.isOpen() && silenceTimer.hasRecentFrame();
+    }
+
     /** Returns the number of frames received, heartbeats excluded. */
     int receive() {
         receivedCount = 0;

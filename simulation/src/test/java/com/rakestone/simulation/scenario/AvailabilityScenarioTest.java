@@ -84,6 +84,35 @@ class AvailabilityScenarioTest extends ClusterScenario {
                 .forEach(standby -> cluster.getLink(primary, standby).setBlocked(true)));
     }
 
+    /** The backlog of this outage must also drain within the second, so the handover may take only part of it. */
+    @Test
+    void r10PrimaryHandsOverWithin400MsWhileNoStrategyHearsIt() {
+        startCluster();
+        runWithLoad(Duration.ofSeconds(1), ORDER_INTERVAL);
+
+        cluster.getStrategies().forEach(node -> cluster.getLink(primary, node).setBlocked(true));
+        runWithLoad(Duration.ofMillis(400), ORDER_INTERVAL);
+
+        assertThat(group.findPrimary().orElseThrow()).isNotEqualTo(primary);
+        invariants.settleAndCheck();
+    }
+
+    /** The primary reports the silence before the standbys do. The pauses start at different phases of their timers. */
+    @Test
+    void pauseOfAllStrategiesCausesNoTakeover() {
+        startCluster();
+        long epoch = primary.getPrimaryEpoch();
+
+        for (int runDurationMs = 100; runDurationMs < 150; runDurationMs += 7) {
+            runWithLoad(Duration.ofMillis(runDurationMs), Duration.ofMillis(90));
+            cluster.getStrategies().forEach(node -> node.setPaused(true));
+            cluster.runFor(Duration.ofMillis(500));
+            cluster.getStrategies().forEach(node -> node.setPaused(false));
+        }
+
+        assertThat(primary.getPrimaryEpoch()).isEqualTo(epoch);
+    }
+
     /** The primary reaches A but not B, and A reaches both. */
     @Test
     void r10ServiceContinuesWhilePrimaryReachesOneStandby() {
