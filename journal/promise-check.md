@@ -131,3 +131,82 @@ are the likely cause, which was not confirmed.
 - In `per-venue`, a one-way partition and an allocation wait add up, to 878 ms so far. This is the closest to the limit.
 - A disk whose reads take a few milliseconds blocks the history thread in too few ticks for a handover. Hundreds of late retries a second could
   still saturate it. This was not tested.
+
+## The third check
+
+A third model that had written none of the code repeated the second check in `shared`, with its checker and generator. The checker again caught all 21
+planted breaches. Each gateway and the venue host had 8 vCPUs, and each of three load hosts 4. The MTU was 60,000 bytes and TCP used BBR, which affects
+the packet loss figures. The full disk was an 8 GiB ext4 loop device.
+
+| Build | Seed | Requests/s, duration | Faults | Independent checker | `verify`, which skips waits |
+|---|---|---|---|---|---|
+| 6586d70 | 3101 | 200,000, 130 s | Partitions, kills, power losses | Passed | Passed |
+| 6586d70 | 3102 | 200,000, 125 s | One-way partitions, packet loss | Passed | Passed |
+| 6586d70 | 3103 | 200,000, 105 s | Low and full disks | Passed | Passed |
+| 6586d70 | 3104 | 200,000, 135 s | Partitions, SIGTERM, faults during a catch-up | **Failed: 87,117 waits, up to 1,413 ms** | Passed |
+| 6586d70 | 3104 | 200,000 twice and 150,000, 12 s | The failed run's first partition, with CPU samples | Passed | Passed |
+| 6586d70 | 3105 | 150,000, 95 s | One-way partitions, a kill, power losses | Passed | Passed |
+| 9993015 | 3104 | 200,000, 135 s | The failed run's plan | Passed | Passed |
+| 9993015 | 3102 | 200,000, 135 s | Packet loss, a kill, power losses | **Failed: 701,607 waits**, in [excluded cases](#waits-in-excluded-cases) | Passed |
+| 9993015 | 3103 | 200,000, 72 s | Low and full disks, one at a time | Passed | Passed |
+
+| Promise in the README or docs | Result in 188 million requests |
+|---|---|
+| Promises 1 to 4, and the retry rule | Held. Peak use was at least 99.9% of each kind of limit. |
+| A failover delays orders for at most one second | Broken once on 6586d70; held on 9993015 |
+| Trading resumes without an operator after a power loss on all three | Held three times |
+| A restarted replica catches up from the journal, or from a snapshot if that is pruned | Held. It copied a snapshot after 15 s of downtime, and none after 3 s. See [below](#slow-catch-up) for the time. |
+| A primary with low space hands over | Held twice, without a denial |
+| With low space on every replica, orders are denied with `CAPACITY` until space is freed | Held: 295,724 denials |
+| A replica with a full disk stops and loses nothing | Held, also when it was started again while full |
+| SIGTERM makes a primary hand over | Held twice |
+
+| Longest wait (ms); the fault is the primary's unless stated | 6586d70, 200,000/s | 6586d70, 150,000/s | 9993015, 200,000/s |
+|---|---|---|---|
+| One-way partition to the strategies | 972, 757, 664, 690, 776, 836, **1,413**, 599, 794, 770 | 663, 607, 538, 559, 542, 541 | 442, 589, 431, 408, 444, 591 |
+| Partition from every host | 139 | | |
+| Partition from the standbys; the venues; the strategies | 137; 423; none | | 145; 467; 372 |
+| SIGTERM | 92 | | 42 |
+| SIGKILL; until it had caught up from the journal | 116; 131 | 76; 68 | 176; 899 |
+| SIGKILL; until it had caught up from a snapshot | 108; 345 | | |
+| Power loss | 216 | 137 | 390 |
+| Power loss while a standby catches up (exempt) | 1,058 | | 468 |
+| Power loss on all three (exempt) | 5,049 | 4,343 | **8,529** |
+| 1%, 5%, 30% packet loss | 227, 866, 416 | | 245, 788, 589 |
+| 30% packet loss on a standby | 177 | | 40 |
+| 1%, 5% packet loss on every host | 706, 826 | | 274, **1,567** |
+| Low space; full disk; a standby's full disk | 68; 155; 67 | | 142; 185; 222 |
+| Three full disks for 4 s, which stopped two replicas (exempt) | 6,991 | | |
+
+### The broken limit
+
+The handover came 0.6 s after the one-way partition, as in the other trials. The group then answered only 208,000 to 227,000 requests/s for 5 s. The backlog
+collected at the two busiest strategies, with 58,000 pending requests against 13,000 for the other 58, and took 11 s to clear.
+
+That run had no CPU samples. With the same seed, the successor's host had 13 to 23% steal and the backlog took about 2 s; with 2 to 7% it took about 1 s.
+Lack of spare capacity is the likely cause, but was not proven.
+
+In 9993015, clients suspend sending after 100 ms of silence, and the primary reports silent strategies after 50 to 75 ms. The time from the start of the fault
+command to the takeover fell from 0.49 to 0.61 s to 0.36 to 0.40 s. The second build ran on new machines, whose successor had almost no steal, so the shorter
+waits are not due to the change alone.
+
+On 9993015, every takeover under load followed a fault or `transfer-primary`. On 6586d70, one did not: 7 s after trading resumed from three full disks, the
+primary was silent for the failure timeout, and orders waited 512 ms. The cause is unknown.
+
+### Waits in excluded cases
+
+The checker has no exemption for packet loss, although the limit excludes it. A power loss on all three had an exemption of 10 s, chosen before the runs.
+On 9993015, trading resumed after 5.3 s, but the backlog of a million requests lasted until 14 s. The exemption was not extended.
+
+### Slow catch-up
+
+A restarted replica usually caught up 3 to 11 s after it answered again, and once after 16 s. Two cases took much longer, with no CPU samples:
+
+- After the 1,413 ms wait, the old primary was not caught up for 35 s. Five `transfer-primary` commands to it failed, so five partitions hit a standby.
+- On 9993015, the standby whose disk had been full lagged for 59 s, until 12 s after the load ended. Only its state machine can have lagged by the middle of that
+  period, since it was one of the two replicas that committed while the third was down.
+
+### Not tested
+
+- The systemd units: the machines did not run systemd.
+- The other layouts on 9993015.
