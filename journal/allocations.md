@@ -65,3 +65,20 @@ The [promise checks](promise-check.md#an-interrupted-check) then kept accounts a
 
 About one order in two seconds still waits the full time. The likely cause is an order that needs several exhausted limits at once, and loses one grant
 while it waits for the next. Reserving the first grant was not built: other groups would count it as usage, and deny orders that fit.
+
+## The wait limit
+
+The limit was 400 ms, so that an order could outlast another group's failover. But a failover of its own group adds to the wait. In a promise
+check with all twelve gateways on one 32-core host, 242 requests took over a second, at most 1,102 ms. `STALL_THEN_PAUSE` had hit the home
+group 0.4 s after the start, and its takeover took 631 ms. The three requests that were traced were orders at a limit.
+
+The same seed, alternately, for 6 s at 200,000 requests/s with 10% of the orders at a limit. The host was noisy:
+
+| Limit | Longest wait, ms | Steal in the first second, ms | False denials, with the faults |
+|---|---|---|---|
+| 400 ms | 623, **1,218**, 688 | 180, 1,470, 70 | 0.010%, 0.009%, 0.001% |
+| 200 ms (chosen) | 892, 747, 932 | 2,050, 290, 7,320 | 0.046%, 0.041%, 0.059% |
+
+Steal dominates these waits, so they do not measure the gain. The choice follows from the sum: 400 ms and that takeover already exceed the second.
+The cost is about five times as many false denials around failovers. With 200 ms, the full 40 s run passed with at most 592 ms while a quorum ran,
+on a quieter host. The default workload without faults had no false denial in 15 s.

@@ -71,3 +71,21 @@ Each rule was removed in a copy of the code, and `RandomFaultTest` ran 600 seeds
 
 The last needs too specific an interleaving, so `entriesOfEarlierEpochCommitOnlyWithEpochStarted` was added, and it fails
 without the rule.
+
+## A primary that its strategies do not hear
+
+Three timers ran in sequence: 150 ms until a client stops sending, 150 to 200 ms until the primary counts it as silent, and the 200 ms for which a
+handover's reason must persist. On separate machines with little spare capacity, the resulting backlog once made orders wait
+[1,413 ms](promise-check.md).
+
+Replicas now announce their role twice as often, so a client can stop after 100 ms. A primary reports silence after 50 to 75 ms. That is shorter
+than a slow client's poll interval, but the 200 ms filter such gaps. A standby needs 125 to 150 ms, because its strategies must count as reachable
+throughout. When all strategies pause, the two disagree for at most about 160 ms, which starts no handover.
+
+In the simulator, the handover follows the partition after 361 ms instead of 551.
+
+| Rejected without a measurement | Reason |
+|---|---|
+| A shorter delay for every handover | A standby that is descheduled while the last strategy disconnects would get a handover. |
+| A heartbeat that tells the primary it is not heard | Without acknowledgements, TCP soon stops sending. |
+| The client closes a silent connection | A short pause of the primary would end every logon. |

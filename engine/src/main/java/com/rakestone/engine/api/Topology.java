@@ -27,8 +27,8 @@ public record Topology(
      * @param maxWaitMs the longest that an order waits for a transfer of allocation
      */
     public record Sharing(int groupId, int maxWaitMs, List<SharedAccount> accounts) {
-        /** Twice the longest failover of another group, and well below the second that a request may take. */
-        public static final int DEFAULT_MAX_WAIT_MS = 400;
+        /** This wait and a failover of the order's own group must fit one second. See journal/allocations.md. */
+        public static final int DEFAULT_MAX_WAIT_MS = 200;
 
         public static final Sharing SINGLE_GROUP = new Sharing(1, DEFAULT_MAX_WAIT_MS, List.of());
     }
