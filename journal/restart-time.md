@@ -83,10 +83,10 @@ one prefetch ring of batches that the cursor then reads from memory instead.
 
 **Wrong guess:** that both standbys would have the same applied index in every step. Each varies between 2 and 3 entries behind.
 
-## Not changed
-
-- **Pre-touching the heap** took 0.3 to 0.9 s. Without it, one thread would touch the tables' 719 MiB anyway.
-
 With the real 64 MiB tail, the prefetch limit made no measurable difference. A standby that was down for 3 s at 200,000 requests/s rejoined in
 2.8, 4.9 and 4.9 s with the new limit, and in 4.3, 4.0 and 4.0 s with the old one. Steal was 9, 385 and 887 ms/s against 442, 353 and 165.
 In three earlier pairs of runs the newer build was about 0.4 s slower each time, which prompted this comparison.
+
+## Not changed
+
+- **Pre-touching the heap** took 0.3 to 0.9 s. Without it, one thread would touch the tables' 719 MiB anyway.
