@@ -25,7 +25,6 @@ import com.rakestone.storage.ReplicaIdentity;
 import com.rakestone.storage.Storage;
 import com.rakestone.storage.StorageContext;
 import com.rakestone.storage.StorageOptions;
-import com.rakestone.storage.Wakeups;
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.journal.BatchBuilder;
 import com.rakestone.storage.memory.MemoryDisk;
@@ -154,8 +153,7 @@ final class JournalScript {
         ReplicaIdentity identity = new ReplicaIdentity(1, 1, 0);
         Storage.format(disk, identity, StorageOptions.small());
         CachedNanoClock clock = new CachedNanoClock();
-        try (Storage storage =
-                Storage.open(new StorageContext(disk, disk, clock, Wakeups.NONE), identity, StorageOptions.small())) {
+        try (Storage storage = Storage.open(StorageContext.of(disk, clock), identity, StorageOptions.small())) {
             BatchBuilder batch = new BatchBuilder(StorageOptions.small().getMaxBatchLength());
             for (int index = 1; index <= entries.size(); index++) {
                 Entry entry = entries.get(index - 1);

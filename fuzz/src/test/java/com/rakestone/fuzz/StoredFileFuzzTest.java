@@ -22,7 +22,6 @@ import com.rakestone.storage.ReplicaIdentity;
 import com.rakestone.storage.Storage;
 import com.rakestone.storage.StorageContext;
 import com.rakestone.storage.StorageOptions;
-import com.rakestone.storage.Wakeups;
 import com.rakestone.storage.disk.Checksum;
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.disk.DiskFile;
@@ -168,8 +167,7 @@ class StoredFileFuzzTest {
     /** Starts as a replica does, and returns strategy 1's events in the latest intact snapshot. */
     private static List<String> restoreEvents(Disk disk) throws IOException {
         NanoClock clock = new CachedNanoClock();
-        try (Storage storage =
-                Storage.open(new StorageContext(disk, disk, clock, Wakeups.NONE), IDENTITY, StorageOptions.small())) {
+        try (Storage storage = Storage.open(StorageContext.of(disk, clock), IDENTITY, StorageOptions.small())) {
             SnapshotStore snapshots = storage.getSnapshots();
             Snapshot snapshot = snapshots.getLatest();
             if (snapshot == null) {

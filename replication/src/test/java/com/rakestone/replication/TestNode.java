@@ -5,7 +5,6 @@ import com.rakestone.storage.ReplicaIdentity;
 import com.rakestone.storage.Storage;
 import com.rakestone.storage.StorageContext;
 import com.rakestone.storage.StorageOptions;
-import com.rakestone.storage.Wakeups;
 import com.rakestone.storage.memory.MemoryDisk;
 import com.rakestone.storage.memory.SimulatedCrashException;
 import com.rakestone.storage.metadata.Witness;
@@ -56,7 +55,7 @@ final class TestNode {
         NanoClock clock = () -> group.timeNs + clockOffsetNs;
         Network network = group.network.getHost(host);
         TransportContext transport = new TransportContext(network, network.createPoller(), clock, group.random);
-        storage = Storage.open(new StorageContext(disk, disk, clock, Wakeups.NONE), identity, createStorageOptions());
+        storage = Storage.open(StorageContext.of(disk, clock), identity, createStorageOptions());
         backgroundAgents = storage.getBackgroundAgents();
         // Opening syncs what the previous process wrote.
         recordSyncedPosition();

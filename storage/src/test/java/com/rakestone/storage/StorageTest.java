@@ -94,7 +94,7 @@ class StorageTest {
     }
 
     private void openAs(ReplicaIdentity identity) {
-        Storage.open(new StorageContext(disk, disk, () -> 0, Wakeups.NONE), identity, StorageOptions.small())
+        Storage.open(StorageContext.of(disk, () -> 0), identity, StorageOptions.small())
                 .close();
     }
 }

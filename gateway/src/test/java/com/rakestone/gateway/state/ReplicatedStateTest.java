@@ -12,7 +12,6 @@ import com.rakestone.storage.ReplicaIdentity;
 import com.rakestone.storage.Storage;
 import com.rakestone.storage.StorageContext;
 import com.rakestone.storage.StorageOptions;
-import com.rakestone.storage.Wakeups;
 import com.rakestone.storage.journal.Batch;
 import com.rakestone.storage.journal.BatchBuilder;
 import com.rakestone.storage.memory.MemoryDisk;
@@ -30,9 +29,7 @@ class ReplicatedStateTest {
     private final Pipeline pipeline = environment.pipeline;
     private final MemoryDisk disk = new MemoryDisk();
     private final Storage storage = Storage.open(
-            new StorageContext(disk, disk, environment::getTimeNs, Wakeups.NONE),
-            new ReplicaIdentity(1, 1, 0),
-            StorageOptions.small());
+            StorageContext.of(disk, environment::getTimeNs), new ReplicaIdentity(1, 1, 0), StorageOptions.small());
     private final ReplicatedState state = createState();
 
     @Test
