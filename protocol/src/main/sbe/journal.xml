@@ -313,4 +313,9 @@
     <field name="number" id="1" type="int64"/>
     <field name="groupId" id="2" type="uint16" description="The sender"/>
   </sbe:message>
+
+  <!-- Activates a version, unless it or a later one is active. -->
+  <sbe:message name="VersionEntry" id="60">
+    <field name="version" id="1" type="uint16"/>
+  </sbe:message>
 </sbe:messageSchema>

@@ -31,6 +31,7 @@ import com.rakestone.protocol.sbe.StagedSettingsDecoder;
 import com.rakestone.protocol.sbe.StagedSharingDecoder;
 import com.rakestone.protocol.sbe.StagedSymbolDecoder;
 import com.rakestone.protocol.sbe.TickEntryDecoder;
+import com.rakestone.protocol.sbe.VersionEntryDecoder;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
@@ -59,6 +60,7 @@ final class EntryDecoders {
     final SessionDownEntryDecoder sessionDown = registerDecoder(new SessionDownEntryDecoder());
     final SessionBreakEntryDecoder sessionBreak = registerDecoder(new SessionBreakEntryDecoder());
     final DiskSpaceEntryDecoder diskSpace = registerDecoder(new DiskSpaceEntryDecoder());
+    final VersionEntryDecoder version = registerDecoder(new VersionEntryDecoder());
     final CommandEntryDecoder command = registerDecoder(new CommandEntryDecoder());
     final StageBeginEntryDecoder stageBegin = registerDecoder(new StageBeginEntryDecoder());
 

@@ -2,6 +2,7 @@ package com.rakestone.engine;
 
 import com.rakestone.engine.admin.CommandHandler;
 import com.rakestone.engine.admin.Staging;
+import com.rakestone.engine.admin.VersionActivation;
 import com.rakestone.engine.allocation.Allocations;
 import com.rakestone.engine.allocation.RequestProcessor;
 import com.rakestone.engine.allocation.WaitingRequests;
@@ -37,6 +38,7 @@ import com.rakestone.protocol.sbe.SessionReconciledEntryDecoder;
 import com.rakestone.protocol.sbe.StageBeginEntryDecoder;
 import com.rakestone.protocol.sbe.StagePrepareEntryDecoder;
 import com.rakestone.protocol.sbe.TickEntryDecoder;
+import com.rakestone.protocol.sbe.VersionEntryDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 
@@ -56,6 +58,7 @@ final class EntryDispatcher implements RequestProcessor {
     private final OrderReportHandler orderReports;
     private final ExecutionHandler executions;
     private final CommandHandler commands;
+    private final VersionActivation versions;
     private final GroupTable group;
     private final Allocations allocations;
     private final WaitingRequests waitingRequests;
@@ -71,6 +74,7 @@ final class EntryDispatcher implements RequestProcessor {
         executions = new ExecutionHandler(components, sessions);
         commands = new CommandHandler(components, logons);
         staging = commands.getStaging();
+        versions = new VersionActivation(components);
         group = components.state().group;
         allocations = components.allocations();
         waitingRequests = new WaitingRequests(allocations, this);
@@ -170,6 +174,7 @@ final class EntryDispatcher implements RequestProcessor {
                 images.continueImages();
             }
             case DiskSpaceEntryDecoder.TEMPLATE_ID -> alarms.setDiskLow(decoders.diskSpace.isLow() != 0);
+            case VersionEntryDecoder.TEMPLATE_ID -> versions.activateVersion(decoders.version.version());
             case CommandEntryDecoder.TEMPLATE_ID -> commands.applyCommand(decoders.command);
             case AllocationEntryDecoder.TEMPLATE_ID -> allocations.applyMessage(decoders.allocation);
             case AllocationConfirmationEntryDecoder.TEMPLATE_ID ->

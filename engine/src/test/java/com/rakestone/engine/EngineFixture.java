@@ -13,6 +13,7 @@ import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.SymbolDefinition;
@@ -25,6 +26,7 @@ import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.ReplaceEntryEncoder;
 import com.rakestone.protocol.sbe.TickEntryEncoder;
 import com.rakestone.protocol.sbe.TimeInForce;
+import com.rakestone.protocol.sbe.VersionEntryEncoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -80,6 +82,7 @@ final class EngineFixture {
     }
 
     EngineFixture(Topology topology) {
+        applyEntry(new VersionEntryEncoder().wrap(body, 0).version(Versions.MIN_ACTIVE));
         applyCommand(new Command.ApplyTopology(topology));
         applyCommand(new Command.ApplySymbols(
                 List.of(new SymbolDefinition("XYZ", 20, 1, 1, 5000), new SymbolDefinition("ABC", 20, 1, 1, 5000))));

@@ -11,7 +11,7 @@ public final class AccountGroupTable extends KeyedTable {
     public static final int HOME_INDEX = 0;
 
     private static final RowLayout LAYOUT = createKeyedLayout();
-    private static final Column GROUP_ID = LAYOUT.addBits(Short.SIZE);
+    private static final Column GROUP_ID = LAYOUT.addBits("group_id", Short.SIZE);
 
     AccountGroupTable() {
         super(LAYOUT, 0);

@@ -9,44 +9,44 @@ import com.rakestone.protocol.Names;
 /** Accounts, by the ID of their name. */
 public final class AccountTable extends NamedTable {
     private static final RowLayout LAYOUT = new RowLayout();
-    private static final Column NAME_HASH = LAYOUT.addBits(Integer.SIZE);
+    private static final Column NAME_HASH = LAYOUT.addBits("name_hash", Integer.SIZE);
 
     /** The head of the account's list of positions; see {@link PositionTable#NEXT_POSITION}. */
-    public static final Column FIRST_POSITION = LAYOUT.addRowNumber();
+    public static final Column FIRST_POSITION = LAYOUT.addRowNumber("first_position");
 
-    public static final Column IS_OVER_LIMIT = LAYOUT.addFlag();
+    public static final Column IS_OVER_LIMIT = LAYOUT.addFlag("is_over_limit");
 
     /** The account spans groups, so orders are checked against this group's allocations. */
-    public static final Column IS_SHARED = LAYOUT.addFlag();
+    public static final Column IS_SHARED = LAYOUT.addFlag("is_shared");
 
     /** This group is the home group of the shared account. */
-    public static final Column IS_HOME = LAYOUT.addFlag();
+    public static final Column IS_HOME = LAYOUT.addFlag("is_home");
 
     /** The positions that exceed a limit; for a shared account, the allocation rows that do. */
-    public static final Column EXCEEDED_LIMIT_COUNT = LAYOUT.addBits(Integer.SIZE);
+    public static final Column EXCEEDED_LIMIT_COUNT = LAYOUT.addBits("exceeded_limit_count", Integer.SIZE);
 
     /** The account's admissions in the {@link RateWindowTable}. */
-    public static final Column ORDERS_IN_WINDOW = LAYOUT.addBits(Integer.SIZE);
+    public static final Column ORDERS_IN_WINDOW = LAYOUT.addBits("orders_in_window", Integer.SIZE);
 
-    public static final Column WORKING_NOTIONAL = LAYOUT.addLong();
-    public static final Column FILLED_NOTIONAL = LAYOUT.addLong();
+    public static final Column WORKING_NOTIONAL = LAYOUT.addLong("working_notional");
+    public static final Column FILLED_NOTIONAL = LAYOUT.addLong("filled_notional");
 
     /** By the ordinal of {@link LimitType}. Read and written only by {@link Limits}. */
-    static final BytesColumn LIMITS = LAYOUT.addBytes(LimitType.ALL.size() * Long.BYTES);
+    static final BytesColumn LIMITS = LAYOUT.addBytes("limits", LimitType.ALL.size() * Long.BYTES);
 
-    private static final BytesColumn NAME = LAYOUT.addBytes(Names.LENGTH);
+    private static final BytesColumn NAME = LAYOUT.addBytes("name", Names.LENGTH);
 
     /** The account's own row in a staged limits file; 0 for none. */
-    public static final Column STAGED_LIMITS_ROW = LAYOUT.addRowNumber();
+    public static final Column STAGED_LIMITS_ROW = LAYOUT.addRowNumber("staged_limits_row");
 
     /** The staged limits file changes a limit of the account. */
-    public static final Column HAS_STAGED_CHANGE = LAYOUT.addFlag();
+    public static final Column HAS_STAGED_CHANGE = LAYOUT.addFlag("has_staged_change");
 
     /** A command has changed the account's limits, and their review has not started. */
-    public static final Column HAS_NEW_LIMITS = LAYOUT.addFlag();
+    public static final Column HAS_NEW_LIMITS = LAYOUT.addFlag("has_new_limits");
 
     /** A command has changed the account's opening positions, and their review has not started. */
-    public static final Column HAS_NEW_POSITIONS = LAYOUT.addFlag();
+    public static final Column HAS_NEW_POSITIONS = LAYOUT.addFlag("has_new_positions");
 
     AccountTable(int initialCapacity) {
         super(LAYOUT, NAME, NAME_HASH, initialCapacity);

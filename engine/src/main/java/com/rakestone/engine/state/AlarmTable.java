@@ -10,7 +10,7 @@ import java.util.List;
 public final class AlarmTable extends KeyedTable {
     private static final int MAX_DETAIL_BYTES = 192;
     private static final RowLayout LAYOUT = createKeyedLayout();
-    private static final BytesColumn DETAIL = LAYOUT.addBytes(MAX_DETAIL_BYTES);
+    private static final BytesColumn DETAIL = LAYOUT.addBytes("detail", MAX_DETAIL_BYTES);
 
     /** An alarm's owner is the index of its kind in this list. */
     private static final List<Alarm.Kind> KINDS =

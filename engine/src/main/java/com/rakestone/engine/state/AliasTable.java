@@ -12,10 +12,10 @@ public final class AliasTable extends KeyedTable {
     private static final RowLayout LAYOUT = createKeyedLayout();
 
     public static final Column CLIENT_ORDER_ID = KEY;
-    public static final Column ORDER = LAYOUT.addRowNumber();
-    public static final Column QUANTITY = LAYOUT.addLong();
-    public static final Column PRICE = LAYOUT.addLong();
-    public static final Column NEXT_ALIAS = LAYOUT.addRowNumber();
+    public static final Column ORDER = LAYOUT.addRowNumber("order");
+    public static final Column QUANTITY = LAYOUT.addLong("quantity");
+    public static final Column PRICE = LAYOUT.addLong("price");
+    public static final Column NEXT_ALIAS = LAYOUT.addRowNumber("next_alias");
 
     private final OrderTable orders;
 

@@ -20,30 +20,30 @@ public final class AllocationTable extends KeyedTable {
     private static final RowLayout LAYOUT = createKeyedLayout();
 
     /** Received minus sent. The home group's allocation is the limit plus this amount. */
-    public static final Column AMOUNT = LAYOUT.addLong();
+    public static final Column AMOUNT = LAYOUT.addLong("amount");
 
     /** The group asks for more when its unused allocation falls below this amount. */
-    public static final Column LOW_WATERMARK = LAYOUT.addLong();
+    public static final Column LOW_WATERMARK = LAYOUT.addLong("low_watermark");
 
     /** In a member group: the allocations exceed the limit, so no order may add to the usage. */
-    public static final Column IS_FROZEN = LAYOUT.addFlag();
+    public static final Column IS_FROZEN = LAYOUT.addFlag("is_frozen");
 
     /** The journal index of this group's unfinished request for allocation; 0 for none. */
-    public static final Column REQUEST_INDEX = LAYOUT.addLong();
+    public static final Column REQUEST_INDEX = LAYOUT.addLong("request_index");
 
     /** In the home group: the number of the latest round of recalls. */
-    public static final Column ROUND = LAYOUT.addLong();
+    public static final Column ROUND = LAYOUT.addLong("round");
 
     /** In the home group: the round that withdraws allocation for the current deficit; 0 without a deficit. */
-    public static final Column CUT_ROUND = LAYOUT.addLong();
+    public static final Column CUT_ROUND = LAYOUT.addLong("cut_round");
 
-    public static final Column CUT_ROUND_TIME_NS = LAYOUT.addLong();
+    public static final Column CUT_ROUND_TIME_NS = LAYOUT.addLong("cut_round_time_ns");
 
     /** In the home group: the deficit remained after every group had released what it was not using. */
-    public static final Column IS_OVER_LIMIT = LAYOUT.addFlag();
+    public static final Column IS_OVER_LIMIT = LAYOUT.addFlag("is_over_limit");
 
     /** Links a base row to its symbols' rows. */
-    private static final Column NEXT_SYMBOL_ROW = LAYOUT.addRowNumber();
+    private static final Column NEXT_SYMBOL_ROW = LAYOUT.addRowNumber("next_symbol_row");
 
     AllocationTable() {
         super(LAYOUT, 0);

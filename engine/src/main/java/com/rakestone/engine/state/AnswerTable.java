@@ -8,11 +8,11 @@ import com.rakestone.protocol.sbe.AllocationKind;
 /** The answers to this group's requests for allocation, until its waiting orders have been retried. */
 public final class AnswerTable extends KeyedTable {
     private static final RowLayout LAYOUT = createKeyedLayout();
-    private static final Column KIND = LAYOUT.addBits(Byte.SIZE);
+    private static final Column KIND = LAYOUT.addBits("kind", Byte.SIZE);
 
     public static final Column ALLOCATION = KEY;
-    public static final Column LIMIT = LAYOUT.addLong();
-    public static final Column USAGE_ELSEWHERE = LAYOUT.addLong();
+    public static final Column LIMIT = LAYOUT.addLong("limit");
+    public static final Column USAGE_ELSEWHERE = LAYOUT.addLong("usage_elsewhere");
 
     AnswerTable() {
         super(LAYOUT, 0);

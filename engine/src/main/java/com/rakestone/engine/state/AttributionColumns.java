@@ -10,10 +10,10 @@ import com.rakestone.engine.table.RowTable;
 public record AttributionColumns(Column journalIndex, Column wallClockNs, BytesColumn author, BytesColumn reason) {
     static AttributionColumns addTo(RowLayout layout) {
         return new AttributionColumns(
-                layout.addLong(),
-                layout.addLong(),
-                layout.addBytes(Attribution.MAX_AUTHOR_BYTES),
-                layout.addBytes(Attribution.MAX_REASON_BYTES));
+                layout.addLong("journal_index"),
+                layout.addLong("wall_clock_ns"),
+                layout.addBytes("author", Attribution.MAX_AUTHOR_BYTES),
+                layout.addBytes("reason", Attribution.MAX_REASON_BYTES));
     }
 
     public Attribution readAttribution(RowTable table, int row) {

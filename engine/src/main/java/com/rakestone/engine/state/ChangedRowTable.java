@@ -7,7 +7,7 @@ import com.rakestone.engine.table.RowLayout;
 /** The first rows of a staged limits file that differ from the limits in force. */
 public final class ChangedRowTable extends ListTable {
     private static final RowLayout LAYOUT = new RowLayout();
-    public static final Column STAGED_ROW = LAYOUT.addRowNumber();
+    public static final Column STAGED_ROW = LAYOUT.addRowNumber("staged_row");
 
     ChangedRowTable() {
         super(LAYOUT, 0);

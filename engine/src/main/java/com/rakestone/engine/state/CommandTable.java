@@ -10,10 +10,10 @@ public final class CommandTable extends RingTable {
     private static final int CAPACITY = 4096;
     private static final RowLayout LAYOUT = new RowLayout();
 
-    public static final Column COMMAND_ID = LAYOUT.addLong();
-    public static final Column FINGERPRINT = LAYOUT.addLong();
-    public static final Column JOURNAL_INDEX = LAYOUT.addLong();
-    public static final Column AFFECTED_COUNT = LAYOUT.addLong();
+    public static final Column COMMAND_ID = LAYOUT.addLong("command_id");
+    public static final Column FINGERPRINT = LAYOUT.addLong("fingerprint");
+    public static final Column JOURNAL_INDEX = LAYOUT.addLong("journal_index");
+    public static final Column AFFECTED_COUNT = LAYOUT.addLong("affected_count");
 
     CommandTable() {
         super(LAYOUT, CAPACITY);

@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 /** The trading day's counts of requests and executions. */
 public final class CounterTable extends SmallTable {
     private static final RowLayout LAYOUT = new RowLayout();
-    private static final Column COUNT = LAYOUT.addLong();
+    private static final Column COUNT = LAYOUT.addLong("count");
 
     /** Rows 0 to 255 count outcomes by the code of their reason; an ack has {@link Reason#NONE}. */
     private static final int REASON_COUNT = 256;

@@ -4,67 +4,76 @@ import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.RowLayout;
 import com.rakestone.engine.table.ScalarTable;
+import com.rakestone.protocol.Versions;
 import java.util.concurrent.TimeUnit;
 
 /** The group's scalars, in a table of one row. */
 public final class GroupTable extends ScalarTable {
     private static final RowLayout LAYOUT = new RowLayout();
 
-    public static final Column APPLIED_INDEX = LAYOUT.addLong();
+    public static final Column APPLIED_INDEX = LAYOUT.addLong("applied_index");
 
     /** A hash of every event emitted, so that the state digest covers the outputs too. */
-    public static final Column EVENT_HASH = LAYOUT.addLong();
+    public static final Column EVENT_HASH = LAYOUT.addLong("event_hash");
 
     /** The earliest {@link StrategyTable#CANCEL_DEADLINE_NS}; 0 for none. */
-    public static final Column NEXT_TIMER_NS = LAYOUT.addLong();
+    public static final Column NEXT_TIMER_NS = LAYOUT.addLong("next_timer_ns");
 
     /** The admissions that ever entered and left the {@link RateWindowTable}, and the journal time of the last of each. */
-    static final Column ADMITTED_COUNT = LAYOUT.addLong();
+    static final Column ADMITTED_COUNT = LAYOUT.addLong("admitted_count");
 
-    static final Column EXPIRED_COUNT = LAYOUT.addLong();
-    static final Column LAST_ADMITTED_NS = LAYOUT.addLong();
-    static final Column LAST_EXPIRED_NS = LAYOUT.addLong();
-    static final Column NEWEST_ADMISSION_ROW = LAYOUT.addRowNumber();
-    static final Column OLDEST_ADMISSION_ROW = LAYOUT.addRowNumber();
+    static final Column EXPIRED_COUNT = LAYOUT.addLong("expired_count");
+    static final Column LAST_ADMITTED_NS = LAYOUT.addLong("last_admitted_ns");
+    static final Column LAST_EXPIRED_NS = LAYOUT.addLong("last_expired_ns");
+    static final Column NEWEST_ADMISSION_ROW = LAYOUT.addRowNumber("newest_admission_row");
+    static final Column OLDEST_ADMISSION_ROW = LAYOUT.addRowNumber("oldest_admission_row");
 
-    public static final Column OPEN_ORDER_COUNT = LAYOUT.addLong();
-    public static final Column TRADING_DAY = LAYOUT.addBits(Integer.SIZE);
-    public static final Column IS_DAY_OPEN = LAYOUT.addFlag();
-    public static final Column IS_DISK_LOW = LAYOUT.addFlag();
-    public static final Column HAS_BREAK = LAYOUT.addFlag();
-    public static final Column HAS_SHARED_ACCOUNTS = LAYOUT.addFlag();
-    static final Column USES_SECOND_OVERRIDES = LAYOUT.addFlag();
-    public static final Column RULES_VERSION = LAYOUT.addBits(Integer.SIZE);
-    public static final Column MAX_OPEN_ORDERS = LAYOUT.addBits(Integer.SIZE);
-    public static final Column MAX_REPLACE_ALIASES = LAYOUT.addBits(Integer.SIZE);
-    public static final Column MAX_ACCOUNTS = LAYOUT.addBits(Integer.SIZE);
-    public static final Column MAX_SYMBOLS = LAYOUT.addBits(Integer.SIZE);
-    public static final Column MAX_STRATEGIES = LAYOUT.addBits(Integer.SIZE);
-    public static final Column MAX_POSITIONS = LAYOUT.addBits(Integer.SIZE);
-    public static final Column MAX_ORDERS_PER_SECOND = LAYOUT.addBits(Integer.SIZE);
-    public static final Column MAX_UNANSWERED_REQUESTS = LAYOUT.addBits(Integer.SIZE);
-    public static final Column MAX_THROTTLE_WAIT_MS = LAYOUT.addBits(Integer.SIZE);
+    public static final Column OPEN_ORDER_COUNT = LAYOUT.addLong("open_order_count");
+    public static final Column TRADING_DAY = LAYOUT.addBits("trading_day", Integer.SIZE);
+    public static final Column IS_DAY_OPEN = LAYOUT.addFlag("is_day_open");
+    public static final Column IS_DISK_LOW = LAYOUT.addFlag("is_disk_low");
+    public static final Column HAS_BREAK = LAYOUT.addFlag("has_break");
+    public static final Column HAS_SHARED_ACCOUNTS = LAYOUT.addFlag("has_shared_accounts");
+    static final Column USES_SECOND_OVERRIDES = LAYOUT.addFlag("uses_second_overrides");
+    public static final Column RULES_VERSION = LAYOUT.addBits("rules_version", Integer.SIZE);
+    public static final Column MAX_OPEN_ORDERS = LAYOUT.addBits("max_open_orders", Integer.SIZE);
+    public static final Column MAX_REPLACE_ALIASES = LAYOUT.addBits("max_replace_aliases", Integer.SIZE);
+    public static final Column MAX_ACCOUNTS = LAYOUT.addBits("max_accounts", Integer.SIZE);
+    public static final Column MAX_SYMBOLS = LAYOUT.addBits("max_symbols", Integer.SIZE);
+    public static final Column MAX_STRATEGIES = LAYOUT.addBits("max_strategies", Integer.SIZE);
+    public static final Column MAX_POSITIONS = LAYOUT.addBits("max_positions", Integer.SIZE);
+    public static final Column MAX_ORDERS_PER_SECOND = LAYOUT.addBits("max_orders_per_second", Integer.SIZE);
+    public static final Column MAX_UNANSWERED_REQUESTS = LAYOUT.addBits("max_unanswered_requests", Integer.SIZE);
+    public static final Column MAX_THROTTLE_WAIT_MS = LAYOUT.addBits("max_throttle_wait_ms", Integer.SIZE);
 
-    public static final Column GROUP_ID = LAYOUT.addBits(Short.SIZE);
-    public static final Column MAX_ALLOCATION_WAIT_MS = LAYOUT.addBits(Integer.SIZE);
+    public static final Column GROUP_ID = LAYOUT.addBits("group_id", Short.SIZE);
+    public static final Column MAX_ALLOCATION_WAIT_MS = LAYOUT.addBits("max_allocation_wait_ms", Integer.SIZE);
 
     /** The latest trading day in an allocation message. */
-    public static final Column LATEST_PEER_DAY = LAYOUT.addBits(Integer.SIZE);
+    public static final Column LATEST_PEER_DAY = LAYOUT.addBits("latest_peer_day", Integer.SIZE);
 
     /** When the rows of {@link AllocationState#unsettled} are reviewed next; 0 for never. */
-    public static final Column NEXT_ALLOCATION_REVIEW_NS = LAYOUT.addLong();
+    public static final Column NEXT_ALLOCATION_REVIEW_NS = LAYOUT.addLong("next_allocation_review_ns");
 
     /** The journal time until which a new request's wait for an allocation is shortened after a takeover. */
-    public static final Column SHORTENED_WAIT_END_NS = LAYOUT.addLong();
+    public static final Column SHORTENED_WAIT_END_NS = LAYOUT.addLong("shortened_wait_end_ns");
 
     /** The kills that have not queued all their cancels yet. */
-    public static final Column UNFINISHED_KILL_COUNT = LAYOUT.addRowNumber();
+    public static final Column UNFINISHED_KILL_COUNT = LAYOUT.addRowNumber("unfinished_kill_count");
 
     /** The order row from which working sells are revalued next; 0 if no revaluation is in progress. */
-    public static final Column NEXT_REVALUED_ORDER = LAYOUT.addRowNumber();
+    public static final Column NEXT_REVALUED_ORDER = LAYOUT.addRowNumber("next_revalued_order");
+
+    /** 0 until the first activation. */
+    public static final Column ACTIVE_VERSION = LAYOUT.addBits("active_version", Short.SIZE);
 
     GroupTable() {
         super(LAYOUT);
+    }
+
+    /** Returns whether the rules of {@code version}, or of a later one, are in force. */
+    public boolean isVersionActive(int version) {
+        return Math.max(Versions.V1, get(ACTIVE_VERSION)) >= version;
     }
 
     public int getTradingDay() {

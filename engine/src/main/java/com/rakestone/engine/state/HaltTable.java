@@ -11,10 +11,10 @@ public final class HaltTable extends KeyedTable {
 
     public static final Column SCOPE = OWNER;
     public static final Column TARGET_ID = KEY;
-    public static final Column IS_KILL = LAYOUT.addFlag();
+    public static final Column IS_KILL = LAYOUT.addFlag("is_kill");
 
     /** The order row from which a kill continues to queue cancels; {@code NO_ROW} once it has queued all. */
-    public static final Column NEXT_ORDER = LAYOUT.addRowNumber();
+    public static final Column NEXT_ORDER = LAYOUT.addRowNumber("next_order");
 
     public static final AttributionColumns ATTRIBUTION = AttributionColumns.addTo(LAYOUT);
 

@@ -9,28 +9,28 @@ public final class HolderTable extends KeyedTable {
     private static final RowLayout LAYOUT = createKeyedLayout();
 
     public static final Column ALLOCATION = KEY;
-    public static final Column GROUP_ID = LAYOUT.addBits(Short.SIZE);
+    public static final Column GROUP_ID = LAYOUT.addBits("group_id", Short.SIZE);
 
     /** Grants sent minus releases received: the holder's amount plus the transfers in flight in both directions. */
-    public static final Column GRANTED = LAYOUT.addLong();
+    public static final Column GRANTED = LAYOUT.addLong("granted");
 
-    public static final Column IS_FROZEN = LAYOUT.addFlag();
+    public static final Column IS_FROZEN = LAYOUT.addFlag("is_frozen");
 
     /** The journal index of the holder's unanswered demand; 0 for none. */
-    public static final Column DEMAND_INDEX = LAYOUT.addLong();
+    public static final Column DEMAND_INDEX = LAYOUT.addLong("demand_index");
 
     /** The allocation that the demand asks for, usage included. */
-    public static final Column DEMAND_TARGET = LAYOUT.addLong();
+    public static final Column DEMAND_TARGET = LAYOUT.addLong("demand_target");
 
     /** The round of recalls that the demand waits for; 0 if it has not needed one. */
-    public static final Column DEMAND_ROUND = LAYOUT.addLong();
+    public static final Column DEMAND_ROUND = LAYOUT.addLong("demand_round");
 
     /** A holder has at most one unanswered recall, which bounds the messages to an unreachable group. */
-    public static final Column IS_RECALLED = LAYOUT.addFlag();
+    public static final Column IS_RECALLED = LAYOUT.addFlag("is_recalled");
 
-    public static final Column RECALL_TIME_NS = LAYOUT.addLong();
-    public static final Column RECALLED_ROUND = LAYOUT.addLong();
-    public static final Column ANSWERED_ROUND = LAYOUT.addLong();
+    public static final Column RECALL_TIME_NS = LAYOUT.addLong("recall_time_ns");
+    public static final Column RECALLED_ROUND = LAYOUT.addLong("recalled_round");
+    public static final Column ANSWERED_ROUND = LAYOUT.addLong("answered_round");
 
     private final AllocationTable allocations;
     private final AccountGroupTable accountGroups;

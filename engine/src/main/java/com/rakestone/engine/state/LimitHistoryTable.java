@@ -14,11 +14,11 @@ import java.util.stream.Stream;
 public final class LimitHistoryTable extends RingTable {
     private static final int CAPACITY = 4096;
     private static final RowLayout LAYOUT = new RowLayout();
-    private static final BytesColumn ACCOUNT = LAYOUT.addBytes(Names.LENGTH);
-    private static final BytesColumn SYMBOL = LAYOUT.addBytes(Names.LENGTH);
-    private static final Column TYPE_INDEX = LAYOUT.addBits(Byte.SIZE);
-    private static final Column OLD_VALUE = LAYOUT.addLong();
-    private static final Column NEW_VALUE = LAYOUT.addLong();
+    private static final BytesColumn ACCOUNT = LAYOUT.addBytes("account", Names.LENGTH);
+    private static final BytesColumn SYMBOL = LAYOUT.addBytes("symbol", Names.LENGTH);
+    private static final Column TYPE_INDEX = LAYOUT.addBits("type_index", Byte.SIZE);
+    private static final Column OLD_VALUE = LAYOUT.addLong("old_value");
+    private static final Column NEW_VALUE = LAYOUT.addLong("new_value");
     private static final AttributionColumns ATTRIBUTION = AttributionColumns.addTo(LAYOUT);
 
     LimitHistoryTable() {

@@ -15,43 +15,43 @@ public final class OrderTable extends KeyedTable {
 
     public static final Column STRATEGY_ID = OWNER;
     public static final Column ORDER_ID = KEY;
-    public static final Column SESSION_ID = LAYOUT.addBits(Short.SIZE);
-    public static final Column IS_OPEN = LAYOUT.addFlag();
+    public static final Column SESSION_ID = LAYOUT.addBits("session_id", Short.SIZE);
+    public static final Column IS_OPEN = LAYOUT.addFlag("is_open");
 
     /** The order was proven never to have reached the venue, so its queued requests are dropped. */
-    public static final Column IS_ENDED_UNSENT = LAYOUT.addFlag();
+    public static final Column IS_ENDED_UNSENT = LAYOUT.addFlag("is_ended_unsent");
 
-    public static final Column IS_SELL = LAYOUT.addFlag();
-    public static final Column IS_IOC = LAYOUT.addFlag();
+    public static final Column IS_SELL = LAYOUT.addFlag("is_sell");
+    public static final Column IS_IOC = LAYOUT.addFlag("is_ioc");
 
     /** The code of the {@link Reason} for the pending cancel; 0 if no cancel is pending. */
-    public static final Column CANCEL_REASON = LAYOUT.addBits(Byte.SIZE);
+    public static final Column CANCEL_REASON = LAYOUT.addBits("cancel_reason", Byte.SIZE);
 
-    public static final Column PENDING_REPLACE_COUNT = LAYOUT.addBits(4);
+    public static final Column PENDING_REPLACE_COUNT = LAYOUT.addBits("pending_replace_count", 4);
 
     /** Rows of the {@link RequestTable}: at most the new order, the pending replaces and one cancel. */
-    public static final Column UNANSWERED_COUNT = LAYOUT.addBits(4);
+    public static final Column UNANSWERED_COUNT = LAYOUT.addBits("unanswered_count", 4);
 
     /** With QUANTITY and PRICE: the new order, or the last replace that the venue confirmed. */
-    public static final Column CURRENT_ID = LAYOUT.addLong();
+    public static final Column CURRENT_ID = LAYOUT.addLong("current_id");
 
-    public static final Column QUANTITY = LAYOUT.addLong();
-    public static final Column PRICE = LAYOUT.addLong();
+    public static final Column QUANTITY = LAYOUT.addLong("quantity");
+    public static final Column PRICE = LAYOUT.addLong("price");
 
     /** A bust does not reduce it, because a venue does not reopen busted quantity. */
-    public static final Column FILLED_QUANTITY = LAYOUT.addLong();
+    public static final Column FILLED_QUANTITY = LAYOUT.addLong("filled_quantity");
 
     /** The order's share of its account's working notional is RESERVED_QUANTITY times VALUATION_PRICE. */
-    public static final Column RESERVED_QUANTITY = LAYOUT.addLong();
+    public static final Column RESERVED_QUANTITY = LAYOUT.addLong("reserved_quantity");
 
-    public static final Column VALUATION_PRICE = LAYOUT.addLong();
-    public static final Column POSITION = LAYOUT.addRowNumber();
-    public static final Column ACCOUNT_ID = LAYOUT.addRowNumber();
+    public static final Column VALUATION_PRICE = LAYOUT.addLong("valuation_price");
+    public static final Column POSITION = LAYOUT.addRowNumber("position");
+    public static final Column ACCOUNT_ID = LAYOUT.addRowNumber("account_id");
 
     /** The heads of the order's two lists in the {@link AliasTable}, newest first. */
-    public static final Column PENDING_ALIASES = LAYOUT.addRowNumber();
+    public static final Column PENDING_ALIASES = LAYOUT.addRowNumber("pending_aliases");
 
-    public static final Column SETTLED_ALIASES = LAYOUT.addRowNumber();
+    public static final Column SETTLED_ALIASES = LAYOUT.addRowNumber("settled_aliases");
 
     OrderTable(int initialCapacity) {
         super(LAYOUT, initialCapacity);

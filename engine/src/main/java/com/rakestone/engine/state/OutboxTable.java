@@ -9,7 +9,7 @@ import com.rakestone.protocol.sbe.AllocationEntryEncoder;
 public final class OutboxTable extends KeyedTable {
     private static final RowLayout LAYOUT = createKeyedLayout();
 
-    public static final BytesColumn BODY = LAYOUT.addBytes(AllocationEntryEncoder.BLOCK_LENGTH);
+    public static final BytesColumn BODY = LAYOUT.addBytes("body", AllocationEntryEncoder.BLOCK_LENGTH);
 
     OutboxTable() {
         super(LAYOUT, 0);

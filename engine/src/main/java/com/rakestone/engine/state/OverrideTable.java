@@ -14,13 +14,13 @@ import com.rakestone.engine.table.RowLayout;
  */
 public final class OverrideTable extends ListTable {
     private static final RowLayout LAYOUT = new RowLayout();
-    public static final Column POSITION = LAYOUT.addRowNumber();
-    public static final Column ACCOUNT_ID = LAYOUT.addRowNumber();
-    private static final Column MAX_LONG = LAYOUT.addLong();
-    private static final Column MAX_SHORT = LAYOUT.addLong();
+    public static final Column POSITION = LAYOUT.addRowNumber("position");
+    public static final Column ACCOUNT_ID = LAYOUT.addRowNumber("account_id");
+    private static final Column MAX_LONG = LAYOUT.addLong("max_long");
+    private static final Column MAX_SHORT = LAYOUT.addLong("max_short");
 
     /** The {@link StagingStatusTable#BEGIN_INDEX} of the last limits file that had a row for this override. */
-    public static final Column RETAINED_INDEX = LAYOUT.addLong();
+    public static final Column RETAINED_INDEX = LAYOUT.addLong("retained_index");
 
     /** In the header row: the number of limits that are set. */
     private static final Column LIMIT_COUNT = MAX_LONG;

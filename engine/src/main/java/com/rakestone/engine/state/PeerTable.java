@@ -6,22 +6,22 @@ import com.rakestone.engine.table.RowLayout;
 /** The groups with which this one exchanges allocation messages, by group ID. */
 public final class PeerTable extends TopologyTable {
     private static final RowLayout LAYOUT = new RowLayout();
-    private static final Column IS_CONFIGURED = LAYOUT.addFlag();
+    private static final Column IS_CONFIGURED = LAYOUT.addFlag("is_configured");
 
     /** The number of the last message to the peer. */
-    public static final Column LAST_NUMBER = LAYOUT.addLong();
+    public static final Column LAST_NUMBER = LAYOUT.addLong("last_number");
 
     /** The peer has applied the messages up to this number. */
-    public static final Column CONFIRMED_NUMBER = LAYOUT.addLong();
+    public static final Column CONFIRMED_NUMBER = LAYOUT.addLong("confirmed_number");
 
     /** The journal time since which a message has been unconfirmed and the peer has confirmed no other. */
-    public static final Column UNCONFIRMED_SINCE_NS = LAYOUT.addLong();
+    public static final Column UNCONFIRMED_SINCE_NS = LAYOUT.addLong("unconfirmed_since_ns");
 
     /** A limit cut is pending until the peer confirms this number. */
-    public static final Column LAST_CUT_NUMBER = LAYOUT.addLong();
+    public static final Column LAST_CUT_NUMBER = LAYOUT.addLong("last_cut_number");
 
     /** The number of the last message from the peer that was applied. */
-    public static final Column RECEIVED_NUMBER = LAYOUT.addLong();
+    public static final Column RECEIVED_NUMBER = LAYOUT.addLong("received_number");
 
     PeerTable() {
         super(LAYOUT, IS_CONFIGURED, 1);

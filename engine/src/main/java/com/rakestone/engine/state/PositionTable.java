@@ -11,20 +11,20 @@ public final class PositionTable extends KeyedTable {
 
     public static final Column ACCOUNT_ID = OWNER;
     public static final Column SYMBOL_ID = KEY;
-    public static final Column NEXT_POSITION = LAYOUT.addRowNumber();
-    public static final Column IS_OVER_LIMIT = LAYOUT.addFlag();
+    public static final Column NEXT_POSITION = LAYOUT.addRowNumber("next_position");
+    public static final Column IS_OVER_LIMIT = LAYOUT.addFlag("is_over_limit");
 
     /** The opening position plus the day's executions. */
-    public static final Column NET_QUANTITY = LAYOUT.addLong();
+    public static final Column NET_QUANTITY = LAYOUT.addLong("net_quantity");
 
-    public static final Column WORKING_BUYS = LAYOUT.addLong();
-    public static final Column WORKING_SELLS = LAYOUT.addLong();
+    public static final Column WORKING_BUYS = LAYOUT.addLong("working_buys");
+    public static final Column WORKING_SELLS = LAYOUT.addLong("working_sells");
 
     /** The position's rows in the two {@link OverrideTable}s. */
-    static final Column FIRST_OVERRIDE = LAYOUT.addRowNumber();
+    static final Column FIRST_OVERRIDE = LAYOUT.addRowNumber("first_override");
 
-    static final Column SECOND_OVERRIDE = LAYOUT.addRowNumber();
-    public static final Column OPENING_QUANTITY = LAYOUT.addLong();
+    static final Column SECOND_OVERRIDE = LAYOUT.addRowNumber("second_override");
+    public static final Column OPENING_QUANTITY = LAYOUT.addLong("opening_quantity");
 
     private final AccountTable accounts;
 

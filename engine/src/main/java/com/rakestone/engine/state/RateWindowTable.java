@@ -25,8 +25,8 @@ public final class RateWindowTable extends SlotTable {
     private static final long WINDOW_NS = 1_000_000_000;
 
     private static final RowLayout LAYOUT = createSlotLayout();
-    private static final Column NEXT_ROW = LAYOUT.addRowNumber();
-    private static final BytesColumn ADMISSIONS = LAYOUT.addBytes(ADMISSIONS_PER_ROW * Long.BYTES);
+    private static final Column NEXT_ROW = LAYOUT.addRowNumber("next_row");
+    private static final BytesColumn ADMISSIONS = LAYOUT.addBytes("admissions", ADMISSIONS_PER_ROW * Long.BYTES);
 
     private final GroupTable group;
     private final AccountTable accounts;

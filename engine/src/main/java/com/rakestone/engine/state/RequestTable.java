@@ -36,13 +36,13 @@ public final class RequestTable extends RowTable {
     public static final int REPLACE = VenueReplaceOrderEncoder.TEMPLATE_ID;
     public static final int END_OF_DAY = VenueEndOfDayEncoder.TEMPLATE_ID;
 
-    public static final Column KIND = LAYOUT.addBits(Byte.SIZE);
+    public static final Column KIND = LAYOUT.addBits("kind", Byte.SIZE);
 
     /** {@code NO_ROW} for END_OF_DAY. */
-    public static final Column ORDER = LAYOUT.addRowNumber();
+    public static final Column ORDER = LAYOUT.addRowNumber("order");
 
     /** NEW: the send deadline. CANCEL: the client order ID. REPLACE: the row in the {@link AliasTable}. */
-    public static final Column ARGUMENT = LAYOUT.addLong();
+    public static final Column ARGUMENT = LAYOUT.addLong("argument");
 
     /** The pages that have a request, keyed by (session ID, request number without its slot bits). */
     final KeyedTable pages;

@@ -10,7 +10,7 @@ import java.util.List;
 /** The minimum generation of each revoked key, keyed by (role code, principal ID). */
 public final class RevocationTable extends KeyedTable {
     private static final RowLayout LAYOUT = createKeyedLayout();
-    private static final Column MIN_GENERATION = LAYOUT.addBits(Integer.SIZE);
+    private static final Column MIN_GENERATION = LAYOUT.addBits("min_generation", Integer.SIZE);
 
     RevocationTable() {
         super(LAYOUT, 0);

@@ -9,7 +9,7 @@ public final class RouteTable extends KeyedTable {
     private static final RowLayout LAYOUT = createKeyedLayout();
 
     public static final Column ACCOUNT_ID = OWNER;
-    public static final Column SESSION_ID = LAYOUT.addBits(Short.SIZE);
+    public static final Column SESSION_ID = LAYOUT.addBits("session_id", Short.SIZE);
 
     RouteTable() {
         super(LAYOUT, 0);

@@ -10,30 +10,30 @@ import java.util.List;
 /** Venue sessions, by session ID. */
 public final class SessionTable extends TopologyTable {
     private static final RowLayout LAYOUT = new RowLayout();
-    private static final Column IS_CONFIGURED = LAYOUT.addFlag();
+    private static final Column IS_CONFIGURED = LAYOUT.addFlag("is_configured");
 
-    public static final Column VENUE_ID = LAYOUT.addBits(Short.SIZE);
-    public static final Column IS_DOWN = LAYOUT.addFlag();
-    public static final Column HAS_BREAK = LAYOUT.addFlag();
+    public static final Column VENUE_ID = LAYOUT.addBits("venue_id", Short.SIZE);
+    public static final Column IS_DOWN = LAYOUT.addFlag("is_down");
+    public static final Column HAS_BREAK = LAYOUT.addFlag("has_break");
 
     /** VenueEndOfDay is queued and unanswered. */
-    public static final Column IS_CLOSING = LAYOUT.addFlag();
+    public static final Column IS_CLOSING = LAYOUT.addFlag("is_closing");
 
     /** 0 for no throttle. */
-    public static final Column MAX_REQUESTS_PER_SECOND = LAYOUT.addBits(Integer.SIZE);
+    public static final Column MAX_REQUESTS_PER_SECOND = LAYOUT.addBits("max_requests_per_second", Integer.SIZE);
 
-    public static final Column LAST_REQUEST_NUMBER = LAYOUT.addLong();
-    public static final Column LAST_ANSWERED_NUMBER = LAYOUT.addLong();
-    public static final Column LAST_REPORT_SEQUENCE = LAYOUT.addLong();
-    public static final Column UNANSWERED_COUNT = LAYOUT.addLong();
+    public static final Column LAST_REQUEST_NUMBER = LAYOUT.addLong("last_request_number");
+    public static final Column LAST_ANSWERED_NUMBER = LAYOUT.addLong("last_answered_number");
+    public static final Column LAST_REPORT_SEQUENCE = LAYOUT.addLong("last_report_sequence");
+    public static final Column UNANSWERED_COUNT = LAYOUT.addLong("unanswered_count");
 
     /** The lowest and the highest number of an unanswered request; meaningless while there is none. */
-    static final Column FIRST_UNANSWERED_NUMBER = LAYOUT.addLong();
+    static final Column FIRST_UNANSWERED_NUMBER = LAYOUT.addLong("first_unanswered_number");
 
-    static final Column LAST_UNANSWERED_NUMBER = LAYOUT.addLong();
-    public static final Column RECONCILED_EPOCH = LAYOUT.addLong();
-    public static final Column RECONCILED_LOGON_NUMBER = LAYOUT.addLong();
-    public static final BytesColumn VENUE_NAME = LAYOUT.addBytes(Names.LENGTH);
+    static final Column LAST_UNANSWERED_NUMBER = LAYOUT.addLong("last_unanswered_number");
+    public static final Column RECONCILED_EPOCH = LAYOUT.addLong("reconciled_epoch");
+    public static final Column RECONCILED_LOGON_NUMBER = LAYOUT.addLong("reconciled_logon_number");
+    public static final BytesColumn VENUE_NAME = LAYOUT.addBytes("venue_name", Names.LENGTH);
 
     SessionTable() {
         super(LAYOUT, IS_CONFIGURED, 0);

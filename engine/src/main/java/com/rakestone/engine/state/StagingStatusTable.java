@@ -9,31 +9,31 @@ import com.rakestone.engine.table.ScalarTable;
 public final class StagingStatusTable extends ScalarTable {
     private static final int MAX_REFUSAL_BYTES = 192;
     private static final RowLayout LAYOUT = new RowLayout();
-    static final Column COMMAND_ID = LAYOUT.addLong();
+    static final Column COMMAND_ID = LAYOUT.addLong("command_id");
 
     /** The journal index at which the staging began, which tells it from every earlier one. */
-    public static final Column BEGIN_INDEX = LAYOUT.addLong();
+    public static final Column BEGIN_INDEX = LAYOUT.addLong("begin_index");
 
     /** A hash of the rows. */
-    public static final Column FINGERPRINT = LAYOUT.addLong();
+    public static final Column FINGERPRINT = LAYOUT.addLong("fingerprint");
 
     /** The rows up to this one have been prepared. */
-    public static final Column PREPARED_ROW_COUNT = LAYOUT.addRowNumber();
+    public static final Column PREPARED_ROW_COUNT = LAYOUT.addRowNumber("prepared_row_count");
 
     /** What the rows would add to the state. */
-    public static final Column NEW_ACCOUNT_COUNT = LAYOUT.addRowNumber();
+    public static final Column NEW_ACCOUNT_COUNT = LAYOUT.addRowNumber("new_account_count");
 
-    public static final Column NEW_SYMBOL_COUNT = LAYOUT.addRowNumber();
-    public static final Column NEW_POSITION_COUNT = LAYOUT.addRowNumber();
+    public static final Column NEW_SYMBOL_COUNT = LAYOUT.addRowNumber("new_symbol_count");
+    public static final Column NEW_POSITION_COUNT = LAYOUT.addRowNumber("new_position_count");
 
     /** The staged limit values that differ from those in force. */
-    public static final Column CHANGED_LIMIT_COUNT = LAYOUT.addRowNumber();
+    public static final Column CHANGED_LIMIT_COUNT = LAYOUT.addRowNumber("changed_limit_count");
 
     /** The limits of those overrides in force that have a staged row. */
-    public static final Column RETAINED_OVERRIDE_COUNT = LAYOUT.addRowNumber();
+    public static final Column RETAINED_OVERRIDE_COUNT = LAYOUT.addRowNumber("retained_override_count");
 
-    public static final Column IS_REFUSED = LAYOUT.addFlag();
-    private static final BytesColumn REFUSAL = LAYOUT.addBytes(MAX_REFUSAL_BYTES);
+    public static final Column IS_REFUSED = LAYOUT.addFlag("is_refused");
+    private static final BytesColumn REFUSAL = LAYOUT.addBytes("refusal", MAX_REFUSAL_BYTES);
 
     StagingStatusTable() {
         super(LAYOUT);

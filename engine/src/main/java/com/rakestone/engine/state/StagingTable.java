@@ -21,11 +21,11 @@ public final class StagingTable extends ListTable {
     public static final int MAX_ROW_COUNT = 262_144;
 
     private static final RowLayout LAYOUT = new RowLayout();
-    private static final BytesColumn BODY = LAYOUT.addBytes(StagedLimitsDecoder.BLOCK_LENGTH);
-    public static final Column ENTRY_TYPE = LAYOUT.addBits(Byte.SIZE);
+    private static final BytesColumn BODY = LAYOUT.addBytes("body", StagedLimitsDecoder.BLOCK_LENGTH);
+    public static final Column ENTRY_TYPE = LAYOUT.addBits("entry_type", Byte.SIZE);
 
     /** The symbol ID or the position of a prepared row. */
-    public static final Column TARGET = LAYOUT.addRowNumber();
+    public static final Column TARGET = LAYOUT.addRowNumber("target");
 
     public final StagingStatusTable status = new StagingStatusTable();
     private final UnsafeBuffer body = new UnsafeBuffer(new byte[BODY.getLength()]);

@@ -3,45 +3,46 @@ package com.rakestone.engine.state;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.RowLayout;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
 /** Strategies, by strategy ID. */
 public final class StrategyTable extends TopologyTable {
     private static final RowLayout LAYOUT = new RowLayout();
-    private static final Column IS_CONFIGURED = LAYOUT.addFlag();
+    private static final Column IS_CONFIGURED = LAYOUT.addFlag("is_configured");
 
-    public static final Column IS_LOGGED_ON = LAYOUT.addFlag();
+    public static final Column IS_LOGGED_ON = LAYOUT.addFlag("is_logged_on");
 
     /** Of the latest logon: 1 to 65535, then 1 again. */
-    public static final Column LOGON_NUMBER = LAYOUT.addBits(Short.SIZE);
+    public static final Column LOGON_NUMBER = LAYOUT.addBits("logon_number", Short.SIZE);
 
     /** The current instance has shown that it received a LogonAccepted, so it knows its instance number. */
-    public static final Column IS_INSTANCE_CONFIRMED = LAYOUT.addFlag();
+    public static final Column IS_INSTANCE_CONFIRMED = LAYOUT.addFlag("is_instance_confirmed");
 
-    public static final Column CANCELS_ON_DISCONNECT = LAYOUT.addFlag();
+    public static final Column CANCELS_ON_DISCONNECT = LAYOUT.addFlag("cancels_on_disconnect");
 
     /** A replace of the day was denied with REPLACE_CAPACITY, so its ID is in the event history only. */
-    public static final Column HAS_UNINDEXED_ALIAS = LAYOUT.addFlag();
+    public static final Column HAS_UNINDEXED_ALIAS = LAYOUT.addFlag("has_unindexed_alias");
 
-    public static final Column GRACE_PERIOD_MS = LAYOUT.addBits(Integer.SIZE);
-    public static final Column LAST_SEQUENCE = LAYOUT.addLong();
-    public static final Column HIGHEST_CLIENT_ORDER_ID = LAYOUT.addLong();
+    public static final Column GRACE_PERIOD_MS = LAYOUT.addBits("grace_period_ms", Integer.SIZE);
+    public static final Column LAST_SEQUENCE = LAYOUT.addLong("last_sequence");
+    public static final Column HIGHEST_CLIENT_ORDER_ID = LAYOUT.addLong("highest_client_order_id");
 
-    public static final Column OPEN_ORDER_COUNT = LAYOUT.addLong();
+    public static final Column OPEN_ORDER_COUNT = LAYOUT.addLong("open_order_count");
 
     /** The journal time at which cancel-on-disconnect fires; 0 for none. */
-    public static final Column CANCEL_DEADLINE_NS = LAYOUT.addLong();
+    public static final Column CANCEL_DEADLINE_NS = LAYOUT.addLong("cancel_deadline_ns");
 
-    public static final Column CONNECTION_TOKEN = LAYOUT.addLong();
-    public static final Column KEY_GENERATION = LAYOUT.addLong();
-    public static final Column INSTANCE_ID = LAYOUT.addLong();
-    public static final Column INSTANCE_NUMBER = LAYOUT.addLong();
+    public static final Column CONNECTION_TOKEN = LAYOUT.addLong("connection_token");
+    public static final Column KEY_GENERATION = LAYOUT.addLong("key_generation");
+    public static final Column INSTANCE_ID = LAYOUT.addLong("instance_id");
+    public static final Column INSTANCE_NUMBER = LAYOUT.addLong("instance_number");
 
     private static final int MAX_UNCONFIRMED_INSTANCES = 32;
 
     /** Newest first: instances that were superseded unconfirmed, and so may log on again as if they were new. */
-    private static final List<Column> SUPERSEDED_INSTANCE_IDS =
-            Stream.generate(LAYOUT::addLong).limit(MAX_UNCONFIRMED_INSTANCES).toList();
+    private static final List<Column> SUPERSEDED_INSTANCE_IDS = IntStream.range(0, MAX_UNCONFIRMED_INSTANCES)
+            .mapToObj(index -> LAYOUT.addLong("superseded_instance_id_" + index))
+            .toList();
 
     StrategyTable(int initialCapacity) {
         super(LAYOUT, IS_CONFIGURED, initialCapacity + 1);

@@ -8,20 +8,20 @@ import com.rakestone.protocol.Names;
 /** Symbols, by the ID of their name. */
 public final class SymbolTable extends NamedTable {
     private static final RowLayout LAYOUT = new RowLayout();
-    private static final Column NAME_HASH = LAYOUT.addBits(Integer.SIZE);
+    private static final Column NAME_HASH = LAYOUT.addBits("name_hash", Integer.SIZE);
 
-    public static final Column TICK_SIZE = LAYOUT.addLong();
-    public static final Column LOT_SIZE = LAYOUT.addLong();
+    public static final Column TICK_SIZE = LAYOUT.addLong("tick_size");
+    public static final Column LOT_SIZE = LAYOUT.addLong("lot_size");
 
     /** The price band, both ends included. The minimum is at least 1. */
-    public static final Column MIN_PRICE = LAYOUT.addLong();
+    public static final Column MIN_PRICE = LAYOUT.addLong("min_price");
 
-    public static final Column MAX_PRICE = LAYOUT.addLong();
+    public static final Column MAX_PRICE = LAYOUT.addLong("max_price");
 
     /** The top of the band, or the higher one to which a command is about to move it. */
-    public static final Column SELL_VALUATION_PRICE = LAYOUT.addLong();
+    public static final Column SELL_VALUATION_PRICE = LAYOUT.addLong("sell_valuation_price");
 
-    private static final BytesColumn NAME = LAYOUT.addBytes(Names.LENGTH);
+    private static final BytesColumn NAME = LAYOUT.addBytes("name", Names.LENGTH);
 
     SymbolTable(int initialCapacity) {
         super(LAYOUT, NAME, NAME_HASH, initialCapacity);

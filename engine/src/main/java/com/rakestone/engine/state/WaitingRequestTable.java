@@ -12,18 +12,18 @@ public final class WaitingRequestTable extends SlotTable {
     private static final RowLayout LAYOUT = createSlotLayout();
 
     /** Row 0 is the list's sentinel: its NEXT is the oldest request. */
-    private static final Column NEXT = LAYOUT.addRowNumber();
+    private static final Column NEXT = LAYOUT.addRowNumber("next");
 
     /** In the sentinel only: the newest request, or the sentinel itself. */
-    private static final Column TAIL = LAYOUT.addRowNumber();
+    private static final Column TAIL = LAYOUT.addRowNumber("tail");
 
     /** Whether the last attempt deferred the request, rather than leaving it behind another. */
-    public static final Column IS_DEFERRED = LAYOUT.addFlag();
+    public static final Column IS_DEFERRED = LAYOUT.addFlag("is_deferred");
 
-    public static final Column ARRIVAL_INDEX = LAYOUT.addLong();
-    public static final Column ARRIVAL_TIME_NS = LAYOUT.addLong();
+    public static final Column ARRIVAL_INDEX = LAYOUT.addLong("arrival_index");
+    public static final Column ARRIVAL_TIME_NS = LAYOUT.addLong("arrival_time_ns");
     public static final BytesColumn FRAME =
-            LAYOUT.addBytes(Frame.HEADER_LENGTH + DeadlineOrderEntryDecoder.BLOCK_LENGTH);
+            LAYOUT.addBytes("frame", Frame.HEADER_LENGTH + DeadlineOrderEntryDecoder.BLOCK_LENGTH);
 
     WaitingRequestTable() {
         super(LAYOUT, 0);

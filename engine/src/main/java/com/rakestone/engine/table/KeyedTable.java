@@ -9,8 +9,8 @@ import org.agrona.BitUtil;
  */
 public class KeyedTable extends SlotTable {
     private static final RowLayout HEADER = createSlotLayout();
-    public static final Column OWNER = HEADER.addBits(24);
-    public static final Column KEY = HEADER.addLong();
+    public static final Column OWNER = HEADER.addBits("owner", 24);
+    public static final Column KEY = HEADER.addLong("key");
 
     /** Runs of 64 consecutive keys map to consecutive buckets, so increasing IDs rarely miss the cache. */
     private static final int KEY_RUN_SHIFT = 6;

@@ -9,8 +9,8 @@ public class ListTable extends RowTable {
     protected static final int HEADER_ROW = 0;
 
     private static final RowLayout HEADER = new RowLayout();
-    private static final Column SIZE = HEADER.addRowNumber();
-    private static final Column LAST_WRITTEN_ROW = HEADER.addRowNumber();
+    private static final Column SIZE = HEADER.addRowNumber("size");
+    private static final Column LAST_WRITTEN_ROW = HEADER.addRowNumber("last_written_row");
 
     public ListTable(RowLayout layout, int initialCapacity) {
         super(layout, initialCapacity + 1);

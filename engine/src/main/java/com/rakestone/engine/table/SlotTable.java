@@ -9,7 +9,7 @@ public class SlotTable extends RowTable {
     public static final int NO_ROW = 0;
 
     private static final RowLayout HEADER = new RowLayout();
-    static final Column IS_ALLOCATED = HEADER.addFlag();
+    static final Column IS_ALLOCATED = HEADER.addFlag("is_allocated");
 
     private RowAllocator allocator;
     private int size;

@@ -10,8 +10,12 @@ import org.junit.jupiter.api.Test;
 class TableDigestTest {
     private static final int ROW_COUNT = 40;
     private static final RowLayout LAYOUT = new RowLayout();
-    private static final List<Column> COLUMNS =
-            List.of(LAYOUT.addFlag(), LAYOUT.addLong(), LAYOUT.addRowNumber(), LAYOUT.addLong(), LAYOUT.addLong());
+    private static final List<Column> COLUMNS = List.of(
+            LAYOUT.addFlag("flag"),
+            LAYOUT.addLong("first"),
+            LAYOUT.addRowNumber("row"),
+            LAYOUT.addLong("second"),
+            LAYOUT.addLong("third"));
 
     @Test
     void runningDigestEqualsDigestComputedFromContent() {

@@ -4,6 +4,8 @@ import com.rakestone.gateway.pipeline.ChunkQueue;
 import com.rakestone.gateway.pipeline.Pipeline;
 import com.rakestone.gateway.pipeline.StrategyChannel;
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.Versions;
+import com.rakestone.protocol.sbe.VersionEntryEncoder;
 import com.rakestone.replication.Replica;
 import com.rakestone.replication.ReplicaOptions;
 import com.rakestone.storage.Storage;
@@ -12,6 +14,7 @@ import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** Runs the replica and, on the primary, appends the other stages' entries to the journal. */
 public final class SequencerAgent implements Agent {
@@ -23,6 +26,10 @@ public final class SequencerAgent implements Agent {
     private final HealthMonitor healthMonitor;
     private final ChunkQueue.Handler urgentAppender;
     private final ChunkQueue.Handler requestAppender;
+    private final VersionEntryEncoder versionEntry = new VersionEntryEncoder()
+            .wrap(new UnsafeBuffer(new byte[VersionEntryEncoder.BLOCK_LENGTH]), 0)
+            .version(Versions.MIN_ACTIVE);
+    private long versionedEpoch;
     private int firstChannelIndex;
 
     public SequencerAgent(
@@ -40,9 +47,11 @@ public final class SequencerAgent implements Agent {
     @Override
     public int doWork() {
         int workCount = replica.doWork();
-        workCount += pipeline.adminEntries.poll(urgentAppender, CHUNK_LIMIT);
-        workCount += pipeline.engineEntries.poll(urgentAppender, CHUNK_LIMIT);
-        workCount += pollStrategyStages();
+        if (tryAppendVersionEntry()) {
+            workCount += pipeline.adminEntries.poll(urgentAppender, CHUNK_LIMIT);
+            workCount += pipeline.engineEntries.poll(urgentAppender, CHUNK_LIMIT);
+            workCount += pollStrategyStages();
+        }
         workCount += replica.sealBatch();
         pipeline.sequencerTasks.runNextTask();
         healthMonitor.poll();
@@ -52,6 +61,17 @@ public final class SequencerAgent implements Agent {
     @Override
     public String roleName() {
         return "sequencer";
+    }
+
+    /** Returns false while this replica leads an epoch that has no VersionEntry yet. No input may precede it. */
+    private boolean tryAppendVersionEntry() {
+        long epoch = replica.getPrimaryEpoch();
+        if (epoch > versionedEpoch
+                && replica.appendEntry(
+                        versionEntry.sbeTemplateId(), versionEntry.buffer(), 0, versionEntry.sbeBlockLength())) {
+            versionedEpoch = epoch;
+        }
+        return epoch <= versionedEpoch;
     }
 
     /** Starts after the last stage that was served, so that none starves while the window is nearly full. */

@@ -1,0 +1,14 @@
+package com.rakestone.protocol;
+
+/** The versions of the state machine's rules and of the formats that a group writes. */
+public final class Versions {
+    /** In force until a journal's first VersionEntry. */
+    public static final int V1 = 1;
+
+    public static final int V2 = 2;
+
+    /** Every primary activates this version before it journals any input. Earlier versions are only replayed. */
+    public static final int MIN_ACTIVE = V2;
+
+    private Versions() {}
+}
