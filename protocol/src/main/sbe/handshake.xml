@@ -17,7 +17,7 @@
 
   <!-- Initiator to acceptor. -->
   <sbe:message name="Hello" id="240">
-    <field name="protocolVersion" id="1" type="uint16"/>
+    <field name="protocolVersion" id="1" type="uint16" description="The highest that the initiator speaks"/>
     <field name="clusterId" id="2" type="int64"/>
     <field name="role" id="3" type="Role"/>
     <field name="principalId" id="4" type="int32"/>
@@ -28,16 +28,17 @@
   <!-- Acceptor to initiator. -->
   <sbe:message name="Challenge" id="241">
     <field name="nonce" id="1" type="Nonce"/>
+    <field name="protocolVersion" id="2" type="uint16" description="Of the connection; absent if the Hello has version 1"/>
   </sbe:message>
 
   <!-- Initiator to acceptor. -->
   <sbe:message name="ChallengeResponse" id="242">
-    <field name="proof" id="1" type="Proof" description="HMAC-SHA256(key, 0x01 + Hello body + Challenge nonce)"/>
+    <field name="proof" id="1" type="Proof" description="HMAC-SHA256(key, 0x01 + Hello body + Challenge body)"/>
   </sbe:message>
 
   <!-- Acceptor to initiator. Application frames may follow. -->
   <sbe:message name="Welcome" id="243">
-    <field name="proof" id="1" type="Proof" description="HMAC-SHA256(key, 0x02 + Hello body + Challenge nonce)"/>
+    <field name="proof" id="1" type="Proof" description="HMAC-SHA256(key, 0x02 + Hello body + Challenge body)"/>
   </sbe:message>
 
   <!-- The last frame before a close, during the handshake or after a malformed frame. -->

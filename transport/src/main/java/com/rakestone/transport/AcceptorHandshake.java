@@ -1,5 +1,6 @@
 package com.rakestone.transport;
 
+import com.rakestone.protocol.WireProtocol;
 import com.rakestone.protocol.sbe.ChallengeEncoder;
 import com.rakestone.protocol.sbe.ChallengeResponseDecoder;
 import com.rakestone.protocol.sbe.HelloDecoder;
@@ -31,7 +32,7 @@ final class AcceptorHandshake extends Handshake {
     public boolean onFrame(int type, DirectBuffer buffer, int offset, int length) {
         if (credential == null && type == HelloDecoder.TEMPLATE_ID && length >= HelloDecoder.BLOCK_LENGTH) {
             helloBody.putBytes(0, buffer, offset, HelloDecoder.BLOCK_LENGTH);
-            onHello(new HelloDecoder().wrap(helloBody, 0, HelloDecoder.BLOCK_LENGTH, 0));
+            onHello(decodeHello());
         } else if (credential != null
                 && type == ChallengeResponseDecoder.TEMPLATE_ID
                 && length == ChallengeResponseDecoder.BLOCK_LENGTH) {
@@ -45,10 +46,8 @@ final class AcceptorHandshake extends Handshake {
     }
 
     private void onHello(HelloDecoder hello) {
-        if (hello.protocolVersion() != PROTOCOL_VERSION) {
-            connection.refuse(
-                    RefusalReason.UNSUPPORTED_VERSION,
-                    "protocol version " + hello.protocolVersion() + " is not supported; expected " + PROTOCOL_VERSION);
+        WireProtocol protocol = WireProtocol.ofRole(hello.role());
+        if (!selectVersion(protocol, Math.min(hello.protocolVersion(), protocol.getMaxVersion()))) {
             return;
         }
         if (hello.clusterId() != clusterId) {
@@ -65,6 +64,7 @@ final class AcceptorHandshake extends Handshake {
             connection.refuse(RefusalReason.NOT_AUTHORIZED, principal + " is not authorized on this port");
             return;
         }
-        connection.offer(ChallengeEncoder.TEMPLATE_ID, challengeBody, 0, challengeBody.capacity());
+        new ChallengeEncoder().wrap(challengeBody, 0).protocolVersion(connection.getProtocolVersion());
+        connection.offer(ChallengeEncoder.TEMPLATE_ID, challengeBody, 0, getChallengeLength());
     }
 }

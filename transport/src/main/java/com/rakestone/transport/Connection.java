@@ -33,6 +33,7 @@ public final class Connection implements AutoCloseable {
     private @Nullable Runnable bufferRelease;
     private @Nullable String closeReason;
     private @Nullable RefusalReason refusalReason;
+    private int protocolVersion;
 
     Connection(Socket socket) {
         this.socket = socket;
@@ -138,6 +139,15 @@ public final class Connection implements AutoCloseable {
             frameCount++;
         }
         return frameCount;
+    }
+
+    /** Returns the negotiated version. The peer may be sent only the messages, fields and codes of that version. */
+    public int getProtocolVersion() {
+        return protocolVersion;
+    }
+
+    void setProtocolVersion(int version) {
+        protocolVersion = version;
     }
 
     public boolean isOpen() {

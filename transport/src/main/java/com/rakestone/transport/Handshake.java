@@ -1,16 +1,18 @@
 package com.rakestone.transport;
 
+import com.rakestone.protocol.WireProtocol;
 import com.rakestone.protocol.sbe.ChallengeEncoder;
+import com.rakestone.protocol.sbe.HelloDecoder;
 import com.rakestone.protocol.sbe.HelloEncoder;
 import com.rakestone.protocol.sbe.RefusalReason;
 import java.security.MessageDigest;
+import java.util.Arrays;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** The part of the mutual keyed challenge that both sides share. Each proof covers both nonces and the identity. */
+/** The part of the mutual keyed challenge that both sides share. Each proof covers both nonces, the identity and the versions. */
 abstract class Handshake implements FrameHandler {
-    static final int PROTOCOL_VERSION = 1;
     static final byte INITIATOR_LABEL = 1;
     static final byte ACCEPTOR_LABEL = 2;
 
@@ -54,8 +56,29 @@ abstract class Handshake implements FrameHandler {
         return isPeerVerified;
     }
 
+    /** A Challenge of version 1 ends with its nonce. */
+    final int getChallengeLength() {
+        return decodeHello().protocolVersion() == 1
+                ? ChallengeEncoder.protocolVersionEncodingOffset()
+                : ChallengeEncoder.BLOCK_LENGTH;
+    }
+
+    final HelloDecoder decodeHello() {
+        return new HelloDecoder().wrap(helloBody, 0, HelloDecoder.BLOCK_LENGTH, 0);
+    }
+
+    /** Sets the connection's version. Refuses the connection and returns false if this build does not speak it. */
+    final boolean selectVersion(WireProtocol protocol, int version) {
+        if (protocol.supportsVersion(version)) {
+            connection.setProtocolVersion(version);
+        } else {
+            connection.refuse(RefusalReason.UNSUPPORTED_VERSION, protocol.describeUnsupportedVersion(version));
+        }
+        return connection.isOpen();
+    }
+
     private byte[] computeProof(byte label, Credential credential) {
         transcript[0] = label;
-        return credential.getSecret().computeMac(transcript);
+        return credential.getSecret().computeMac(Arrays.copyOf(transcript, CHALLENGE_OFFSET + getChallengeLength()));
     }
 }

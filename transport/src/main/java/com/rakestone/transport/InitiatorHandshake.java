@@ -1,5 +1,7 @@
 package com.rakestone.transport;
 
+import com.rakestone.protocol.WireProtocol;
+import com.rakestone.protocol.sbe.ChallengeDecoder;
 import com.rakestone.protocol.sbe.ChallengeEncoder;
 import com.rakestone.protocol.sbe.ChallengeResponseEncoder;
 import com.rakestone.protocol.sbe.HelloEncoder;
@@ -10,15 +12,17 @@ import org.agrona.DirectBuffer;
 /** Sends Hello, answers the Challenge and verifies the Welcome. */
 final class InitiatorHandshake extends Handshake {
     private final Credential credential;
+    private final WireProtocol protocol;
     private boolean hasAnsweredChallenge;
 
     InitiatorHandshake(Socket socket, RandomGenerator random, Credential credential) {
         super(socket, random);
         this.credential = credential;
         Principal principal = credential.getPrincipal();
+        protocol = WireProtocol.ofRole(principal.role());
         new HelloEncoder()
                 .wrap(helloBody, 0)
-                .protocolVersion(PROTOCOL_VERSION)
+                .protocolVersion(protocol.getMaxVersion())
                 .clusterId(credential.getClusterId())
                 .role(principal.role())
                 .principalId(principal.id())
@@ -30,7 +34,11 @@ final class InitiatorHandshake extends Handshake {
     public boolean onFrame(int type, DirectBuffer buffer, int offset, int length) {
         if (!hasAnsweredChallenge && type == ChallengeEncoder.TEMPLATE_ID && length == ChallengeEncoder.BLOCK_LENGTH) {
             challengeBody.putBytes(0, buffer, offset, length);
-            sendProof(ChallengeResponseEncoder.TEMPLATE_ID, INITIATOR_LABEL, credential);
+            if (selectVersion(
+                    protocol,
+                    new ChallengeDecoder().wrap(challengeBody, 0, length, 0).protocolVersion())) {
+                sendProof(ChallengeResponseEncoder.TEMPLATE_ID, INITIATOR_LABEL, credential);
+            }
             hasAnsweredChallenge = true;
         } else if (hasAnsweredChallenge
                 && type == WelcomeEncoder.TEMPLATE_ID
