@@ -1,20 +1,13 @@
 package com.rakestone.admin;
 
-import com.rakestone.admin.status.JournalStatus;
 import com.rakestone.admin.status.ReplicaStatus;
-import com.rakestone.admin.status.ReplicationStatus;
-import com.rakestone.admin.status.SessionStatus;
-import com.rakestone.engine.api.AllocationSummary;
+import com.rakestone.admin.status.StatusBuilder;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.CommandResult;
-import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.ResultData;
-import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.transport.Acceptor;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.function.Function;
 
 /** An admin port that reports a given role and applies every command. */
@@ -55,7 +48,7 @@ final class FakeReplica {
                             answerFactory.apply(execute.command()))));
                 }
             } else if (request != null) {
-                channel.send(AdminReply.ofStatus(getStatus()));
+                channel.send(AdminReply.ofStatus(new StatusBuilder(replicaId, role).build()));
             }
         }
     }
@@ -63,31 +56,5 @@ final class FakeReplica {
     void stopListening() {
         acceptor.close();
         isFrozen = true;
-    }
-
-    private ReplicaStatus getStatus() {
-        EngineSummary.Counters counters = new EngineSummary.Counters(0, Map.of(Reason.HALTED, 1L), 0, 0, 0, 0);
-        EngineSummary engine = new EngineSummary(
-                5,
-                0,
-                20270108,
-                EngineSummary.DayState.OPEN,
-                0,
-                counters,
-                List.of(),
-                List.of(),
-                List.of(),
-                List.of(),
-                AllocationSummary.EMPTY);
-        return new ReplicaStatus(
-                replicaId,
-                role,
-                3,
-                "",
-                new JournalStatus(5, 5, 5, 0),
-                Optional.of(engine),
-                List.of(new SessionStatus(1, "ALPHA", true, true)),
-                List.of(),
-                new ReplicationStatus(true, List.of(), List.of()));
     }
 }

@@ -45,6 +45,23 @@ public record ReplicaStatus(
                 ReplicationStatus.UNKNOWN);
     }
 
+    public boolean isPrimary() {
+        return role == Role.PRIMARY;
+    }
+
+    public boolean isReachable() {
+        return role != Role.UNREACHABLE;
+    }
+
+    /**
+     * Returns {@code engine} unless it can be a past state, as during a replay or without a primary. A primary that
+     * trades has applied every earlier epoch, so its state is the group's even while it lags.
+     */
+    public Optional<EngineSummary> findCurrentEngine() {
+        boolean isTrading = isPrimary() && sessions.stream().anyMatch(SessionStatus::isTrading);
+        return replication.isCaughtUp() || isTrading ? engine : Optional.empty();
+    }
+
     public ReplicaStatus withAlarm(String alarm) {
         List<String> allAlarms =
                 Stream.concat(alarms.stream(), Stream.of(alarm)).toList();

@@ -1,21 +1,25 @@
 package com.rakestone.cli.admin;
 
+import com.rakestone.admin.AdminJson;
 import com.rakestone.admin.status.ClusterStatus;
 import com.rakestone.admin.status.GroupStatus;
 import com.rakestone.admin.status.JournalStatus;
 import com.rakestone.admin.status.ReplicaStatus;
+import com.rakestone.admin.status.ReplicationStatus;
+import com.rakestone.admin.status.SessionState;
 import com.rakestone.admin.status.TradingState;
 import com.rakestone.cli.ExitCodes;
 import com.rakestone.cli.Report;
 import com.rakestone.cli.Table;
 import com.rakestone.config.Address;
 import com.rakestone.config.AdminRole;
-import com.rakestone.config.SessionConfiguration;
 import com.rakestone.engine.api.EngineSummary;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import picocli.CommandLine;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** {@code rakestone status}. */
 @CommandLine.Command(
@@ -35,7 +39,7 @@ public final class StatusCommand extends AdminCommand {
         report.addValue("layout", status.layout());
         report.addValue("durability", status.durability());
         if (isJson) {
-            report.addValue("groups", status.groups());
+            report.addValue("groups", convertGroupsToJson(status));
         } else {
             addGroups(status, report);
             addReplicas(status, report);
@@ -48,14 +52,26 @@ public final class StatusCommand extends AdminCommand {
         }
         boolean isReachable = status.groups().stream()
                 .flatMap(group -> group.replicas().stream())
-                .anyMatch(replica -> replica.role() != ReplicaStatus.Role.UNREACHABLE);
+                .anyMatch(ReplicaStatus::isReachable);
         return isReachable ? ExitCodes.REFUSED : ExitCodes.UNKNOWN_OUTCOME;
+    }
+
+    /** The epoch and the indexes of an unreachable replica are unknown, so they are null. */
+    private static JsonNode convertGroupsToJson(ClusterStatus status) {
+        JsonNode groups = AdminJson.MAPPER.valueToTree(status.groups());
+        for (JsonNode replica : groups.findParents("journal")) {
+            if (replica.get("role").asString().equals(ReplicaStatus.Role.UNREACHABLE.name())) {
+                ObjectNode journal = ((ObjectNode) replica).putNull("epoch").withObjectProperty("journal");
+                journal.propertyNames().forEach(journal::putNull);
+            }
+        }
+        return groups;
     }
 
     private static void addGroups(ClusterStatus status, Report report) {
         Table table = report.addTable("groups", "group", "state", "trading_day", "day_state", "open_orders");
         for (GroupStatus group : status.groups()) {
-            Optional<EngineSummary> engine = group.findPrimary().flatMap(ReplicaStatus::engine);
+            Optional<EngineSummary> engine = group.findCurrentEngine();
             table.addRow(
                     group.groupId(),
                     group.state(),
@@ -81,7 +97,8 @@ public final class StatusCommand extends AdminCommand {
                 "admin_address");
         for (GroupStatus group : status.groups()) {
             for (ReplicaStatus replica : group.replicas()) {
-                JournalStatus journal = replica.journal();
+                Optional<ReplicaStatus> answer = Optional.of(replica).filter(ReplicaStatus::isReachable);
+                Optional<JournalStatus> journal = answer.map(ReplicaStatus::journal);
                 Address address = configuration
                         .get()
                         .getGroup(group.groupId())
@@ -90,13 +107,13 @@ public final class StatusCommand extends AdminCommand {
                 table.addRow(
                         group.groupId(),
                         replica.replicaId(),
-                        replica.role(),
-                        replica.epoch(),
-                        journal.lastIndex(),
-                        journal.commitIndex(),
-                        journal.appliedIndex(),
-                        journal.snapshotIndex(),
-                        replica.replication().isCaughtUp(),
+                        group.describeRole(replica),
+                        answer.map(ReplicaStatus::epoch),
+                        journal.map(JournalStatus::lastIndex),
+                        journal.map(JournalStatus::commitIndex),
+                        journal.map(JournalStatus::appliedIndex),
+                        journal.map(JournalStatus::snapshotIndex),
+                        answer.map(ReplicaStatus::replication).map(ReplicationStatus::isCaughtUp),
                         group.findLagEntries(replica.replicaId()),
                         address);
             }
@@ -126,17 +143,24 @@ public final class StatusCommand extends AdminCommand {
 
     private void addSessions(ClusterStatus status, Report report) {
         Table table = report.addTable("sessions", "group", "session", "venue", "state", "unanswered");
-        for (SessionConfiguration session : configuration.get().sessions()) {
-            Optional<ReplicaStatus> primary = status.findPrimary(session.group());
-            boolean isTrading = primary.stream()
-                    .flatMap(replica -> replica.sessions().stream())
-                    .anyMatch(link -> link.sessionId() == session.id() && link.isTrading());
-            Optional<Integer> unansweredCount = primary.flatMap(ReplicaStatus::engine).stream()
-                    .flatMap(engine -> engine.sessions().stream())
-                    .filter(summary -> summary.sessionId() == session.id())
-                    .map(EngineSummary.Session::unansweredCount)
-                    .findFirst();
-            table.addRow(session.group(), session.id(), session.venue(), isTrading ? "UP" : "DOWN", unansweredCount);
+        for (GroupStatus group : status.groups()) {
+            Optional<EngineSummary> engine = group.findCurrentEngine();
+            if (engine.isEmpty()) {
+                configuration
+                        .get()
+                        .getSessionsOfGroup(group.groupId())
+                        .forEach(session -> table.addRow(
+                                group.groupId(),
+                                session.id(),
+                                session.venue(),
+                                SessionState.UNKNOWN,
+                                Optional.empty()));
+                continue;
+            }
+            for (EngineSummary.Session session : engine.get().sessions()) {
+                SessionState state = group.getSessionState(session.sessionId());
+                table.addRow(group.groupId(), session.sessionId(), session.venue(), state, session.unansweredCount());
+            }
         }
     }
 }

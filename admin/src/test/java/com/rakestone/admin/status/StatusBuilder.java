@@ -1,0 +1,72 @@
+package com.rakestone.admin.status;
+
+import com.rakestone.engine.api.AllocationSummary;
+import com.rakestone.engine.api.Attribution;
+import com.rakestone.engine.api.EngineSummary;
+import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.engine.api.ResultData;
+import com.rakestone.protocol.sbe.Reason;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Builds the status of a replica that is, by default, caught up in epoch 3 with one session to ALPHA. */
+public final class StatusBuilder {
+    private final int replicaId;
+    private final ReplicaStatus.Role role;
+    private final List<ResultData.ActiveHalt> halts = new ArrayList<>();
+    private final List<ReplicationStatus.Peer> peers = new ArrayList<>();
+    private long epoch = 3;
+    private boolean isCaughtUp = true;
+
+    public StatusBuilder(int replicaId, ReplicaStatus.Role role) {
+        this.replicaId = replicaId;
+        this.role = role;
+    }
+
+    StatusBuilder withEpoch(long value) {
+        epoch = value;
+        return this;
+    }
+
+    StatusBuilder withIncompleteReplay() {
+        isCaughtUp = false;
+        return this;
+    }
+
+    StatusBuilder withPrimary(int primaryId) {
+        peers.add(new ReplicationStatus.Peer(primaryId, ReplicaStatus.Role.PRIMARY, 0, false));
+        return this;
+    }
+
+    StatusBuilder withKill(HaltTarget target) {
+        halts.add(new ResultData.ActiveHalt(target, true, new Attribution(1, 0, "desk", "")));
+        return this;
+    }
+
+    public ReplicaStatus build() {
+        EngineSummary engine = new EngineSummary(
+                5,
+                0,
+                20270108,
+                EngineSummary.DayState.OPEN,
+                0,
+                new EngineSummary.Counters(0, Map.of(Reason.HALTED, 1L), 0, 0, 0, 0),
+                List.of(new EngineSummary.Session(1, 1, "ALPHA", false, false, 0, 0, 0, 0)),
+                halts,
+                List.of(),
+                List.of(),
+                AllocationSummary.EMPTY);
+        return new ReplicaStatus(
+                replicaId,
+                role,
+                epoch,
+                "",
+                new JournalStatus(5, 5, 5, 0),
+                Optional.of(engine),
+                List.of(new SessionStatus(1, "ALPHA", true, isCaughtUp && role == ReplicaStatus.Role.PRIMARY)),
+                List.of(),
+                new ReplicationStatus(isCaughtUp, peers, List.of()));
+    }
+}
