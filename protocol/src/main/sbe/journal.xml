@@ -17,6 +17,7 @@
       <validValue name="STATUS_MISMATCH">3</validValue>
       <validValue name="CONTRADICTORY_REPORT">4</validValue>
       <validValue name="VENUE_STATE_LOST">5</validValue>
+      <validValue name="REPORTS_UNAVAILABLE" description="A replay also skipped the reports up to number">6</validValue>
     </enum>
     <enum name="CommandType" encodingType="uint8">
       <validValue name="APPLY_TOPOLOGY">1</validValue>
@@ -44,6 +45,8 @@
       <validValue name="MOVE_REPLICA" description="Only records the request">25</validValue>
       <validValue name="QUERY_ALLOCATIONS">40</validValue>
       <validValue name="QUERY_SYMBOL_ALLOCATIONS">41</validValue>
+      <validValue name="RESYNC_SESSIONS">70</validValue>
+      <validValue name="DETACH_SESSIONS">71</validValue>
     </enum>
     <!-- A member sends kinds 1 to 5. The home group answers each of the first three with one of its three grants. -->
     <enum name="AllocationKind" encodingType="uint8">
@@ -186,6 +189,33 @@
     <field name="number" id="1" type="int64" description="The request number or report sequence concerned"/>
     <field name="sessionId" id="2" type="uint16"/>
     <field name="cause" id="3" type="BreakCause"/>
+  </sbe:message>
+
+  <!-- The venue has started since the session's previous logon. Its reports continue after retainedReportSequence. -->
+  <sbe:message name="VenueRestartEntry" id="15">
+    <field name="incarnation" id="1" type="int64"/>
+    <field name="retainedReportSequence" id="2" type="int64"/>
+    <field name="sessionId" id="3" type="uint16"/>
+  </sbe:message>
+
+  <!-- The venue has no open order of the session, and all its reports precede this entry. Repeated until no reset is due. -->
+  <sbe:message name="SessionResetEntry" id="16">
+    <field name="lastRequestNumber" id="1" type="int64" description="The venue's"/>
+    <field name="lastReportSequence" id="2" type="int64" description="The venue's"/>
+    <field name="sessionId" id="3" type="uint16"/>
+  </sbe:message>
+
+  <!-- A new order was omitted from the requests sent, because its send deadline had passed or it was killed. -->
+  <sbe:message name="OrderWithheldEntry" id="17">
+    <field name="requestNumber" id="1" type="int64"/>
+    <field name="sessionId" id="2" type="uint16"/>
+  </sbe:message>
+
+  <!-- Where a staged session connects. A longer address continues in the session's next row. -->
+  <sbe:message name="StagedSessionAddress" id="18">
+    <field name="addressPart" id="1" type="Name" description="host:port"/>
+    <field name="keyGeneration" id="2" type="int32"/>
+    <field name="sessionId" id="3" type="uint16"/>
   </sbe:message>
 
   <!-- Advances journal time when a timer is due and no other entry arrives. -->
