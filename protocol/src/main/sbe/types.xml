@@ -100,5 +100,6 @@
     <choice name="observer" description="Receives events, sends no request and supersedes no instance">0</choice>
     <choice name="stateImage" description="Starts from a state image instead of lastSequence">1</choice>
     <choice name="cancelOnDisconnect">2</choice>
+    <choice name="manual" description="An operator's logon, which neither sets nor stops cancel-on-disconnect">3</choice>
   </set>
 </types>

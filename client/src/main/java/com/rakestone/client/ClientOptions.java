@@ -24,6 +24,7 @@ public record ClientOptions(
         List<GroupRoute> routes,
         Map<Integer, ResumePoint> resumePoints,
         boolean isObserver,
+        boolean isManual,
         Optional<Duration> cancelOnDisconnectGracePeriod,
         int maxPendingRequests,
         int bufferCapacity) {
@@ -36,6 +37,9 @@ public record ClientOptions(
         if (credential.getPrincipal().role() != Role.STRATEGY) {
             throw new IllegalArgumentException(
                     "credential is the key of " + credential.getPrincipal() + "; expected a STRATEGY key");
+        }
+        if (isManual && cancelOnDisconnectGracePeriod.isPresent()) {
+            throw new IllegalArgumentException("cancelOnDisconnect cannot be set when isManual is true");
         }
         requireValidRoutes(routes, resumePoints.keySet());
         requireRange("maxPendingRequests", maxPendingRequests, 1, PENDING_REQUESTS_LIMIT);
@@ -76,6 +80,7 @@ public record ClientOptions(
         private final List<GroupRoute> routes;
         private final Map<Integer, ResumePoint> resumePoints = new HashMap<>();
         private boolean isObserver;
+        private boolean isManual;
         private Optional<Duration> gracePeriod = Optional.empty();
         private int maxPendingRequests = 131_072;
         private int bufferCapacity = 64 * 1024;
@@ -104,6 +109,15 @@ public record ClientOptions(
         }
 
         /**
+         * Marks an operator's tool that sends requests in the strategy's name. It supersedes the running instance, but
+         * does not count as the strategy for cancel-on-disconnect: that instance's grace period runs out regardless.
+         */
+        public Builder manual(boolean isManual) {
+            this.isManual = isManual;
+            return this;
+        }
+
+        /**
          * Makes the gateway cancel the strategy's orders once it has been disconnected for {@code gracePeriod}. Off by
          * default because a slow restart would cost every resting order its priority; turn it on for orders that must
          * not stay open without their strategy, such as quotes. journal/bulk-commands.md has its cost.
@@ -127,7 +141,14 @@ public record ClientOptions(
 
         public ClientOptions build() {
             return new ClientOptions(
-                    credential, routes, resumePoints, isObserver, gracePeriod, maxPendingRequests, bufferCapacity);
+                    credential,
+                    routes,
+                    resumePoints,
+                    isObserver,
+                    isManual,
+                    gracePeriod,
+                    maxPendingRequests,
+                    bufferCapacity);
         }
     }
 }

@@ -42,6 +42,7 @@ final class SessionIdentity {
                 .flags()
                 .clear()
                 .observer(options.isObserver())
+                .manual(options.isManual())
                 .stateImage(needsStateImage)
                 .cancelOnDisconnect(gracePeriod.isPresent());
         return true;

@@ -143,15 +143,55 @@ class LogonTest {
         assertThat(venue.listRequests()).isEmpty();
     }
 
-    private void disconnectWithOpenOrder() {
+    @Test
+    void manualLogonLetsGracePeriodOfSupersededInstanceExpire() {
+        openOrderWithCancelOnDisconnect();
+        logOnManually(77);
+        disconnectStrategy();
+        fixture.advanceTime(SECOND_NS - 1);
+        logOnManually(78);
+        assertThat(venue.listRequests()).isEmpty();
+
+        fixture.advanceTime(1);
+        assertEvents(venue.confirmRequests(), "CANCELED 1 STRATEGY_DISCONNECTED");
+    }
+
+    @Test
+    void manualOrderAfterExpiredGracePeriodStaysOpen() {
+        disconnectWithOpenOrder();
+        fixture.advanceTime(SECOND_NS);
+        logOnManually(77);
+        fixture.openOrder(sell(2, 10, 20));
+        disconnectStrategy();
+        fixture.startEpoch();
+
+        fixture.advanceTime(2 * SECOND_NS);
+        assertThat(venue.listRequests()).isEmpty();
+    }
+
+    private void logOnManually(long instanceId) {
+        LogonEntryEncoder logon = fixture.prepareLogon(1).instanceId(instanceId).connectionToken(instanceId);
+        logon.flags().manual(true);
+        fixture.applyEntry(logon);
+    }
+
+    private void openOrderWithCancelOnDisconnect() {
         LogonEntryEncoder logon = fixture.prepareLogon(1).gracePeriodMs(1000);
         logon.flags().cancelOnDisconnect(true);
         fixture.applyEntry(logon);
         fixture.openOrder(buy(1, 10, 20));
+    }
+
+    private void disconnectStrategy() {
         fixture.applyEntry(new DisconnectEntryEncoder()
                 .wrap(fixture.body, 0)
                 .strategyId(1)
                 .logonNumber(fixture.getLogonNumber(1)));
+    }
+
+    private void disconnectWithOpenOrder() {
+        openOrderWithCancelOnDisconnect();
+        disconnectStrategy();
         assertThat(fixture.engine.getNextTimerNs()).isEqualTo(SECOND_NS);
     }
 }

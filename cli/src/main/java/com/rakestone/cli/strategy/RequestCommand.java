@@ -53,7 +53,7 @@ abstract class RequestCommand extends StrategyCommand {
     @Override
     final int runClient() {
         try (GatewayClient client =
-                GatewayClient.connect(buildOptions(selectRoutes()).build(), listener)) {
+                GatewayClient.connect(buildOptions(selectRoutes()).manual(true).build(), listener)) {
             awaitReady(client);
             long clientOrderId = requestId == null ? client.allocateClientOrderId() : requestId;
             List<Event> answers = awaitAnswers(client, clientOrderId, sendRequest(client, clientOrderId));

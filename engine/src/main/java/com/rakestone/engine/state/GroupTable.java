@@ -67,6 +67,17 @@ public final class GroupTable extends ScalarTable {
     /** 0 until the first activation. */
     public static final Column ACTIVE_VERSION = LAYOUT.addBits("active_version", Short.SIZE);
 
+    /** The sum of {@link StrategyTable#EVICTABLE_ALIAS_COUNT}. */
+    static final Column EVICTABLE_ALIAS_COUNT = LAYOUT.addRowNumber("evictable_alias_count");
+
+    /** The top of the stack of aliases whose order has been deleted. */
+    static final Column ORPHANED_ALIASES = LAYOUT.addRowNumber("orphaned_aliases");
+
+    /** The strategies with an unfinished bulk cancel or with requests held by one, and the one served last. */
+    public static final Column BULK_CANCEL_COUNT = LAYOUT.addRowNumber("bulk_cancel_count");
+
+    public static final Column BULK_CANCEL_STRATEGY_ID = LAYOUT.addBits("bulk_cancel_strategy_id", Short.SIZE);
+
     GroupTable() {
         super(LAYOUT);
     }

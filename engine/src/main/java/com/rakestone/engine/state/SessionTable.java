@@ -35,6 +35,9 @@ public final class SessionTable extends TopologyTable {
     public static final Column RECONCILED_LOGON_NUMBER = LAYOUT.addLong("reconciled_logon_number");
     public static final BytesColumn VENUE_NAME = LAYOUT.addBytes("venue_name", Names.LENGTH);
 
+    /** The cancels among UNANSWERED_COUNT. */
+    public static final Column UNANSWERED_CANCEL_COUNT = LAYOUT.addBits("unanswered_cancel_count", Integer.SIZE);
+
     SessionTable() {
         super(LAYOUT, IS_CONFIGURED, 0);
     }

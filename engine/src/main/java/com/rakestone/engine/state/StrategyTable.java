@@ -44,6 +44,30 @@ public final class StrategyTable extends TopologyTable {
             .mapToObj(index -> LAYOUT.addLong("superseded_instance_id_" + index))
             .toList();
 
+    /** The latest logon is an operator's, so the cancel-on-disconnect columns still belong to an earlier logon. */
+    public static final Column IS_MANUAL_LOGON = LAYOUT.addFlag("is_manual_logon");
+
+    /** The strategy's new orders and replaces that no venue has answered. */
+    public static final Column UNANSWERED_ADMISSION_COUNT = LAYOUT.addBits("unanswered_admission_count", Integer.SIZE);
+
+    /** The rows that the strategy's orders of the day have added to the {@link PositionTable}. */
+    public static final Column ADDED_POSITION_COUNT = LAYOUT.addRowNumber("added_position_count");
+
+    /** The reason code of a cancel-all or cancel-on-disconnect that has not queued all its cancels; otherwise 0. */
+    public static final Column BULK_CANCEL_REASON = LAYOUT.addBits("bulk_cancel_reason", Byte.SIZE);
+
+    /** The ends of the queue of requests that wait for that bulk cancel. */
+    static final Column OLDEST_HELD_REQUEST = LAYOUT.addRowNumber("oldest_held_request");
+
+    static final Column NEWEST_HELD_REQUEST = LAYOUT.addRowNumber("newest_held_request");
+
+    /** The strategy's rows in the {@link AliasTable}, and the length and ends of its queue of evictable ones. */
+    static final Column ALIAS_COUNT = LAYOUT.addRowNumber("alias_count");
+
+    static final Column EVICTABLE_ALIAS_COUNT = LAYOUT.addRowNumber("evictable_alias_count");
+    static final Column OLDEST_EVICTABLE_ALIAS = LAYOUT.addRowNumber("oldest_evictable_alias");
+    static final Column NEWEST_EVICTABLE_ALIAS = LAYOUT.addRowNumber("newest_evictable_alias");
+
     StrategyTable(int initialCapacity) {
         super(LAYOUT, IS_CONFIGURED, initialCapacity + 1);
     }

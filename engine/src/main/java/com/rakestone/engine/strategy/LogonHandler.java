@@ -12,6 +12,7 @@ import com.rakestone.engine.order.StateImages;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
+import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.DisconnectEntryDecoder;
 import com.rakestone.protocol.sbe.LogonEntryDecoder;
 import com.rakestone.protocol.sbe.LogoutReason;
@@ -63,8 +64,11 @@ public final class LogonHandler {
     public void applyEpochStart() {
         images.discardImages();
         for (int strategyId = 1; strategyId < strategies.getRowLimit(); strategyId++) {
-            if (strategies.isSet(strategyId, IS_LOGGED_ON) || timers.isRunning(strategyId)) {
+            if (strategies.isSet(strategyId, IS_LOGGED_ON)) {
                 endLogon(strategyId);
+            }
+            if (timers.isRunning(strategyId)) {
+                timers.startTimer(strategyId);
             }
         }
     }
@@ -148,14 +152,20 @@ public final class LogonHandler {
         if (isNewInstance) {
             strategies.startInstance(strategyId, entry.instanceId());
         }
-        timers.stopTimer(strategyId);
         strategies.setFlag(strategyId, IS_LOGGED_ON, true);
         strategies.set(strategyId, LOGON_NUMBER, strategies.get(strategyId, LOGON_NUMBER) % MAX_LOGON_NUMBER + 1);
         strategies.set(strategyId, CONNECTION_TOKEN, entry.connectionToken());
         strategies.set(strategyId, StrategyTable.KEY_GENERATION, entry.keyGeneration());
-        strategies.setFlag(
-                strategyId, StrategyTable.CANCELS_ON_DISCONNECT, entry.flags().cancelOnDisconnect());
-        strategies.set(strategyId, StrategyTable.GRACE_PERIOD_MS, entry.gracePeriodMs());
+        boolean isManual = entry.flags().manual() && state.group.isVersionActive(Versions.V2);
+        strategies.setFlag(strategyId, StrategyTable.IS_MANUAL_LOGON, isManual);
+        if (!isManual) {
+            timers.stopTimer(strategyId);
+            strategies.setFlag(
+                    strategyId,
+                    StrategyTable.CANCELS_ON_DISCONNECT,
+                    entry.flags().cancelOnDisconnect());
+            strategies.set(strategyId, StrategyTable.GRACE_PERIOD_MS, entry.gracePeriodMs());
+        }
     }
 
     private void acceptLogon(LogonEntryDecoder entry, int logonNumber, long instanceNumber) {
@@ -175,7 +185,9 @@ public final class LogonHandler {
 
     private void endLogon(int strategyId) {
         strategies.setFlag(strategyId, IS_LOGGED_ON, false);
-        timers.startTimer(strategyId);
+        if (!strategies.isSet(strategyId, StrategyTable.IS_MANUAL_LOGON)) {
+            timers.startTimer(strategyId);
+        }
     }
 
     private static String describeSupersession(int strategyId) {
