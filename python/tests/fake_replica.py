@@ -20,6 +20,7 @@ class FakeReplica:
         self.secret = Key.parse(KEY_TEXT).secret
         self.refusal: bytes | None = None
         self.epoch = 0
+        self.highest_client_order_id = 0
         self.is_silent = False
         self.connection_count = 0
         self.heartbeat_count = 0
@@ -60,7 +61,8 @@ class FakeReplica:
 
     def accept_logon(self, last_sequence: int = 0) -> None:
         self.send_frame(
-            MessageType.LOGON_ACCEPTED, _wire.LOGON_ACCEPTED.pack(self.epoch, 1, last_sequence, 0, TRADING_DAY)
+            MessageType.LOGON_ACCEPTED,
+            _wire.LOGON_ACCEPTED.pack(self.epoch, 1, last_sequence, self.highest_client_order_id, TRADING_DAY),
         )
 
     def send_ack(self, sequence: int, client_order_id: int) -> None:

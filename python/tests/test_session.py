@@ -1,82 +1,21 @@
 """The session rules, against scripted replicas."""
 
-import itertools
-import unittest
-from collections.abc import Callable
-from unittest import mock
-
-from fake_replica import TRADING_DAY, FakeReplica, encode_ack
+from fake_replica import TRADING_DAY, encode_ack
 from rakestone import (
     BackPressureError,
-    ClientConfiguration,
     ClientOptions,
-    ClientTerminatedError,
-    Event,
-    GatewayClient,
-    Key,
     Position,
     ResumePoint,
-    Route,
     Side,
     TerminationReason,
     _wire,
 )
 from rakestone._wire import MessageType
-from support import KEY_TEXT, poll_until, submit_buy
+from session_fixture import SessionTestCase
+from support import submit_buy
 
-CLOCK_STEP_S = 0.00025
 
-
-class SessionTest(unittest.TestCase):
-    """ALPHA is served by group 1 (replicas 0 to 2), and BRAVO by group 2 (replicas 3 to 5, by host name)."""
-
-    def setUp(self) -> None:
-        # The client's clock advances only when it is read, so a stall of this process expires no timeout.
-        self.enterContext(mock.patch("rakestone.client.time", monotonic=itertools.count(0.0, CLOCK_STEP_S).__next__))
-        self.replicas = [FakeReplica() for _ in range(6)]
-        for replica in self.replicas:
-            self.addCleanup(replica.close)
-
-    def create_client(self, options: ClientOptions | None = None) -> None:
-        addresses = {
-            1: [replica.address for replica in self.replicas[:3]],
-            2: [("localhost", replica.address[1]) for replica in self.replicas[3:]],
-        }
-        routes = {"ALPHA": Route(1, 1), "BRAVO": Route(2, 2)}
-        configuration = ClientConfiguration(Key.parse(KEY_TEXT), ["A"], routes, addresses)
-        self.client = self.enterContext(GatewayClient(configuration, options or ClientOptions(resume_points={})))
-
-    def connect_client(self, options: ClientOptions | None = None) -> FakeReplica:
-        """Return the primary of group 1, which has accepted a logon in epoch 3."""
-        self.create_client(options)
-        self.wait_until(lambda _: all(replica.heartbeat_count for replica in self.replicas))
-        return self.promote_replica(0, epoch=3)
-
-    def promote_replica(self, index: int, epoch: int, last_sequence: int = 0) -> FakeReplica:
-        replica = self.replicas[index]
-        replica.logons.clear()
-        replica.announce_epoch(epoch)
-        self.wait_until(lambda _: replica.logons)
-        replica.accept_logon(last_sequence)
-        return replica
-
-    def wait_until(self, condition: Callable[[list[Event]], object]) -> list[Event]:
-        def poll_replicas(events: list[Event]) -> object:
-            for replica in self.replicas:
-                replica.poll()
-            return condition(events)
-
-        return poll_until(self.client, poll_replicas)
-
-    def wait_for_round_trip(self, replica: FakeReplica) -> list[Event]:
-        """Return once the client has read what `replica` sent, and the client's reaction has arrived."""
-        expected_count = replica.heartbeat_count + 2
-        return self.wait_until(lambda _: replica.heartbeat_count >= expected_count)
-
-    def assert_termination(self, expected_message: str) -> None:
-        with self.assertRaisesRegex(ClientTerminatedError, expected_message):
-            self.wait_until(lambda _: False)
-
+class SessionTest(SessionTestCase):
     def test_failover_resends_unanswered_requests_in_order_after_replay(self) -> None:
         old_primary = self.connect_client()
         for client_order_id in (7, 5, 6):
@@ -84,7 +23,7 @@ class SessionTest(unittest.TestCase):
         self.wait_until(lambda _: old_primary.request_ids == [7, 5, 6])
 
         new_primary = self.promote_replica(1, epoch=4, last_sequence=1)
-        submit_buy(self.client)
+        submit_buy(self.client, 8)
         self.wait_for_round_trip(new_primary)
         self.assertEqual(new_primary.request_ids, [])
 
@@ -211,3 +150,11 @@ class SessionTest(unittest.TestCase):
         self.wait_until(lambda _: replica.connection_count > 1)
         self.assertEqual(replica.logons, [])
         self.assertIn("failed authentication", self.client.describe_status())
+
+    def test_allocated_id_is_above_the_ids_of_every_group(self) -> None:
+        self.replicas[3].highest_client_order_id = 41
+        self.wait_for_round_trip(self.connect_client())
+        with self.assertRaisesRegex(RuntimeError, "before the first logon to group 2"):
+            submit_buy(self.client, venue="ALPHA")
+        self.wait_for_round_trip(self.promote_replica(3, epoch=3))
+        self.assertEqual(submit_buy(self.client, venue="ALPHA"), 42)

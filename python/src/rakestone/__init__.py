@@ -2,7 +2,7 @@
 
 from .client import GatewayClient
 from .configuration import ClientConfiguration, Route
-from .errors import BackPressureError, ClientTerminatedError, ConfigurationError
+from .errors import BackPressureError, ClientTerminatedError, ConfigurationError, UnansweredRequestsWarning
 from .key import Key
 from .messages import Event, EventType, OpenOrder, Position, Reason, Side, StateImage, TerminationReason, TimeInForce
 from .options import ClientOptions, ResumePoint
@@ -27,6 +27,7 @@ __all__ = [
     "StateImage",
     "TerminationReason",
     "TimeInForce",
+    "UnansweredRequestsWarning",
     "format_price",
     "parse_price",
 ]

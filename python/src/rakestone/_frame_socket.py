@@ -59,5 +59,6 @@ class FrameSocket:
         self._input = data[offset:]
 
     def close(self) -> None:
-        self._selector.unregister(self._socket)
+        if self._selector.get_map() is not None:  # A closed selector has no map.
+            self._selector.unregister(self._socket)
         self._socket.close()

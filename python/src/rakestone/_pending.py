@@ -16,6 +16,14 @@ class PendingRequests:
     def __len__(self) -> int:
         return len(self._frames)
 
+    @property
+    def has_unsent_request(self) -> bool:
+        return bool(self._unsent_serials)
+
+    @property
+    def request_ids(self) -> list[int]:
+        return list(self._serials_by_id)
+
     def add_request(self, client_order_id: int, frame: bytes) -> None:
         self._last_serial = serial = self._last_serial + 1
         self._frames[serial] = frame

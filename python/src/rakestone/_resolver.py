@@ -11,7 +11,7 @@ class Resolver:
     def __init__(self, host: str) -> None:
         self._host = host
         self._addresses: list[tuple[int, str]] = []
-        self._attempt_count = 0
+        self._tried_addresses: set[tuple[int, str]] = set()
         self._thread: Thread | None = None
         self._resolve_host(socket.AI_NUMERICHOST)
         self._is_numeric = bool(self._addresses)
@@ -24,8 +24,12 @@ class Resolver:
         addresses = self._addresses
         if not addresses:
             raise OSError(f"host {self._host} is not resolved")
-        self._attempt_count += 1
-        return addresses[self._attempt_count % len(addresses)]
+        # A name server may rotate its answers, so an index into them could select the same address every time.
+        if self._tried_addresses.issuperset(addresses):
+            self._tried_addresses.clear()
+        address = next(address for address in addresses if address not in self._tried_addresses)
+        self._tried_addresses.add(address)
+        return address
 
     def _resolve_host(self, flags: int = 0) -> None:
         with suppress(OSError):  # The previous addresses remain in use while resolution fails.

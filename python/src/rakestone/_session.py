@@ -22,11 +22,12 @@ class GroupSession:
         configuration: ClientConfiguration,
         options: ClientOptions,
         selector: selectors.BaseSelector,
+        undelivered_events: list[Event],
     ) -> None:
         self.group_id = group_id
         self.stream = EventStream(group_id, secrets.randbits(62) + 1, options)
         self.pending = PendingRequests()
-        self.undelivered_events: list[Event] = []
+        self._undelivered_events = undelivered_events
         self._epochs = {
             ReplicaConnection(address, configuration.key, selector, self): 0
             for address in configuration.addresses[group_id]
@@ -40,7 +41,9 @@ class GroupSession:
         return self._is_logon_accepted and self.stream.is_caught_up
 
     def get_resume_point(self) -> ResumePoint:
-        undelivered_count = sum(1 for event in self.undelivered_events if event.sequence)
+        undelivered_count = sum(
+            1 for event in self._undelivered_events if event.sequence and event.group_id == self.group_id
+        )
         return ResumePoint(self.stream.trading_day, self.stream.last_sequence - undelivered_count)
 
     def describe_status(self) -> str:
@@ -93,7 +96,7 @@ class GroupSession:
             event = self.stream.decode_event(message_type, body)
             if event.is_answer:
                 self.pending.remove_answered(event.client_order_id)
-            self.undelivered_events.append(event)
+            self._undelivered_events.append(event)
         else:
             self.stream.apply_image_frame(message_type, body)
 

@@ -1,24 +1,32 @@
 """The strategy's interface to the gateway."""
 
+import os
 import selectors
 import time
-from collections.abc import Iterable
+import warnings
+import weakref
+from collections.abc import Callable, Collection
+from contextlib import suppress
 from os import PathLike
+from struct import Struct
 from typing import Self
 
 from . import _wire
 from ._session import GroupSession
+from ._signals import call_uninterrupted
 from ._wire import MessageType, encode_frame, encode_name
 from .configuration import ClientConfiguration, Route
-from .errors import BackPressureError, ClientTerminatedError
+from .errors import BackPressureError, ClientTerminatedError, UnansweredRequestsWarning
 from .messages import Event, Side, StateImage, TerminationReason, TimeInForce
 from .options import ClientOptions, ResumePoint, require_integer
 
 _TIMER_INTERVAL_S = 0.02
 
+_clients: "weakref.WeakSet[GatewayClient]" = weakref.WeakSet()
+
 
 class GatewayClient:
-    """One instance of one strategy. It is not thread-safe, and does its I/O only in `poll` and `flush`.
+    """One instance of one strategy. It is not thread-safe, and does its I/O only in `poll`, `flush` and `close`.
 
     A request method queues the request and returns its client order ID. The client sends the request, across
     failovers, until `poll` has returned its answer. Passing a used `client_order_id` makes the request a retry.
@@ -29,12 +37,14 @@ class GatewayClient:
         self.configuration = configuration
         self._options = options or ClientOptions()
         self._selector = selectors.DefaultSelector()
+        self._undelivered_events: list[Event] = []
         self._sessions = {
-            group_id: GroupSession(group_id, configuration, self._options, self._selector)
+            group_id: GroupSession(group_id, configuration, self._options, self._selector, self._undelivered_events)
             for group_id in configuration.addresses
         }
         self._highest_client_order_id = 0
         self._termination: ClientTerminatedError | None = None
+        _clients.add(self)
 
     @classmethod
     def connect(
@@ -106,10 +116,11 @@ class GatewayClient:
         require_integer("price", price)
         require_integer("send_deadline_ns", send_deadline_ns, 0)
         route = self._get_route(venue)
-        sessions = (self._sessions[route.group_id],)
-        request_id = self._select_request_id(sessions, client_order_id)
-        body = _wire.NEW_ORDER.pack(
-            request_id,
+        return self._queue_request(
+            (self._sessions[route.group_id],),
+            MessageType.NEW_ORDER,
+            _wire.NEW_ORDER,
+            client_order_id,
             quantity,
             price,
             send_deadline_ns,
@@ -119,15 +130,14 @@ class GatewayClient:
             Side(side),
             TimeInForce(time_in_force),
         )
-        return self._queue_request(sessions, request_id, encode_frame(MessageType.NEW_ORDER, body))
 
     def cancel_order(self, *, venue: str, orig_client_order_id: int, client_order_id: int | None = None) -> int:
         """Queue a cancel. `venue` is the order's venue, which selects the group."""
         require_integer("orig_client_order_id", orig_client_order_id, 1)
         sessions = (self._sessions[self._get_route(venue).group_id],)
-        request_id = self._select_request_id(sessions, client_order_id)
-        body = _wire.CANCEL_ORDER.pack(request_id, orig_client_order_id)
-        return self._queue_request(sessions, request_id, encode_frame(MessageType.CANCEL_ORDER, body))
+        return self._queue_request(
+            sessions, MessageType.CANCEL_ORDER, _wire.CANCEL_ORDER, client_order_id, orig_client_order_id
+        )
 
     def replace_order(
         self, *, venue: str, orig_client_order_id: int, quantity: int, price: int, client_order_id: int | None = None
@@ -137,22 +147,26 @@ class GatewayClient:
         require_integer("quantity", quantity)
         require_integer("price", price)
         sessions = (self._sessions[self._get_route(venue).group_id],)
-        request_id = self._select_request_id(sessions, client_order_id)
-        body = _wire.REPLACE_ORDER.pack(request_id, orig_client_order_id, quantity, price)
-        return self._queue_request(sessions, request_id, encode_frame(MessageType.REPLACE_ORDER, body))
+        return self._queue_request(
+            sessions,
+            MessageType.REPLACE_ORDER,
+            _wire.REPLACE_ORDER,
+            client_order_id,
+            orig_client_order_id,
+            quantity,
+            price,
+        )
 
     def cancel_all(self, *, client_order_id: int | None = None) -> int:
         """Queue a cancel of all the strategy's orders. Each group answers it."""
-        sessions = self._sessions.values()
-        request_id = self._select_request_id(sessions, client_order_id)
-        body = _wire.CANCEL_ALL.pack(request_id)
-        return self._queue_request(sessions, request_id, encode_frame(MessageType.CANCEL_ALL, body))
+        return self._queue_request(self._sessions.values(), MessageType.CANCEL_ALL, _wire.CANCEL_ALL, client_order_id)
 
     def flush(self) -> None:
         """Send the queued requests that the sockets accept without blocking."""
-        now_s = time.monotonic()
         for session in self._sessions.values():
-            session.flush(now_s)
+            if session.pending.has_unsent_request:
+                call_uninterrupted(self._update_sessions, self._flush_sessions)
+                return
 
     def poll(self, timeout_s: float = 0.0) -> list[Event]:
         """Send queued requests, and return the next events, waiting up to `timeout_s` for one.
@@ -161,36 +175,68 @@ class GatewayClient:
         """
         deadline_s = time.monotonic() + timeout_s
         self.flush()
-        events = self._take_events()
-        while not events:
+        while not self._undelivered_events:
             self._require_open()
             self._run_io(min(deadline_s - time.monotonic(), _TIMER_INTERVAL_S))
-            events = self._take_events()
             if self._termination is None and time.monotonic() >= deadline_s:
                 break
+        # CPython runs signal handlers only at calls and loops, so none can raise between the removal and the return.
+        events = self._undelivered_events[:]
+        del self._undelivered_events[:]
         return events
 
-    def close(self) -> None:
-        """Close the connections without waiting for pending requests. Orders stay working."""
-        self._terminate(ClientTerminatedError(TerminationReason.CLOSED, "the client is closed"))
+    def close(self, timeout_s: float = 5.0) -> list[int]:
+        """Wait up to `timeout_s` for the answers to pending requests, then close the connections. Orders stay working.
+
+        Returns the IDs of the requests whose outcome is unknown. Unless the client had already terminated, it also
+        reports them with an UnansweredRequestsWarning. `poll` still returns the events that arrived meanwhile.
+        """
+        was_open = self._termination is None
+        deadline_s = time.monotonic() + timeout_s
+        try:
+            self.flush()
+            while self._termination is None and self.pending_count and time.monotonic() < deadline_s:
+                self._run_io(_TIMER_INTERVAL_S)
+        finally:
+            call_uninterrupted(self._terminate, ClientTerminatedError(TerminationReason.CLOSED, "the client is closed"))
+            request_ids = sorted({key for session in self._sessions.values() for key in session.pending.request_ids})
+            if request_ids and was_open:
+                warnings.warn(UnansweredRequestsWarning(request_ids), stacklevel=2)
+        return request_ids
 
     def _run_io(self, timeout_s: float) -> None:
         select_time_s = time.monotonic()
         try:
-            for key, _ in self._selector.select(timeout_s):
+            ready_keys = self._selector.select(timeout_s)
+        except (OSError, ValueError):
+            if self._termination is None:
+                raise
+            return  # A signal handler has closed the client.
+
+        def exchange_frames() -> None:
+            for key, _ in ready_keys:
                 key.data.handle_readiness(time.monotonic())
             for session in self._sessions.values():
                 session.run_timers(select_time_s)
-            self.flush()
+            self._flush_sessions()
+
+        call_uninterrupted(self._update_sessions, exchange_frames)
+
+    def _flush_sessions(self) -> None:
+        now_s = time.monotonic()
+        for session in self._sessions.values():
+            session.flush(now_s)
+
+    def _update_sessions(self, update: Callable[[], None]) -> None:
+        """An exception may leave `update` incomplete, so it terminates the client."""
+        try:
+            if self._termination is None:
+                update()
         except ClientTerminatedError as error:
             self._terminate(error)
-
-    def _take_events(self) -> list[Event]:
-        events: list[Event] = []
-        for session in self._sessions.values():
-            events += session.undelivered_events
-            session.undelivered_events.clear()
-        return events
+        except BaseException as error:
+            self._terminate(ClientTerminatedError(TerminationReason.CLOSED, f"{error!r} aborted the client's I/O"))
+            raise
 
     def _get_route(self, venue: str) -> Route:
         route = self.configuration.routes.get(venue)
@@ -198,10 +244,10 @@ class GatewayClient:
             raise ValueError(f"venue must be one of {', '.join(self.configuration.routes)}, but is {venue!r}")
         return route
 
-    def _select_request_id(self, sessions: Iterable[GroupSession], client_order_id: int | None) -> int:
+    def _select_request_id(self, client_order_id: int | None) -> int:
         if client_order_id is None:
             highest_id = self._highest_client_order_id
-            for session in sessions:
+            for session in self._sessions.values():
                 if not session.stream.has_started:
                     raise RuntimeError(
                         f"client_order_id is required before the first logon to group {session.group_id}"
@@ -211,17 +257,29 @@ class GatewayClient:
         require_integer("client_order_id", client_order_id, 1)
         return client_order_id
 
-    def _queue_request(self, sessions: Iterable[GroupSession], request_id: int, frame: bytes) -> int:
-        self._require_open()
-        if self._options.is_observer:
-            raise RuntimeError("an observer cannot send requests")
-        for session in sessions:
-            if len(session.pending) >= self._options.max_pending_requests:
-                raise BackPressureError(f"group {session.group_id} has {len(session.pending)} pending requests")
-        for session in sessions:
-            session.pending.add_request(request_id, frame)
-        self._highest_client_order_id = max(self._highest_client_order_id, request_id)
-        return request_id
+    def _queue_request(
+        self,
+        sessions: Collection[GroupSession],
+        message_type: MessageType,
+        layout: Struct,
+        client_order_id: int | None,
+        *fields: object,
+    ) -> int:
+        def add_request() -> int:
+            self._require_open()
+            if self._options.is_observer:
+                raise RuntimeError("an observer cannot send requests")
+            request_id = self._select_request_id(client_order_id)
+            frame = encode_frame(message_type, layout.pack(request_id, *fields))
+            for session in sessions:
+                if len(session.pending) >= self._options.max_pending_requests:
+                    raise BackPressureError(f"group {session.group_id} has {len(session.pending)} pending requests")
+            for session in sessions:
+                session.pending.add_request(request_id, frame)
+            self._highest_client_order_id = max(self._highest_client_order_id, request_id)
+            return request_id
+
+        return call_uninterrupted(add_request)
 
     def _require_open(self) -> None:
         if self._termination is not None:
@@ -233,3 +291,20 @@ class GatewayClient:
             for session in self._sessions.values():
                 session.close()
             self._selector.close()
+
+    def _close_in_child_process(self) -> None:
+        # The parent shares the epoll instance. Closing the selector first keeps the parent's sockets registered.
+        with suppress(OSError):  # A kqueue descriptor is not inherited.
+            self._selector.close()
+        self._undelivered_events.clear()
+        detail = "the client belongs to the parent process; create a new client after a fork"
+        self._terminate(ClientTerminatedError(TerminationReason.CLOSED, detail))
+
+
+def _close_inherited_clients() -> None:
+    for client in _clients:
+        client._close_in_child_process()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_close_inherited_clients)

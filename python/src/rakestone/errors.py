@@ -19,6 +19,18 @@ class ClientTerminatedError(Exception):
         self.reason = reason
 
 
+class UnansweredRequestsWarning(RuntimeWarning):
+    """The client closed with pending requests. Their outcome is unknown until a new instance retries them."""
+
+    _MAX_LISTED_ID_COUNT = 10
+
+    def __init__(self, client_order_ids: list[int]) -> None:
+        super().__init__(
+            f"the client closed with {len(client_order_ids)} unanswered requests, whose outcome is unknown; "
+            f"the first client order IDs are {client_order_ids[: self._MAX_LISTED_ID_COUNT]}"
+        )
+
+
 class ProtocolError(ClientTerminatedError):
     """An authenticated replica violated the protocol."""
 
