@@ -1,8 +1,7 @@
 package com.rakestone.engine.state;
 
 import com.rakestone.engine.table.KeyedTable;
-import com.rakestone.engine.table.RowTable;
-import java.util.stream.Stream;
+import com.rakestone.engine.table.TableSet;
 
 /** The tables of limits that several groups share. All are empty unless an account spans groups. */
 public final class AllocationState {
@@ -23,18 +22,16 @@ public final class AllocationState {
     /** The set of (divisor, allocation) that the home group has recalled: a divisor of 1 for all, or 2 for half. */
     public final KeyedTable postponedRecalls = new KeyedTable(KeyedTable.createKeyedLayout(), 0);
 
-    /** The order is part of the snapshot format. */
-    Stream<RowTable> streamTables() {
-        return Stream.of(
-                accountGroups,
-                peers,
-                outbox,
-                allocations,
-                holders,
-                answers,
-                waitingRequests,
-                blockedIds,
-                unsettled,
-                postponedRecalls);
+    void addTables(TableSet tables) {
+        tables.addTable("account_groups", accountGroups)
+                .addTable("peers", peers)
+                .addTable("outbox", outbox)
+                .addTable("allocations", allocations)
+                .addTable("holders", holders)
+                .addTable("answers", answers)
+                .addTable("waiting_requests", waitingRequests)
+                .addTable("blocked_ids", blockedIds)
+                .addTable("unsettled", unsettled)
+                .addTable("postponed_recalls", postponedRecalls);
     }
 }

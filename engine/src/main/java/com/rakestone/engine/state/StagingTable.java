@@ -77,6 +77,6 @@ public final class StagingTable extends ListTable {
 
     /** Returns the column of the int64 field at {@code fieldOffset}, a multiple of 8, in a row's message. */
     public static Column getFieldColumn(int fieldOffset) {
-        return new Column(BODY.firstWord() + fieldOffset / Long.BYTES, 0, -1L);
+        return BODY.getWordColumn(fieldOffset / Long.BYTES);
     }
 }

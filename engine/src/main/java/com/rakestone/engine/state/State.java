@@ -3,12 +3,10 @@ package com.rakestone.engine.state;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.ReferenceSnapshot;
-import com.rakestone.engine.table.RowTable;
 import com.rakestone.engine.table.TableSet;
 import com.rakestone.protocol.Names;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.stream.Stream;
 
 /** All replicated state. Nothing outside these tables influences a later entry, except the event history. */
 public final class State {
@@ -40,7 +38,7 @@ public final class State {
     public final Limits limits;
     public final OrderScopeIndex orderScopes;
     public final CancelableOrderIndex cancelableOrders;
-    public final TableSet tables;
+    public final TableSet tables = new TableSet();
 
     public State(Capacities preallocation) {
         staging = new StagingTable(HeapEstimate.countFileRows(preallocation));
@@ -55,34 +53,32 @@ public final class State {
         limits = new Limits(this, HeapEstimate.countFileRows(preallocation));
         orderScopes = new OrderScopeIndex(this, preallocation.maxOpenOrders());
         cancelableOrders = new CancelableOrderIndex(orderScopes, preallocation.maxOpenOrders());
-        // The order is part of the snapshot format.
-        Stream<RowTable> localTables = Stream.of(
-                group,
-                counters,
-                sessions,
-                routes,
-                permissions,
-                revocations,
-                halts,
-                alarms,
-                staging,
-                staging.status,
-                changedRows,
-                review,
-                limits.firstOverrides,
-                limits.secondOverrides,
-                commands,
-                limitHistory,
-                strategies,
-                accounts,
-                symbols,
-                positions,
-                orders,
-                aliases,
-                requests,
-                requests.pages,
-                rateWindow);
-        tables = new TableSet(Stream.concat(localTables, shared.streamTables()).toList());
+        tables.addTable("group", group)
+                .addTable("counters", counters)
+                .addTable("sessions", sessions)
+                .addTable("routes", routes)
+                .addTable("permissions", permissions)
+                .addTable("revocations", revocations)
+                .addTable("halts", halts)
+                .addTable("alarms", alarms)
+                .addTable("staging", staging)
+                .addTable("staging_status", staging.status)
+                .addTable("changed_rows", changedRows)
+                .addTable("review", review)
+                .addTable("first_overrides", limits.firstOverrides)
+                .addTable("second_overrides", limits.secondOverrides)
+                .addTable("commands", commands)
+                .addTable("limit_history", limitHistory)
+                .addTable("strategies", strategies)
+                .addTable("accounts", accounts)
+                .addTable("symbols", symbols)
+                .addTable("positions", positions)
+                .addTable("orders", orders)
+                .addTable("aliases", aliases)
+                .addTable("requests", requests)
+                .addTable("request_pages", requests.pages)
+                .addTable("rate_window", rateWindow);
+        shared.addTables(tables);
     }
 
     /** After an exception the state is empty. */

@@ -13,7 +13,7 @@ public class ListTable extends RowTable {
     private static final Column LAST_WRITTEN_ROW = HEADER.addRowNumber("last_written_row");
 
     public ListTable(RowLayout layout, int initialCapacity) {
-        super(layout, initialCapacity + 1);
+        super(new TableLayout(layout, HEADER), initialCapacity + 1);
         ensureRow(HEADER_ROW);
     }
 

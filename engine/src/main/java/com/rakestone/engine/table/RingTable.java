@@ -6,19 +6,21 @@ import java.util.stream.LongStream;
 /** The newest {@code capacity} rows of an append-only sequence. Row 0 holds the number of rows ever appended. */
 public class RingTable extends RowTable {
     private static final int HEADER_ROW = 0;
+    private static final RowLayout HEADER = new RowLayout();
+    private static final Column APPENDED_COUNT = HEADER.addLong("appended_count");
 
     private final int capacity;
 
     public RingTable(RowLayout layout, int capacity) {
-        super(layout, 1);
+        super(new TableLayout(layout, HEADER), 1);
         this.capacity = capacity;
         ensureRow(HEADER_ROW);
     }
 
     /** Returns an empty row, which replaces the oldest one if the table is full. */
     public final int appendRow() {
-        long sequence = getWord(HEADER_ROW, 0);
-        setWord(HEADER_ROW, 0, sequence + 1);
+        long sequence = get(HEADER_ROW, APPENDED_COUNT);
+        set(HEADER_ROW, APPENDED_COUNT, sequence + 1);
         int row = toRow(sequence);
         ensureRow(row);
         clearRow(row);
@@ -27,7 +29,7 @@ public class RingTable extends RowTable {
 
     /** Returns the retained rows, oldest first. */
     public final IntStream streamRows() {
-        long count = getWord(HEADER_ROW, 0);
+        long count = get(HEADER_ROW, APPENDED_COUNT);
         return LongStream.range(Math.max(0, count - capacity), count).mapToInt(this::toRow);
     }
 

@@ -4,8 +4,9 @@ package com.rakestone.engine.table;
  * Writes the columns of the row that {@link RowTable#editRow} has selected, and keeps the table's digest current. A
  * table has one editor, so use it only in a chain of calls with no other write to that table in between.
  *
- * <p>The digest is the sum of all words, each multiplied by an odd factor of its row and one of its index in the row.
- * It is a function of the content, whichever writes led to it, and any change of one word changes it.
+ * <p>The digest is the sum of all values, each multiplied by an odd factor of its row and one of its column's name.
+ * It is a function of the content, whichever writes led to it and however a build lays out its columns. Any change of
+ * one value changes it, and a column of zeros does not.
  */
 public final class RowEditor {
     private long[] words;
@@ -18,26 +19,28 @@ public final class RowEditor {
     }
 
     public RowEditor set(Column column, long value) {
-        return setWord(column.word(), column.insertValue(words[rowOffset + column.word()], value));
+        long bits = words[rowOffset + column.word()];
+        digest += ((value & column.mask()) - column.extractValue(bits)) * column.digestFactor() * rowFactor;
+        words[rowOffset + column.word()] = column.insertValue(bits, value);
+        return this;
     }
 
     public RowEditor setFlag(Column column, boolean value) {
         return set(column, value ? 1 : 0);
     }
 
-    RowEditor setWord(int word, long value) {
-        digest += (value - words[rowOffset + word]) * getWordFactor(word) * rowFactor;
-        words[rowOffset + word] = value;
-        return this;
+    void setElement(BytesColumn column, int wordIndex, long value) {
+        int index = rowOffset + column.firstWord() + wordIndex;
+        digest += (value - words[index]) * Column.computeDigestFactor(column.nameHash(), wordIndex) * rowFactor;
+        words[index] = value;
     }
 
-    void clearWords(int wordCount) {
-        long sum = 0;
+    /** {@code rowDigest} is the row's part of the digest. */
+    void clearWords(int wordCount, long rowDigest) {
         for (int word = 0; word < wordCount; word++) {
-            sum += words[rowOffset + word] * getWordFactor(word);
             words[rowOffset + word] = 0;
         }
-        digest -= sum * rowFactor;
+        digest -= rowDigest;
     }
 
     RowEditor selectRow(int row, int offset) {
@@ -58,9 +61,5 @@ public final class RowEditor {
 
     static long getRowFactor(int row) {
         return Hashes.foldBits(~row * Hashes.MULTIPLIER) | 1;
-    }
-
-    static long getWordFactor(int word) {
-        return Integer.reverseBytes((word + 1) * (int) Hashes.MULTIPLIER) | 1;
     }
 }

@@ -2,14 +2,24 @@ package com.rakestone.engine.table;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.agrona.BitUtil;
 import org.agrona.collections.IntArrayList;
 
-/** Packs columns into 64-bit words, first fit. Any change to a layout needs a new {@link SnapshotFormat#VERSION}. */
+/**
+ * Packs columns into 64-bit words, first fit. Snapshots and digests identify a column by its name, so columns may be
+ * added, reordered and widened. A name that a release has stored must keep its meaning.
+ */
 public final class RowLayout {
     /** The width of a column that refers to a row of a {@link SlotTable}. */
     static final int ROW_NUMBER_BITS = 26;
 
+    /** A space, then NAME:FIRST_BIT:WIDTH, or NAME:FIRST_BIT:[WORD_COUNT] for bytes. */
+    private static final Pattern COLUMN_DESCRIPTION =
+            Pattern.compile(" ([^ :]+):(\\d{1,5}):(?:(\\d{1,2})|\\[(\\d{1,3})])");
+
+    private final StringBuilder description = new StringBuilder();
     private final IntArrayList usedBitsByWord = new IntArrayList();
     private final Map<String, Column> columnsByName = new LinkedHashMap<>();
 
@@ -30,39 +40,75 @@ public final class RowLayout {
         while (word < usedBitsByWord.size() && usedBitsByWord.getInt(word) + width > Long.SIZE) {
             word++;
         }
-        if (word == usedBitsByWord.size()) {
-            usedBitsByWord.addInt(0);
-        }
-        int shift = usedBitsByWord.getInt(word);
-        usedBitsByWord.setInt(word, shift + width);
-        Column column = new Column(word, shift, -1L >>> (Long.SIZE - width));
-        registerColumn(name, column);
-        return column;
+        int shift = word < usedBitsByWord.size() ? usedBitsByWord.getInt(word) : 0;
+        return defineBits(name, word * Long.SIZE + shift, width);
     }
 
     public BytesColumn addBytes(String name, int length) {
-        BytesColumn column = new BytesColumn(usedBitsByWord.size(), BitUtil.align(length, Long.BYTES) / Long.BYTES);
-        for (int word = 0; word < column.wordCount(); word++) {
-            registerColumn(name + "." + word, new Column(usedBitsByWord.size(), 0, -1L));
-            usedBitsByWord.addInt(Long.SIZE);
+        return defineBytes(name, getWordCount() * Long.SIZE, BitUtil.align(length, Long.BYTES) / Long.BYTES);
+    }
+
+    /** Reads the result of {@link #describeColumns}. Throws {@link IllegalArgumentException} if it is invalid. */
+    static RowLayout parseDescription(String text) {
+        RowLayout layout = new RowLayout();
+        for (Matcher column = COLUMN_DESCRIPTION.matcher(text); column.find(); ) {
+            int firstBit = Integer.parseInt(column.group(2));
+            if (column.group(3) != null) {
+                layout.defineBits(column.group(1), firstBit, Integer.parseInt(column.group(3)));
+            } else {
+                layout.defineBytes(column.group(1), firstBit, Integer.parseInt(column.group(4)));
+            }
         }
-        return column;
+        if (!layout.describeColumns().equals(text)) {
+            throw new IllegalArgumentException("invalid column description '" + text + "'");
+        }
+        return layout;
+    }
+
+    String describeColumns() {
+        return description.toString();
     }
 
     RowLayout copy() {
-        RowLayout copy = new RowLayout();
-        copy.usedBitsByWord.addAll(usedBitsByWord);
-        copy.columnsByName.putAll(columnsByName);
-        return copy;
+        return parseDescription(describeColumns());
     }
 
     int getWordCount() {
         return usedBitsByWord.size();
     }
 
+    /** Each word of a {@link BytesColumn} is a column of its own, named NAME.INDEX. */
+    Map<String, Column> getColumnsByName() {
+        return columnsByName;
+    }
+
+    private Column defineBits(String name, int firstBit, int width) {
+        description.append(" " + name + ":" + firstBit + ":" + width);
+        Column column = new Column(
+                firstBit / Long.SIZE,
+                firstBit % Long.SIZE,
+                -1L >>> (Long.SIZE - width),
+                Column.computeDigestFactor(name.hashCode(), 0));
+        registerColumn(name, column);
+        return column;
+    }
+
+    private BytesColumn defineBytes(String name, int firstBit, int wordCount) {
+        description.append(" " + name + ":" + firstBit + ":[" + wordCount + "]");
+        BytesColumn column = new BytesColumn(firstBit / Long.SIZE, wordCount, name.hashCode());
+        for (int word = 0; word < wordCount; word++) {
+            registerColumn(name + "." + word, column.getWordColumn(word));
+        }
+        return column;
+    }
+
     private void registerColumn(String name, Column column) {
         if (columnsByName.put(name, column) != null) {
             throw new IllegalArgumentException("duplicate column name " + name);
         }
+        while (usedBitsByWord.size() <= column.word()) {
+            usedBitsByWord.addInt(0);
+        }
+        usedBitsByWord.setInt(column.word(), column.shift() + Long.bitCount(column.mask()));
     }
 }

@@ -20,6 +20,9 @@ public class RowTable {
     /** A large array starts at a heap region and has a 16-byte header, so this aligns row 0 with a cache line. */
     private static final int PADDING_WORD_COUNT = 6;
 
+    private final TableLayout layout;
+    private final Column[] firstRowColumns;
+    private final Column[] columns;
     private final int rowWidth;
     private final RowEditor editor;
     private long[] words;
@@ -36,7 +39,14 @@ public class RowTable {
 
     /** The table grows beyond {@code initialCapacity} rows by copying. */
     public RowTable(RowLayout layout, int initialCapacity) {
-        rowWidth = layout.getWordCount();
+        this(new TableLayout(layout, new RowLayout()), initialCapacity);
+    }
+
+    RowTable(TableLayout layout, int initialCapacity) {
+        this.layout = layout;
+        firstRowColumns = layout.getColumnsByName(0).values().toArray(Column[]::new);
+        columns = layout.getColumnsByName(1).values().toArray(Column[]::new);
+        rowWidth = layout.rows().getWordCount();
         words = new long[computeArrayLength(initialCapacity)];
         editor = new RowEditor(words);
         preservedRowBits = new long[initialCapacity / Long.SIZE + 1];
@@ -80,7 +90,7 @@ public class RowTable {
     }
 
     public final void setElement(int row, BytesColumn column, int wordIndex, long value) {
-        setWord(row, column.firstWord() + wordIndex, value);
+        editRow(row).setElement(column, wordIndex, value);
     }
 
     public final void getBytes(int row, BytesColumn column, byte[] target, int offset) {
@@ -133,7 +143,7 @@ public class RowTable {
     }
 
     public final void clearRow(int row) {
-        editRow(row).clearWords(rowWidth);
+        editRow(row).clearWords(rowWidth, computeRowDigest(row));
     }
 
     /** Recomputes what a subclass derives from the rows, after the table has grown or has been loaded. */
@@ -160,8 +170,17 @@ public class RowTable {
         return words[getRowOffset(row) + word];
     }
 
-    final void setWord(int row, int word, long value) {
-        editRow(row).setWord(word, value);
+    final TableLayout getLayout() {
+        return layout;
+    }
+
+    final long computeRowDigest(int row) {
+        int offset = getRowOffset(row);
+        long sum = 0;
+        for (Column column : row == 0 ? firstRowColumns : columns) {
+            sum += column.extractValue(words[offset + column.word()]) * column.digestFactor();
+        }
+        return sum * RowEditor.getRowFactor(row);
     }
 
     /** Bypasses the digest and copy-on-write; only for {@link SmallTable}. */

@@ -32,7 +32,7 @@ public class SmallTable extends RowTable {
         long digest = 0;
         for (int row = 0; row < getRowLimit(); row++) {
             if (isWrittenByRow[row]) {
-                digest += hashRow(row);
+                digest += computeRowDigest(row);
             }
         }
         return digest;
@@ -52,13 +52,5 @@ public class SmallTable extends RowTable {
             }
         }
         detachSnapshot();
-    }
-
-    private long hashRow(int row) {
-        long sum = 0;
-        for (int word = 0; word < getRowWidth(); word++) {
-            sum += getWord(row, word) * RowEditor.getWordFactor(word);
-        }
-        return sum * RowEditor.getRowFactor(row);
     }
 }

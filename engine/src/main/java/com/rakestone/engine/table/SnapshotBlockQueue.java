@@ -3,8 +3,11 @@ package com.rakestone.engine.table;
 import static com.rakestone.engine.table.SnapshotFormat.BLOCK_HEADER_LENGTH;
 import static com.rakestone.engine.table.SnapshotFormat.MAX_BLOCK_LENGTH;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.rakestone.protocol.LittleEndian;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -33,6 +36,15 @@ final class SnapshotBlockQueue {
 
     void writeNumber(long value) {
         writeOffset = SnapshotFormat.putNumber(openBlock.byteArray(), writeOffset, value);
+    }
+
+    void writeText(String text) {
+        byte[] bytes = Arrays.copyOf(text.getBytes(US_ASCII), text.length() + Long.BYTES);
+        writeNumber(text.length());
+        for (int index = 0; index < text.length(); index += Long.BYTES) {
+            beginRecord(1);
+            writeNumber(LittleEndian.getLong(bytes, index));
+        }
     }
 
     void writeWords(RowTable table, int row) {

@@ -19,11 +19,13 @@ public final class SnapshotCursor implements AutoCloseable {
     private int scanRow;
     private boolean isClosed;
 
-    SnapshotCursor(List<RowTable> tables, long digest, SnapshotBlockQueue blocks) {
+    SnapshotCursor(List<RowTable> tables, String description, long digest, SnapshotBlockQueue blocks) {
         this.blocks = blocks;
         this.tables = tables;
         this.digest = digest;
         blocks.writeNumber(SnapshotFormat.VERSION);
+        blocks.writeText(description);
+        blocks.beginRecord(1 + tables.size());
         blocks.writeNumber(tables.size());
         for (RowTable table : tables) {
             blocks.writeNumber(table.getRowLimit());

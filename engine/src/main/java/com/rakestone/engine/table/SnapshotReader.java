@@ -3,6 +3,7 @@ package com.rakestone.engine.table;
 import static com.rakestone.engine.table.SnapshotFormat.BLOCK_HEADER_LENGTH;
 import static com.rakestone.engine.table.SnapshotFormat.MAX_BLOCK_LENGTH;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.rakestone.protocol.LittleEndian;
 import java.io.IOException;
@@ -48,6 +49,15 @@ final class SnapshotReader {
         return (int) value;
     }
 
+    String readText() throws IOException {
+        int length = readIndex("text length", SnapshotFormat.MAX_TEXT_LENGTH);
+        byte[] bytes = new byte[length + Long.BYTES];
+        for (int index = 0; index < length; index += Long.BYTES) {
+            LittleEndian.putLong(bytes, index, readNumber());
+        }
+        return new String(bytes, 0, length, US_ASCII);
+    }
+
     void expectNumber(String fieldName, long expected) throws IOException {
         long value = readNumber();
         if (value != expected) {
@@ -77,7 +87,7 @@ final class SnapshotReader {
         }
     }
 
-    private IOException createError(String problem) {
+    IOException createError(String problem) {
         return new IOException("engine snapshot, block at byte " + blockPosition + ": " + problem);
     }
 }

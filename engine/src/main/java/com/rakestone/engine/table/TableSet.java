@@ -3,28 +3,43 @@ package com.rakestone.engine.table;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.agrona.CloseHelper;
+import org.agrona.collections.LongArrayList;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Tables that are digested, saved and loaded together. A table's ID is its index in the list. */
+/** Tables that are digested, saved and loaded together. Snapshots and digests identify a table by its name. */
 public final class TableSet {
-    private final List<RowTable> tables;
+    private final List<RowTable> tables = new ArrayList<>();
+    private final Map<String, RowTable> tablesByName = new LinkedHashMap<>();
+    private final LongArrayList digestFactors = new LongArrayList();
+    private final StringBuilder description = new StringBuilder();
 
     /** Kept between snapshots, so that copy-on-write allocates only until it has reached its largest backlog. */
     private final ArrayDeque<UnsafeBuffer> freeBlocks = new ArrayDeque<>();
 
     private @Nullable SnapshotCursor lastSnapshot;
 
-    public TableSet(List<RowTable> tables) {
-        this.tables = List.copyOf(tables);
+    /** A {@code name} that a release has stored must keep its meaning. */
+    public TableSet addTable(String name, RowTable table) {
+        if (tablesByName.put(name, table) != null) {
+            throw new IllegalArgumentException("duplicate table name " + name);
+        }
+        tables.add(table);
+        digestFactors.addLong(Hashes.combineHash(0, name.hashCode()) | 1);
+        description.append(name).append(table.getLayout().describeColumns()).append('\n');
+        return this;
     }
 
+    /** Neither the order of the tables nor an empty table affects it, so it is equal in every build with equal content. */
     public long getDigest() {
         long digest = 0;
         for (int tableId = 0; tableId < tables.size(); tableId++) {
-            digest = Hashes.combineHash(digest, tables.get(tableId).getDigest());
+            digest += Hashes.foldBits(tables.get(tableId).getDigest() * digestFactors.getLong(tableId));
         }
         return digest;
     }
@@ -32,7 +47,8 @@ public final class TableSet {
     /** Closes the previous cursor, if it is still open. */
     public SnapshotCursor startSnapshot() {
         CloseHelper.close(lastSnapshot);
-        lastSnapshot = new SnapshotCursor(tables, getDigest(), new SnapshotBlockQueue(freeBlocks));
+        lastSnapshot =
+                new SnapshotCursor(tables, description.toString(), getDigest(), new SnapshotBlockQueue(freeBlocks));
         return lastSnapshot;
     }
 
@@ -41,7 +57,7 @@ public final class TableSet {
         CloseHelper.close(lastSnapshot);
         tables.forEach(RowTable::clearRows);
         try {
-            readTables(new SnapshotReader(input));
+            new SnapshotLoader(this, new SnapshotReader(input)).readTables();
         } catch (IOException failure) {
             tables.forEach(RowTable::clearRows);
             throw failure;
@@ -50,20 +66,7 @@ public final class TableSet {
         }
     }
 
-    private void readTables(SnapshotReader reader) throws IOException {
-        reader.expectNumber("format version", SnapshotFormat.VERSION);
-        reader.expectNumber("table count", tables.size());
-        for (RowTable table : tables) {
-            table.ensureRow(reader.readIndex("row limit", 1 << RowLayout.ROW_NUMBER_BITS) - 1);
-        }
-        int marker;
-        while ((marker = reader.readIndex("table marker", tables.size() + 1)) != SnapshotFormat.END_MARKER) {
-            RowTable table = tables.get(marker - 1);
-            int row = reader.readIndex("row number", table.getRowLimit());
-            for (int word = 0; word < table.getRowWidth(); word++) {
-                table.setWord(row, word, reader.readNumber());
-            }
-        }
-        reader.expectNumber("digest", getDigest());
+    Map<String, RowTable> getTablesByName() {
+        return tablesByName;
     }
 }
