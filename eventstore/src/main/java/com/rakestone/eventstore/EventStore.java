@@ -36,7 +36,7 @@ public final class EventStore implements EventHistory, AutoCloseable {
         agent = new EventStoreAgent(resources, log, logFiles, index, context.clock());
         day = new DayHistory(0, log, options.pageLength());
         engineLookup = createLookup();
-        indexPrefetcher = new IndexPrefetcher(index, resources.readers);
+        indexPrefetcher = new IndexPrefetcher(index);
     }
 
     /** Opens a store with no events and trading day 0, and deletes the files of any earlier store. */
@@ -69,6 +69,11 @@ public final class EventStore implements EventHistory, AutoCloseable {
      */
     public boolean hasCapacity() {
         return log.hasCapacity() && index.hasCapacity();
+    }
+
+    /** Returns whether {@link #capture} would find a spare memtable. Otherwise it allocates one. */
+    public boolean isReadyForCapture() {
+        return index.hasSpareMemtable();
     }
 
     @Override
@@ -128,9 +133,10 @@ public final class EventStore implements EventHistory, AutoCloseable {
         return new OutcomeLookup(resources, () -> day, index, createLoader(PageLoader.Mode.MEMORY_ONLY));
     }
 
-    /** Closes the files without writing. The agent and every reader must have stopped using the store. */
+    /** Closes the files without writing. The agent and every reader must have stopped; it waits for lookups. */
     @Override
     public void close() {
+        resources.readers.close();
         CloseHelper.closeAll(logFiles, index);
         // One call for each of the two epochs.
         resources.readers.runDueActions();

@@ -38,7 +38,7 @@ public final class EventStoreAgent implements Agent {
             nextLogWriteNs = nowNs + LOG_WRITE_INTERVAL_NS;
             workCount++;
         }
-        if ((nowNs - nextIndexStepNs >= 0 || !index.hasCapacity()) && index.runBackgroundStep()) {
+        if ((nowNs - nextIndexStepNs >= 0 || !index.hasSpareMemtable()) && index.runBackgroundStep()) {
             nextIndexStepNs = nowNs + INDEX_STEP_INTERVAL_NS;
             workCount++;
         }

@@ -3,22 +3,20 @@ package com.rakestone.eventstore;
 import java.util.List;
 
 /**
- * Loads the filter blocks and memtable slots of several IDs into the processor's cache, with the misses overlapped.
+ * Loads the summary words and memtable slots of several IDs into the processor's cache, with the misses overlapped.
  * Engine thread only. See journal/order-id-index.md.
  */
 final class IndexPrefetcher {
     private static final int MAX_ID_COUNT = 128;
 
     private final SecondaryIndex index;
-    private final EpochReclaimer readers;
     private final long[] hashes = new long[MAX_ID_COUNT];
 
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
     private long loadedSum;
 
-    IndexPrefetcher(SecondaryIndex index, EpochReclaimer readers) {
+    IndexPrefetcher(SecondaryIndex index) {
         this.index = index;
-        this.readers = readers;
     }
 
     void prefetchIds(DayHistory day, int[] strategyIds, long[] clientOrderIds, int count) {
@@ -30,12 +28,7 @@ final class IndexPrefetcher {
             }
         }
         if (hashCount > 1) {
-            int epoch = readers.enterSection();
-            try {
-                loadedSum += loadCacheLines(hashCount);
-            } finally {
-                readers.exitSection(epoch);
-            }
+            loadedSum += loadCacheLines(hashCount);
         }
     }
 
@@ -48,13 +41,6 @@ final class IndexPrefetcher {
         }
         for (int i = 0; i < hashCount; i++) {
             sum += activeMemtable.prefetchSlot(hashes[i]);
-        }
-        List<IndexRun> runs = index.runSet.getUnsummarizedRuns();
-        for (int runIndex = 0; runIndex < runs.size(); runIndex++) {
-            IndexRun run = runs.get(runIndex);
-            for (int i = 0; i < hashCount; i++) {
-                sum += run.prefetchFilterBlock(hashes[i]);
-            }
         }
         return sum;
     }

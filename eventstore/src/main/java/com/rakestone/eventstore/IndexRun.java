@@ -14,6 +14,10 @@ final class IndexRun implements AutoCloseable {
 
     final RunLayout layout;
     final PageFile file;
+
+    /** The same file through the operating system's page cache, for lookups. */
+    final PageFile cachedFile;
+
     private final DiskFile.Mapping mapping;
     private final DirectBuffer filter;
     private final int filterBlockCount;
@@ -22,6 +26,7 @@ final class IndexRun implements AutoCloseable {
     IndexRun(Disk disk, RunLayout layout) {
         this.layout = layout;
         file = PageFile.openExisting(disk, layout.getFile(), OpenMode.READ_DIRECT);
+        cachedFile = PageFile.openCached(disk, file.name());
         filterBlockCount = layout.getFilterBlockCount();
         unloadedBlockCount = filterBlockCount;
         mapping = file.handle().map(0, filterBlockCount * FilterBlock.LENGTH);
@@ -123,5 +128,6 @@ final class IndexRun implements AutoCloseable {
     public void close() {
         mapping.close();
         file.close();
+        cachedFile.close();
     }
 }

@@ -36,22 +36,21 @@ public final class OutcomeLookup {
         decoder = new EventPageDecoder(page);
     }
 
-    /** Returns whether a lookup of the ID would now read the disk. Does not block. */
-    public boolean wouldReadDisk(int strategyId, long clientOrderId) {
-        return search(currentDay.get().tradingDay, strategyId, clientOrderId, PageLoader.Mode.MEMORY_ONLY)
-                == SearchResult.NOT_IN_MEMORY;
+    /** Returns false only for an unused ID. Reads only the heap, so it takes no page fault on a mapped filter. */
+    public boolean mayBeUsed(int strategyId, long clientOrderId) {
+        StrategyHistory history = currentDay.get().findHistory(strategyId);
+        return history != null && mayBeUsed(history, clientOrderId);
     }
 
-    /**
-     * Does what {@link EventHistory#findOutcome} does, and may block. The pages that it reads stay in the cache that the
-     * engine thread uses. Finds nothing unless the store holds {@code tradingDay}.
-     *
-     * @throws EventStoreCorruptedException if a page or a filter is damaged
-     */
+    /** Does what {@link EventHistory#findOutcome} does, with {@link #searchOutcome}. It may block. */
     public long findOutcome(int tradingDay, int strategyId, long clientOrderId, Event outcome) {
-        if (search(tradingDay, strategyId, clientOrderId, PageLoader.Mode.READ_AND_CACHE) != SearchResult.FOUND) {
-            return EventHistory.NOT_FOUND;
-        }
+        return searchOutcome(tradingDay, strategyId, clientOrderId, true) == SearchResult.FOUND
+                ? decodeOutcome(outcome)
+                : EventHistory.NOT_FOUND;
+    }
+
+    /** Copies the outcome that the last search found into {@code outcome}, and returns its fingerprint. */
+    public long decodeOutcome(Event outcome) {
         decoder.decodeEvent(outcome);
         return decoder.getFingerprint();
     }
@@ -61,29 +60,38 @@ public final class OutcomeLookup {
         return loader.getDiskReadCount();
     }
 
-    /** After {@code FOUND}, the decoder is at the outcome. */
-    private SearchResult search(int tradingDay, int strategyId, long clientOrderId, PageLoader.Mode mode) {
+    /**
+     * Searches for an outcome. Finds nothing unless the store is open and holds {@code tradingDay}. Even without
+     * {@code mayReadDisk}, it can take a page fault on a mapped filter.
+     *
+     * @throws EventStoreCorruptedException if a page or a filter is damaged
+     */
+    public SearchResult searchOutcome(int tradingDay, int strategyId, long clientOrderId, boolean mayReadDisk) {
         DayHistory day = currentDay.get();
         StrategyHistory history = day.findHistory(strategyId);
-        if (history == null || history.isAboveHighWaterMark(clientOrderId) || day.tradingDay != tradingDay) {
+        if (history == null || day.tradingDay != tradingDay || !mayBeUsed(history, clientOrderId)) {
             return SearchResult.ABSENT;
         }
-        long hash = IdHash.compute(strategyId, clientOrderId);
-        if (!history.isInTreeRange(clientOrderId) && secondaryIndex.isRuledOutBySummary(hash)) {
-            return SearchResult.ABSENT;
-        }
-        loader.setMode(mode);
+        loader.setMode(mayReadDisk ? PageLoader.Mode.READ_AND_CACHE : PageLoader.Mode.MEMORY_ONLY);
         int epoch = readers.enterSection();
         try {
             // The files of a day that ended before the section began may be closed already.
-            return day.equals(currentDay.get()) ? searchBothIndexes(history, clientOrderId, hash) : SearchResult.ABSENT;
+            return day.equals(currentDay.get()) && !readers.isClosed()
+                    ? searchBothIndexes(history, clientOrderId)
+                    : SearchResult.ABSENT;
         } finally {
             readers.exitSection(epoch);
         }
     }
 
-    private SearchResult searchBothIndexes(StrategyHistory history, long clientOrderId, long hash) {
-        if (!collectCandidates(hash)) {
+    private boolean mayBeUsed(StrategyHistory history, long clientOrderId) {
+        return !history.isAboveHighWaterMark(clientOrderId)
+                && (history.isInTreeRange(clientOrderId)
+                        || !secondaryIndex.isRuledOutBySummary(IdHash.compute(history.strategyId, clientOrderId)));
+    }
+
+    private SearchResult searchBothIndexes(StrategyHistory history, long clientOrderId) {
+        if (!collectCandidates(IdHash.compute(history.strategyId, clientOrderId))) {
             return SearchResult.NOT_IN_MEMORY;
         }
         for (int i = 0; i < candidateSequences.size(); i++) {

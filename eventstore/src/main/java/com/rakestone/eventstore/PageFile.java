@@ -11,6 +11,11 @@ record PageFile(String name, DiskFile handle) implements AutoCloseable {
         return new PageFile(name, disk.open(name, OpenMode.WRITE_DIRECT));
     }
 
+    /** Opens a file for reads through the operating system's page cache. See journal/retries.md. */
+    static PageFile openCached(Disk disk, String name) {
+        return new PageFile(name, disk.open(name, OpenMode.READ));
+    }
+
     /** Opens a file that a snapshot lists. */
     static PageFile openExisting(Disk disk, DerivedFile file, OpenMode mode) {
         long length = disk.exists(file.name()) ? disk.getFileLength(file.name()) : 0;

@@ -59,7 +59,7 @@ final class PageLoader {
             return false;
         }
         diskReadCount++;
-        readChunk.readPage(run.file, pageIndex, target);
+        readChunk.readPage(run.cachedFile, pageIndex, target);
         cache.putPage(key, target);
         return true;
     }

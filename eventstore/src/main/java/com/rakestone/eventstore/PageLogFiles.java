@@ -20,10 +20,17 @@ final class PageLogFiles implements AutoCloseable {
     private final StoreResources resources;
     private final PageLog log;
     private final int segmentPageCount;
-    private final Map<Long, PageFile> segments = new ConcurrentSkipListMap<>();
+    private final Map<Long, Segment> segments = new ConcurrentSkipListMap<>();
     private final PageChunk writeChunk;
     private final Page page;
     private long firstSegmentNumber;
+
+    private record Segment(PageFile writer, PageFile reader) implements AutoCloseable {
+        @Override
+        public void close() {
+            CloseHelper.closeAll(writer, reader);
+        }
+    }
 
     PageLogFiles(StoreResources resources, PageLog log) {
         this.resources = resources;
@@ -39,7 +46,7 @@ final class PageLogFiles implements AutoCloseable {
         List<DerivedFile> files = listFiles(log.getFirstPageOfDay(), log.getPageCount());
         for (DerivedFile file : files) {
             PageFile segment = PageFile.openExisting(resources.disk, file, OpenMode.WRITE_DIRECT);
-            segments.put(firstSegmentNumber + segments.size(), segment);
+            addSegment(firstSegmentNumber + segments.size(), segment);
             segment.handle().truncate(file.length());
         }
         resources.removeUnlistedFiles(NAME_PREFIX, files, formatName(firstSegmentNumber));
@@ -56,7 +63,8 @@ final class PageLogFiles implements AutoCloseable {
     }
 
     void readPage(long pageNumber, PageChunk readChunk, Page target) {
-        readChunk.readPage(getSegment(pageNumber / segmentPageCount), (int) (pageNumber % segmentPageCount), target);
+        readChunk.readPage(
+                getSegment(pageNumber / segmentPageCount).reader(), (int) (pageNumber % segmentPageCount), target);
     }
 
     /** Writes up to a chunk, once enough pages are full or a capture waits for them. Returns whether it wrote. */
@@ -70,7 +78,7 @@ final class PageLogFiles implements AutoCloseable {
         long segmentNumber = firstPageNumber / segmentPageCount;
         int pageIndex = (int) (firstPageNumber % segmentPageCount);
         if (pageIndex == 0) {
-            segments.put(segmentNumber, PageFile.create(resources.disk, formatName(segmentNumber)));
+            addSegment(segmentNumber, PageFile.create(resources.disk, formatName(segmentNumber)));
         }
         long endPageNumber =
                 Math.min(log.getPageCount(), firstPageNumber + Math.min(chunkPageCount, segmentPageCount - pageIndex));
@@ -81,7 +89,7 @@ final class PageLogFiles implements AutoCloseable {
             }
             writeChunk.addPage(page);
         }
-        writeChunk.writeTo(getSegment(segmentNumber));
+        writeChunk.writeTo(getSegment(segmentNumber).writer());
         log.markWritten(endPageNumber);
         return true;
     }
@@ -97,10 +105,14 @@ final class PageLogFiles implements AutoCloseable {
 
     @Override
     public void close() {
-        segments.values().forEach(PageFile::close);
+        segments.values().forEach(Segment::close);
     }
 
-    private PageFile getSegment(long number) {
+    private void addSegment(long number, PageFile writer) {
+        segments.put(number, new Segment(writer, PageFile.openCached(resources.disk, writer.name())));
+    }
+
+    private Segment getSegment(long number) {
         return Objects.requireNonNull(segments.get(number), "segment");
     }
 

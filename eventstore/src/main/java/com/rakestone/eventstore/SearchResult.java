@@ -1,7 +1,7 @@
 package com.rakestone.eventstore;
 
 /** The result of a search that may be forbidden to read the disk. */
-enum SearchResult {
+public enum SearchResult {
     FOUND,
     ABSENT,
     NOT_IN_MEMORY

@@ -57,7 +57,12 @@ final class SecondaryIndex implements AutoCloseable {
         }
     }
 
+    /** Two rotations in a row, as for a capture, leave no spare, but the active memtable outlasts their flushes. */
     boolean hasCapacity() {
+        return hasSpareMemtable() || activeMemtable.getEntryCount() < resources.options.memtableSlotCount() / 2;
+    }
+
+    boolean hasSpareMemtable() {
         return !spareMemtables.isEmpty();
     }
 
@@ -118,7 +123,7 @@ final class SecondaryIndex implements AutoCloseable {
     private void rotateMemtable() {
         Memtable full = activeMemtable;
         Memtable spare = spareMemtables.poll();
-        // There is no spare only if two rotations follow one check of hasCapacity.
+        // There is no spare only after a very large batch, or if a day opens during two flushes.
         Memtable next = spare != null ? spare : new Memtable(resources.options.memtableSlotCount());
         List<Memtable> current;
         List<Memtable> updated;

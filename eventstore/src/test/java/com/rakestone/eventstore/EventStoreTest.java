@@ -41,6 +41,28 @@ class EventStoreTest {
     }
 
     @Test
+    void twoPendingFlushesDeferCapturesButNotTheEngine() {
+        for (int sequence = 1; sequence <= 2; sequence++) {
+            outcome.reset(EventType.ACKED, sequence).sequence = sequence;
+            store.append(1, outcome, 1);
+            store.capture().close();
+        }
+
+        assertThat(store.hasCapacity()).isTrue();
+        assertThat(store.isReadyForCapture()).isFalse();
+    }
+
+    @Test
+    void lookupAfterCloseReadsNoFile() {
+        appendIncreasingOutcomes(5_000);
+        OutcomeLookup lookup = store.createLookup();
+
+        store.close();
+
+        assertThat(lookup.searchOutcome(DAY, 1, 100, true)).isEqualTo(SearchResult.ABSENT);
+    }
+
+    @Test
     void mergesKeepTheRunCountLogarithmic() {
         fixture.appendEvents(20_000);
         fixture.runAgentUntilIdle();
@@ -59,13 +81,13 @@ class EventStoreTest {
     void blockingLookupWarmsTheCacheForOtherThreads() {
         appendIncreasingOutcomes(5_000);
         OutcomeLookup ioThreadLookup = store.createLookup();
-        assertThat(ioThreadLookup.wouldReadDisk(1, 5_001)).isFalse();
-        assertThat(ioThreadLookup.wouldReadDisk(1, 5_000)).isFalse();
-        assertThat(ioThreadLookup.wouldReadDisk(1, 100)).isTrue();
+        assertThat(ioThreadLookup.mayBeUsed(1, 5_001)).isFalse();
+        assertThat(ioThreadLookup.searchOutcome(DAY, 1, 5_000, false)).isEqualTo(SearchResult.FOUND);
+        assertThat(ioThreadLookup.searchOutcome(DAY, 1, 100, false)).isEqualTo(SearchResult.NOT_IN_MEMORY);
 
         assertThat(store.createLookup().findOutcome(DAY, 1, 100, outcome)).isEqualTo(-100);
 
-        assertThat(ioThreadLookup.wouldReadDisk(1, 100)).isFalse();
+        assertThat(ioThreadLookup.searchOutcome(DAY, 1, 100, false)).isEqualTo(SearchResult.FOUND);
         assertThat(ioThreadLookup.getDiskReadCount()).isZero();
     }
 

@@ -15,10 +15,13 @@ public interface EventHistory {
      */
     void append(int strategyId, Event event, long fingerprint);
 
-    /** Copies the outcome of a request into {@code outcome} and returns its fingerprint, or {@link #NOT_FOUND}. */
+    /**
+     * Copies the outcome of a request into {@code outcome} and returns its fingerprint, or {@link #NOT_FOUND}. It may
+     * read the disk, so only the replay of version 1 entries calls it.
+     */
     long findOutcome(int strategyId, long clientOrderId, Event outcome);
 
-    /** Hints that {@link #findOutcome} will be called with the first {@code count} pairs. It changes no answer. */
+    /** Hints that the outcomes of the first {@code count} pairs will be appended. It changes no answer. */
     default void prefetchOutcomes(int[] strategyIds, long[] clientOrderIds, int count) {}
 
     /** Discards the previous day's events and outcomes. Every strategy's next sequence is 1. */

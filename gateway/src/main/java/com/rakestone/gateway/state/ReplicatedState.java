@@ -147,7 +147,7 @@ final class ReplicatedState implements AutoCloseable {
      * snapshots let segments be pruned, so a replica that stays behind must not defer them until its disk is full.
      */
     private boolean isSnapshotDeferred() {
-        return pipeline.isLagging && !storage.isDiskSpaceLow();
+        return (pipeline.isLagging && !storage.isDiskSpaceLow()) || !eventStore.isReadyForCapture();
     }
 
     private void closeCapture() {

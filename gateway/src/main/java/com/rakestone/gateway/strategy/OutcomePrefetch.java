@@ -1,5 +1,6 @@
 package com.rakestone.gateway.strategy;
 
+import com.rakestone.eventstore.SearchResult;
 import com.rakestone.protocol.Event;
 
 /**
@@ -34,7 +35,9 @@ final class OutcomePrefetch {
         if (diskRead.isPending()) {
             return false;
         }
-        if (clientOrderId == prefetchedId || !history.memoryLookup.wouldReadDisk(scope.strategyId(), clientOrderId)) {
+        if (clientOrderId == prefetchedId
+                || history.memoryLookup.searchOutcome(scope.tradingDay(), scope.strategyId(), clientOrderId, false)
+                        != SearchResult.NOT_IN_MEMORY) {
             return true;
         }
         prefetchedId = clientOrderId;
