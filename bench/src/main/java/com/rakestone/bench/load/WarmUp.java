@@ -33,7 +33,7 @@ import org.agrona.LangUtil;
  */
 final class WarmUp {
     private static final int STRATEGY_ID = 1;
-    private static final TrafficOptions TRAFFIC = new TrafficOptions(30_000, 1.5, 1, true, false, 0, 0, false);
+    private static final TrafficOptions TRAFFIC = new TrafficOptions(30_000, 1.5, 1, true, false, 0, 0, 0, false);
     private static final int SYMBOL_COUNT = 500;
 
     /** Small, so that the warm-up includes back-pressure. */

@@ -25,6 +25,7 @@ final class StrategyModel {
     private final int targetWorkingOrderCount;
     private final LongSupplier idSupplier;
     private final OrderModel orders;
+    private final OldRetries oldRetries;
     private final RandomGenerator random;
 
     /** The latest version of each DAY order that has not been canceled. */
@@ -38,10 +39,12 @@ final class StrategyModel {
             int targetWorkingOrderCount,
             LongSupplier idSupplier,
             OrderModel orders,
+            OldRetries oldRetries,
             RandomGenerator random) {
         this.targetWorkingOrderCount = targetWorkingOrderCount;
         this.idSupplier = idSupplier;
         this.orders = orders;
+        this.oldRetries = oldRetries;
         this.random = random;
         strategyId = strategy.id();
         accounts = new Distribution<>(
@@ -53,6 +56,9 @@ final class StrategyModel {
 
     /** Sets every field of {@code row} except its time. */
     void generateRequest(TraceRow row) {
+        if (oldRetries.tryDrawRetry(row)) {
+            return;
+        }
         if (retryCandidate != null && random.nextDouble() < RETRY_PROBABILITY) {
             row.copyFrom(retryCandidate);
             retryCandidate = null;
@@ -69,6 +75,7 @@ final class StrategyModel {
         } else {
             generateNewOrder(row);
         }
+        oldRetries.offerRequest(row);
         if (retryCandidate == null) {
             retryCandidate = new TraceRow().copyFrom(row);
         }

@@ -33,7 +33,12 @@ final class TraceGenerator implements RowReader<TraceRow> {
         for (int index = 0; index < shares.length; index++) {
             int workingOrderCount = (int) Math.ceil(shares[index] * traffic.workingOrderCount());
             models.add(new StrategyModel(
-                    market.strategies().get(index), workingOrderCount, createIdSupplier(traffic), orders, random));
+                    market.strategies().get(index),
+                    workingOrderCount,
+                    createIdSupplier(traffic),
+                    orders,
+                    new OldRetries(traffic, shares[index], random),
+                    random));
         }
         strategies = new Distribution<>(models, shares);
     }

@@ -10,6 +10,7 @@ import com.rakestone.bench.support.Ranges;
  * @param hasRandomIds whether client order IDs are random 63-bit integers instead of increasing ones
  * @param workingOrderCount how many working orders to build up and then maintain; 0 derives it from the rate
  * @param floodRate if positive, the last strategy sends this many requests per second in addition to {@code rate}
+ * @param oldRetryRate how many of the requests per second repeat a request of any age
  * @param cancelsAtEnd whether the trace continues past its duration until every working order is canceled
  */
 public record TrafficOptions(
@@ -20,24 +21,29 @@ public record TrafficOptions(
         boolean hasRandomIds,
         int workingOrderCount,
         double floodRate,
+        double oldRetryRate,
         boolean cancelsAtEnd) {
     private static final int MAX_RATE = 20_000_000;
     private static final int MAX_DURATION_SECONDS = 86_400;
     private static final int MAX_WORKING_ORDER_COUNT = 20_000_000;
     private static final int MAX_DEFAULT_WORKING_ORDER_COUNT = 50_000;
 
+    /** Each request is retried at most once, so at a half no request would grow old. */
+    private static final double MAX_OLD_RETRY_SHARE = 0.4;
+
     public TrafficOptions {
         Ranges.requireInRange("--rate", rate, 1, MAX_RATE);
         Ranges.requireInRange("--duration", durationSeconds, 0.1, MAX_DURATION_SECONDS);
         Ranges.requireInRange("--working-orders", workingOrderCount, 0, MAX_WORKING_ORDER_COUNT);
         Ranges.requireInRange("--flood-rate", floodRate, 0, MAX_RATE);
+        Ranges.requireInRange("--old-retry-rate", oldRetryRate, 0, (rate + floodRate) * MAX_OLD_RETRY_SHARE);
         if (workingOrderCount == 0) {
             workingOrderCount = (int) Math.min(MAX_DEFAULT_WORKING_ORDER_COUNT, Math.ceil(rate / 10));
         }
     }
 
     public static TrafficOptions createSteady(double rate, double durationSeconds, long seed) {
-        return new TrafficOptions(rate, durationSeconds, seed, false, false, 0, 0, false);
+        return new TrafficOptions(rate, durationSeconds, seed, false, false, 0, 0, 0, false);
     }
 
     double getTotalRate() {

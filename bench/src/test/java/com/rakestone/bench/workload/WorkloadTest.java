@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
@@ -26,6 +27,19 @@ class WorkloadTest {
     private static final TrafficOptions STEADY = TrafficOptions.createSteady(20_000, 10, 7);
     private static final Workload WORKLOAD = Workload.generate(STEADY, 60, 3000);
     private static final List<TraceRow> ROWS = readRows(WORKLOAD);
+
+    @Test
+    void oldRetriesRepeatRequestsOfAnyAge() {
+        Map<Long, Long> firstTimesUs = new HashMap<>();
+        LongSummaryStatistics agesUs =
+                generateRows(new TrafficOptions(5_000, 4, 1, false, true, 0, 0, 1_000, false)).stream()
+                        .mapToLong(row -> row.timeUs - firstTimesUs.merge(row.clientOrderId, row.timeUs, Math::min))
+                        .filter(ageUs -> ageUs > 0)
+                        .summaryStatistics();
+
+        assertThat(agesUs.getCount()).isBetween(3_700L, 4_300L);
+        assertThat(agesUs.getAverage()).isGreaterThan(700_000);
+    }
 
     @Test
     void mixIsHalfNewOrdersAndMostlyCancels() {
@@ -86,7 +100,7 @@ class WorkloadTest {
 
     @Test
     void workingOrdersBuildUpToTheTargetAndStayThere() {
-        List<TraceRow> rows = generateRows(new TrafficOptions(20_000, 10, 1, false, false, 20_000, 0, false));
+        List<TraceRow> rows = generateRows(new TrafficOptions(20_000, 10, 1, false, false, 20_000, 0, 0, false));
 
         assertThat(countWorkingOrders(rows.subList(0, rows.size() / 2))).isBetween(19_500, 21_000);
         assertThat(countWorkingOrders(rows)).isBetween(19_500, 21_000);
@@ -94,13 +108,13 @@ class WorkloadTest {
 
     @Test
     void cancelsAtEndLeaveNoWorkingOrder() {
-        assertThat(countWorkingOrders(generateRows(new TrafficOptions(5_000, 2, 1, false, true, 0, 0, true))))
+        assertThat(countWorkingOrders(generateRows(new TrafficOptions(5_000, 2, 1, false, true, 0, 0, 0, true))))
                 .isZero();
     }
 
     @Test
     void microburstsKeepTheMeanRate() {
-        List<TraceRow> rows = generateRows(new TrafficOptions(50_000, 5, 1, true, false, 0, 0, false));
+        List<TraceRow> rows = generateRows(new TrafficOptions(50_000, 5, 1, true, false, 0, 0, 0, false));
         Collection<Long> countsPerMs = rows.stream()
                 .collect(Collectors.groupingBy(row -> row.timeUs / 1000, Collectors.counting()))
                 .values();
@@ -111,7 +125,7 @@ class WorkloadTest {
 
     @Test
     void lastStrategyFloodsWithoutChangingTheRateOfTheOthers() {
-        List<TraceRow> rows = generateRows(new TrafficOptions(10_000, 1, 1, false, false, 0, 40_000, false));
+        List<TraceRow> rows = generateRows(new TrafficOptions(10_000, 1, 1, false, false, 0, 40_000, 0, false));
 
         assertThat(rows.stream().filter(row -> row.strategyId == 60).count()).isBetween(39_000L, 41_000L);
         assertThat(rows.stream().filter(row -> row.strategyId < 60).count()).isBetween(9_500L, 10_500L);
@@ -119,7 +133,7 @@ class WorkloadTest {
 
     @Test
     void shiftedIdsStayPositiveAndKeepTheirTargets() {
-        TrafficOptions traffic = new TrafficOptions(5_000, 1, 1, false, true, 0, 0, true);
+        TrafficOptions traffic = new TrafficOptions(5_000, 1, 1, false, true, 0, 0, 0, true);
         List<TraceRow> rows = readRows(Workload.generate(traffic, 3, 10).shiftIds(Long.MAX_VALUE / 2));
 
         assertThat(rows).allMatch(row -> row.clientOrderId > 0);

@@ -28,7 +28,8 @@ final class LoadOptions {
             "--microbursts",
             "--random-ids",
             "--working-orders",
-            "--flood-rate");
+            "--flood-rate",
+            "--old-retry-rate");
 
     @Spec(Spec.Target.MIXEE)
     @Nullable
@@ -68,6 +69,12 @@ final class LoadOptions {
             description = "The last strategy sends N more requests per second. The others are also reported alone.")
     double floodRate;
 
+    @Option(
+            names = "--old-retry-rate",
+            paramLabel = "N",
+            description = "N of the requests per second are retries of earlier requests of any age.")
+    double oldRetryRate;
+
     @Option(names = "--history", description = "Also write the history as CSV into the output directory.")
     boolean writesHistory;
 
@@ -97,7 +104,15 @@ final class LoadOptions {
 
     TrafficOptions createTraffic(boolean cancelsAtEnd) {
         return new TrafficOptions(
-                rate, durationSeconds, seed, hasMicrobursts, hasRandomIds, workingOrderCount, floodRate, cancelsAtEnd);
+                rate,
+                durationSeconds,
+                seed,
+                hasMicrobursts,
+                hasRandomIds,
+                workingOrderCount,
+                floodRate,
+                oldRetryRate,
+                cancelsAtEnd);
     }
 
     /** Returns the workload of {@code --workload}, if that option is given. */
