@@ -1,6 +1,7 @@
 package com.rakestone.engine;
 
 import com.rakestone.engine.admin.AccountPage;
+import com.rakestone.engine.admin.ExposureScan;
 import com.rakestone.engine.admin.Queries;
 import com.rakestone.engine.allocation.Allocations;
 import com.rakestone.engine.api.AllocationOutbox;
@@ -33,6 +34,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 public final class Engine {
     private final UnsafeBuffer frames = new UnsafeBuffer();
+    private final Components components;
     private final State state;
     private final EntryContext context;
     private final EngineOutput output;
@@ -49,7 +51,7 @@ public final class Engine {
      *     journaled capacities let grow beyond it is copied, which pauses the order path.
      */
     public Engine(Capacities preallocation, EventHistory history, EngineOutput output) {
-        Components components = Components.create(preallocation, history, output);
+        components = Components.create(preallocation, history, output);
         this.output = output;
         state = components.state();
         context = components.context();
@@ -161,6 +163,10 @@ public final class Engine {
     /** Returns every account's exposure, without its positions. */
     public List<ResultData.AccountExposure> getExposures() {
         return queries.getExposures(AccountPage.selectAccounts(state, "")).accounts();
+    }
+
+    public ExposureScan startExposureScan() {
+        return new ExposureScan(components);
     }
 
     /** Returns the exposure of a known account, with its positions. */

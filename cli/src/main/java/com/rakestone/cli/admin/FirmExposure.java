@@ -1,12 +1,11 @@
 package com.rakestone.cli.admin;
 
+import com.rakestone.admin.ExposureSums;
 import com.rakestone.engine.api.ResultData;
 import java.util.Collection;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * An account's exposure over all its groups, with the limits of the first: its home group.
@@ -28,30 +27,6 @@ record FirmExposure(Optional<Integer> groupId, ResultData.AccountExposure exposu
     }
 
     private FirmExposure addGroup(FirmExposure other) {
-        Map<String, ResultData.PositionExposure> positions = new LinkedHashMap<>();
-        Stream.concat(exposure.positions().stream(), other.exposure.positions().stream())
-                .forEach(position -> positions.merge(position.symbol(), position, FirmExposure::addPositions));
-        return new FirmExposure(
-                Optional.empty(),
-                new ResultData.AccountExposure(
-                        exposure.account(),
-                        exposure.workingNotional() + other.exposure.workingNotional(),
-                        exposure.filledNotional() + other.exposure.filledNotional(),
-                        exposure.maxGrossNotional(),
-                        exposure.ordersInLastSecond() + other.exposure.ordersInLastSecond(),
-                        exposure.maxOrdersPerSecond(),
-                        exposure.isOverLimit() || other.exposure.isOverLimit(),
-                        List.copyOf(positions.values())));
-    }
-
-    private static ResultData.PositionExposure addPositions(
-            ResultData.PositionExposure first, ResultData.PositionExposure second) {
-        return new ResultData.PositionExposure(
-                first.symbol(),
-                first.position() + second.position(),
-                first.workingBuyQuantity() + second.workingBuyQuantity(),
-                first.workingSellQuantity() + second.workingSellQuantity(),
-                first.maxLongPosition(),
-                first.maxShortPosition());
+        return new FirmExposure(Optional.empty(), ExposureSums.addExposures(exposure, other.exposure));
     }
 }
