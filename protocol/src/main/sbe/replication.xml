@@ -22,7 +22,7 @@
       <choice name="memoryDurability">0</choice>
       <choice name="faulty" description="Is known to have lost data, and has not completed recovery">1</choice>
       <choice name="healthy" description="Is able to lead">2</choice>
-      <choice name="lagging" description="Has many entries left to copy or apply">3</choice>
+      <choice name="lagging" description="Its lag exceeds the limit">3</choice>
       <choice name="strategiesConnected">4</choice>
       <choice name="impaired" description="Low disk space, or a stalled event file or admin thread">5</choice>
     </set>
@@ -45,6 +45,8 @@
     <field name="commitIndex" id="5" type="int64"/>
     <field name="appliedIndex" id="6" type="int64"/>
     <field name="snapshotIndex" id="7" type="int64"/>
+    <field name="journalTimeNs" id="11" type="int64" description="The journal time of a batch that the sender sealed now"/>
+    <field name="lagNs" id="12" type="int64"/>
     <field name="venueCount" id="8" type="uint16"/>
     <field name="role" id="9" type="ReplicaRole"/>
     <field name="flags" id="10" type="ReplicaFlags"/>

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a replica's status on request, from parts that each stage reads on its own thread. */
@@ -71,9 +72,13 @@ record StatusCollector(
                 status.commitIndex(),
                 engineStatus.summary().appliedIndex(),
                 storage.getSnapshots().getLatestIndex());
+        boolean hasPrimary = status.primaryId() != Replica.NO_REPLICA;
         ReplicationStatus replication = new ReplicationStatus(
                 status.isCaughtUp(),
-                status.peers().stream().map(StatusCollector::convertPeer).toList(),
+                convertLag(status.lagNs(), hasPrimary),
+                status.peers().stream()
+                        .map(peer -> convertPeer(peer, hasPrimary))
+                        .toList(),
                 engineStatus.takeovers());
         return new ReplicaStatus(
                 status.replicaId(),
@@ -100,9 +105,17 @@ record StatusCollector(
         return alarms;
     }
 
-    private static ReplicationStatus.Peer convertPeer(PeerStatus peer) {
+    private static ReplicationStatus.Peer convertPeer(PeerStatus peer, boolean hasPrimary) {
         return new ReplicationStatus.Peer(
-                peer.replicaId(), convertRole(peer.role()), peer.lagEntries(), peer.hasDigestMismatch());
+                peer.replicaId(),
+                convertRole(peer.role()),
+                peer.lagEntries(),
+                convertLag(peer.lagNs(), hasPrimary && peer.role() != null),
+                peer.hasDigestMismatch());
+    }
+
+    private static Optional<Long> convertLag(long lagNs, boolean isKnown) {
+        return isKnown ? Optional.of(TimeUnit.NANOSECONDS.toMillis(lagNs)) : Optional.empty();
     }
 
     private static ReplicaStatus.Role convertRole(@Nullable ReplicaRole role) {

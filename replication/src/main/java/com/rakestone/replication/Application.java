@@ -15,6 +15,12 @@ public interface Application {
      */
     boolean onCommittedBatch(Batch batch);
 
+    /** Returns the index of the last entry that has been applied, not merely delivered. */
+    long getAppliedIndex();
+
+    /** Returns the journal time of the last applied batch, or of the loaded snapshot. */
+    long getAppliedJournalTimeNs();
+
     /**
      * This replica won an election and accepts entries. Its {@code EpochStarted} entry is not committed yet, so batches
      * of earlier epochs may still follow.

@@ -93,7 +93,7 @@ final class Handover {
                     ? "disk space is low, or the event file or admin thread is stalled"
                     : "the standby reaches more venues or strategies";
         }
-        return core.health.isLagging() ? "the state machine is lagging" : core.health.findProblem();
+        return core.lag.isLagging() ? "the state machine is lagging" : core.health.findProblem();
     }
 
     private void startAttempt(Peer standby, String reason) {

@@ -51,14 +51,4 @@ final class Health {
         }
         return core.snapshotDownload.isActive() ? "a snapshot is being copied" : null;
     }
-
-    /** Returns whether a takeover by this replica would wait for many entries to be copied or applied. */
-    boolean isLagging() {
-        long highestIndex = core.journal.getLastIndex();
-        for (Peer peer : core.peers) {
-            highestIndex = Math.max(highestIndex, peer.heartbeat.commitIndex());
-        }
-        long lagEntries = highestIndex - core.applier.getAppliedIndex();
-        return lagEntries > core.options.maxUnappliedEntries() + core.options.maxLagEntries();
-    }
 }

@@ -130,7 +130,7 @@ final class JournalSender {
      */
     private boolean isCatchingUp() {
         Peer otherPeer = core.getOtherPeer(peer);
-        return sentIndex + core.options.maxLagEntries() < core.applier.getCommitIndex()
+        return sentIndex + core.options.maxUnappliedEntries() < core.applier.getCommitIndex()
                 && otherPeer.isResponsive()
                 && otherPeer.heartbeat.flags().healthy();
     }

@@ -168,6 +168,7 @@ final class Peer {
                 hasRole ? heartbeat.role() : null,
                 getLastPosition(),
                 Math.max(0, core.applier.getCommitIndex() - heartbeat.appliedIndex()),
+                heartbeat.lagNs(),
                 hasDigestMismatch,
                 describeConnectionProblem());
     }

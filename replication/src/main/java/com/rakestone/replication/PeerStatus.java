@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param role null unless the peer was heard within the failure timeout
  * @param lagEntries how many of this replica's committed entries the peer had not applied
+ * @param lagNs the peer's own measurement of its lag
  * @param hasDigestMismatch whether the last state digest that both replicas reported differs
  * @param connectionProblem why the peer is not heard; empty if it is
  */
@@ -18,5 +19,6 @@ public record PeerStatus(
         @Nullable ReplicaRole role,
         Position lastPosition,
         long lagEntries,
+        long lagNs,
         boolean hasDigestMismatch,
         String connectionProblem) {}

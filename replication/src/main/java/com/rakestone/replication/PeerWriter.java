@@ -101,6 +101,8 @@ final class PeerWriter {
                 .commitIndex(core.applier.getCommitIndex())
                 .appliedIndex(core.applier.getAppliedIndex())
                 .snapshotIndex(core.snapshots.getLatestIndex())
+                .journalTimeNs(core.journalEditor.computeJournalTimeNs(core.clock.readMonotonicNs()))
+                .lagNs(core.lag.getLagNs())
                 .venueCount(core.health.reachability.getVenueCount())
                 .role(role.getRole());
         encodeFlags(peerHeartbeat.flags());
@@ -221,7 +223,7 @@ final class PeerWriter {
                 .memoryDurability(core.options.memoryDurability())
                 .faulty(core.durableState.isFaulty())
                 .healthy(core.health.isHealthy())
-                .lagging(core.health.isLagging())
+                .lagging(core.lag.isLagging())
                 .impaired(core.health.reachability.isImpaired())
                 .strategiesConnected(core.health.reachability.areStrategiesConnected());
     }

@@ -78,6 +78,6 @@ final class PreVote {
         }
         boolean isPeerLagging = request.flags().lagging();
         return core.health.isHealthy()
-                && (core.health.isLagging() == isPeerLagging ? core.replicaId < peer.id : isPeerLagging);
+                && (core.lag.isLagging() == isPeerLagging ? core.replicaId < peer.id : isPeerLagging);
     }
 }

@@ -51,6 +51,7 @@ public final class Replica implements AutoCloseable {
         workCount += network.receive();
         workCount += core.durableState.poll();
         core.health.update();
+        core.lag.update();
         workCount += core.snapshotDownload.doWork();
         core.roles.doWork();
         workCount += core.applier.deliverCommittedBatches();
@@ -161,6 +162,7 @@ public final class Replica implements AutoCloseable {
     public ReplicaStatus getStatus() {
         RoleState role = core.roles.getCurrent();
         String detail = role.describeWait();
+        core.lag.sampleLag();
         return new ReplicaStatus(
                 core.replicaId,
                 core.incarnation,
@@ -171,16 +173,17 @@ public final class Replica implements AutoCloseable {
                 core.journal.getSyncedIndex(),
                 core.applier.getCommitIndex(),
                 core.applier.getAppliedIndex(),
+                core.lag.getLagNs(),
                 role.getPrimaryId() != NO_REPLICA
                         && core.applier.getAppliedEpoch() == role.getActiveEpoch()
-                        && !core.health.isLagging(),
+                        && !core.lag.isLagging(),
                 detail.isEmpty() ? Objects.requireNonNullElse(core.health.findProblem(), "") : detail,
                 Arrays.stream(core.peers).map(Peer::getStatus).toList());
     }
 
-    /** Returns whether many entries of the group's journal have not been delivered to the application yet. */
+    /** Returns whether the state machine is more than {@link ReplicaOptions#maxLagNs} behind the committed entries. */
     public boolean isLagging() {
-        return core.health.isLagging();
+        return core.lag.isLagging();
     }
 
     /** Closes the listener and the connections. */

@@ -25,6 +25,7 @@ final class ReplicaCore {
     final JournalEditor journalEditor;
     final Applier applier;
     final Health health;
+    final LagMeter lag;
     final DigestExchange digests;
     final SnapshotDownload snapshotDownload;
     final Peer[] peers;
@@ -54,6 +55,7 @@ final class ReplicaCore {
         journalEditor = new JournalEditor(this);
         applier = new Applier(this, restoredIndex);
         health = new Health(this);
+        lag = new LagMeter(this);
         digests = new DigestExchange(this);
         snapshotDownload = new SnapshotDownload(this);
         peers = IntStream.range(0, Membership.REPLICA_COUNT)

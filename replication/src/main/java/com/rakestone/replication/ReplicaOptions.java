@@ -10,7 +10,7 @@ public final class ReplicaOptions {
     private long heartbeatIntervalNs = TimeUnit.MILLISECONDS.toNanos(10);
     private long failureTimeoutNs = TimeUnit.MILLISECONDS.toNanos(90);
     private long maxUnappliedEntries = 65_536;
-    private long maxLagEntries = 65_536;
+    private long maxLagNs = TimeUnit.MILLISECONDS.toNanos(500);
     private long catchUpBytesPerSecond = 192L << 20;
     private int chunkLength = 64 * 1024;
 
@@ -61,15 +61,15 @@ public final class ReplicaOptions {
         return maxUnappliedEntries;
     }
 
-    /** How many unapplied entries beyond the window make a replica count as lagging. */
-    public ReplicaOptions maxLagEntries(long value) {
-        requirePositive("maxLagEntries", value);
-        maxLagEntries = value;
+    /** The lag above which a replica is not ready and not preferred as primary. Half of the failover budget. */
+    public ReplicaOptions maxLagNs(long value) {
+        requirePositive("maxLagNs", value);
+        maxLagNs = value;
         return this;
     }
 
-    public long maxLagEntries() {
-        return maxLagEntries;
+    public long maxLagNs() {
+        return maxLagNs;
     }
 
     /** The rate limit of a stream that no commit waits for. It must exceed the rate at which a peer applies entries. */

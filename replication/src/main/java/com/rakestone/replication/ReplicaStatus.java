@@ -9,7 +9,8 @@ import java.util.List;
  *
  * @param primaryId the replica that this one knows as primary, or {@link Replica#NO_REPLICA}
  * @param appliedIndex the last index delivered to the application
- * @param isCaughtUp whether the replica leads or follows a primary, with few entries left to copy or apply
+ * @param lagNs how far the state machine is behind the group's committed entries
+ * @param isCaughtUp whether the replica leads or follows a primary, with a lag within the limit
  * @param detail why the replica is recovering, has no primary or cannot lead; empty in normal operation
  */
 public record ReplicaStatus(
@@ -22,6 +23,7 @@ public record ReplicaStatus(
         long syncedIndex,
         long commitIndex,
         long appliedIndex,
+        long lagNs,
         boolean isCaughtUp,
         String detail,
         List<PeerStatus> peers) {}

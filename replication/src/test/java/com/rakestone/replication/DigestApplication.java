@@ -28,6 +28,9 @@ final class DigestApplication implements Application {
     private final int replicaId;
     private final SnapshotStore snapshots;
     private long journalTimeNs;
+    private boolean isStalled;
+    private long stalledIndex;
+    private long stalledJournalTimeNs;
 
     DigestApplication(TestGroup group, int replicaId, SnapshotStore snapshots) {
         this.group = group;
@@ -58,6 +61,23 @@ final class DigestApplication implements Application {
             offset += Frame.getFrameLength(buffer, offset);
         }
         return true;
+    }
+
+    @Override
+    public long getAppliedIndex() {
+        return isStalled ? stalledIndex : appliedPosition.index();
+    }
+
+    @Override
+    public long getAppliedJournalTimeNs() {
+        return isStalled ? stalledJournalTimeNs : journalTimeNs;
+    }
+
+    /** A stalled application accepts batches but reports no progress, like an engine stage with a long input queue. */
+    void setStalled(boolean value) {
+        isStalled = value;
+        stalledIndex = appliedPosition.index();
+        stalledJournalTimeNs = journalTimeNs;
     }
 
     @Override

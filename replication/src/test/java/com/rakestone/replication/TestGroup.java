@@ -45,7 +45,7 @@ final class TestGroup {
     }
 
     static ReplicaOptions createOptions() {
-        return new ReplicaOptions().maxUnappliedEntries(48).maxLagEntries(64).chunkLength(1024);
+        return new ReplicaOptions().maxUnappliedEntries(48).chunkLength(1024);
     }
 
     /** Returns a group whose primary is replica 0. */

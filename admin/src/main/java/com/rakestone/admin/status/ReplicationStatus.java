@@ -6,19 +6,28 @@ import java.util.Optional;
 /**
  * One replica's view of replication in its group.
  *
- * @param isCaughtUp whether the replica leads or follows a primary, with few entries left to copy or apply
+ * @param isCaughtUp whether the replica leads or follows a primary, with a lag within the limit
+ * @param lagMs how far its state machine is behind the committed entries; empty while it knows no primary
  * @param takeovers the latest takeovers by this process, oldest first
  */
-public record ReplicationStatus(boolean isCaughtUp, List<Peer> peers, List<TakeoverReport> takeovers) {
-    public static final ReplicationStatus UNKNOWN = new ReplicationStatus(false, List.of(), List.of());
+public record ReplicationStatus(
+        boolean isCaughtUp, Optional<Long> lagMs, List<Peer> peers, List<TakeoverReport> takeovers) {
+    public static final ReplicationStatus UNKNOWN =
+            new ReplicationStatus(false, Optional.empty(), List.of(), List.of());
+
+    public ReplicationStatus(boolean isCaughtUp, List<Peer> peers, List<TakeoverReport> takeovers) {
+        this(isCaughtUp, Optional.empty(), peers, takeovers);
+    }
 
     /**
      * Another replica, as of its last heartbeat.
      *
      * @param role UNREACHABLE unless the peer was heard within the failure timeout
      * @param lagEntries how many of the reporting replica's committed entries the peer had not applied
+     * @param lagMs the peer's own measurement; empty if it is unreachable or no primary is known
      */
-    public record Peer(int replicaId, ReplicaStatus.Role role, long lagEntries, boolean hasDigestMismatch) {}
+    public record Peer(
+            int replicaId, ReplicaStatus.Role role, long lagEntries, Optional<Long> lagMs, boolean hasDigestMismatch) {}
 
     public Optional<TakeoverReport> findLastTakeover() {
         return takeovers.stream().reduce((previous, next) -> next);

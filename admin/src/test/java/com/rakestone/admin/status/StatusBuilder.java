@@ -36,7 +36,7 @@ public final class StatusBuilder {
     }
 
     StatusBuilder withPrimary(int primaryId) {
-        peers.add(new ReplicationStatus.Peer(primaryId, ReplicaStatus.Role.PRIMARY, 0, false));
+        peers.add(new ReplicationStatus.Peer(primaryId, ReplicaStatus.Role.PRIMARY, 0, Optional.of(0L), false));
         return this;
     }
 
@@ -67,6 +67,6 @@ public final class StatusBuilder {
                 Optional.of(engine),
                 List.of(new SessionStatus(1, "ALPHA", true, isCaughtUp && role == ReplicaStatus.Role.PRIMARY)),
                 List.of(),
-                new ReplicationStatus(isCaughtUp, peers, List.of()));
+                new ReplicationStatus(isCaughtUp, Optional.of(0L), peers, List.of()));
     }
 }

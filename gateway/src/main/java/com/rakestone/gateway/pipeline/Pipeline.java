@@ -46,6 +46,7 @@ public final class Pipeline {
     public final TaskQueue sequencerTasks;
     public final TaskQueue engineTasks;
     public final TaskQueue historyTasks;
+    public final AppliedPosition appliedPosition = new AppliedPosition();
     public final ProgressFlag engineProgress = new ProgressFlag();
     public final ProgressFlag historyProgress = new ProgressFlag();
     public final ProgressFlag adminProgress = new ProgressFlag();
@@ -56,7 +57,7 @@ public final class Pipeline {
     /** Set by the sequencer while this replica is the elected primary. */
     public volatile @Nullable Takeover takeover;
 
-    /** Set by the sequencer while many committed entries are not applied yet. */
+    /** Set by the sequencer while the engine stage's lag exceeds the limit. */
     public volatile boolean isLagging;
 
     // The engine stage writes the remaining fields.

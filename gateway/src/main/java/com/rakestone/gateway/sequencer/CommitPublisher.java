@@ -28,6 +28,16 @@ public final class CommitPublisher implements Application {
     }
 
     @Override
+    public long getAppliedIndex() {
+        return pipeline.appliedPosition.getIndex();
+    }
+
+    @Override
+    public long getAppliedJournalTimeNs() {
+        return pipeline.appliedPosition.getJournalTimeNs();
+    }
+
+    @Override
     public void onBecamePrimary(Takeover takeover) {
         pipeline.takeover = takeover;
         pipeline.committedBatches.wakeConsumer();

@@ -70,7 +70,6 @@ public final class ClusterOptions {
         ReplicaOptions replica = new ReplicaOptions()
                 .memoryDurability(identity.configuration().durability() == Durability.MEMORY)
                 .maxUnappliedEntries(48L * bufferScale)
-                .maxLagEntries(64L * bufferScale)
                 .chunkLength(2048 * bufferScale);
         StorageOptions storage = StorageOptions.small();
         storage.maxBatchLength(Math.min(Batch.MAX_LENGTH, storage.getMaxBatchLength() * bufferScale))
