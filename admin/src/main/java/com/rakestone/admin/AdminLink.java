@@ -6,8 +6,6 @@ import com.rakestone.transport.Credential;
 import com.rakestone.transport.Dialer;
 import com.rakestone.transport.TransportContext;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
-import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 
 /** The connection to one replica's admin port. It carries one request at a time and stays open between requests. */
@@ -15,15 +13,14 @@ final class AdminLink implements AutoCloseable {
     /** A connection to a host that lost power looks open until something is written to it. */
     private static final long KEEPALIVE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    private final Supplier<Dialer> dialerFactory;
-    private @Nullable Dialer dialer;
+    private final Dialer dialer;
     private @Nullable AdminChannel channel;
     private @Nullable AdminRequest unsentRequest;
     private boolean isAwaitingReply;
     private long lastSendTimeNs;
 
     AdminLink(TransportContext context, Address address, Credential credential) {
-        dialerFactory = () -> new Dialer(context, address.toSocketAddress(), credential, AdminChannel.BUFFER_SIZES, 0);
+        dialer = new Dialer(context, address.toSocketAddress(), credential, AdminChannel.BUFFER_SIZES, 0);
     }
 
     void send(AdminRequest request) {
@@ -38,10 +35,7 @@ final class AdminLink implements AutoCloseable {
     /** Returns the reply once, or null while there is none. A connection failure is returned as a reply too. */
     @Nullable
     AdminReply poll(long nowNs) {
-        if (dialer == null && isAwaitingReply) {
-            dialer = dialerFactory.get();
-        }
-        AdminReply reply = dialer == null ? null : pollConnection(dialer, nowNs);
+        AdminReply reply = isAwaitingReply || channel != null ? pollConnection(nowNs) : null;
         if (reply == null || !isAwaitingReply) {
             return null;
         }
@@ -60,20 +54,19 @@ final class AdminLink implements AutoCloseable {
 
     @Override
     public void close() {
-        CloseHelper.close(dialer);
-        dialer = null;
+        dialer.reset();
         channel = null;
     }
 
-    private @Nullable AdminReply pollConnection(Dialer currentDialer, long nowNs) {
+    private @Nullable AdminReply pollConnection(long nowNs) {
         // Reading first detects that a connection was closed while idle, before the request is sent on it.
         AdminReply reply = channel == null ? null : channel.poll(AdminReply.class);
         if (reply != null) {
             return reply;
         }
-        Connection connection = currentDialer.poll(nowNs);
+        Connection connection = dialer.poll(nowNs);
         if (connection == null) {
-            return currentDialer.hasFailed() ? onFailure(currentDialer) : null;
+            return dialer.hasFailed() ? onFailure() : null;
         }
         if (channel == null) {
             channel = new AdminChannel(connection);
@@ -90,15 +83,11 @@ final class AdminLink implements AutoCloseable {
         return null;
     }
 
-    private @Nullable AdminReply onFailure(Dialer failedDialer) {
+    private @Nullable AdminReply onFailure() {
         boolean wasClosedWhileIdle = channel != null && unsentRequest != null;
+        AdminReply reply = AdminReply.ofMessage(
+                dialer.getLastRefusal() == null ? Outcome.UNKNOWN : Outcome.REFUSED, dialer.getLastFailure());
         close();
-        if (wasClosedWhileIdle) {
-            return null;
-        }
-        String failure = failedDialer.getLastFailure();
-        return failedDialer.getLastRefusal() == null
-                ? AdminReply.ofUnknownOutcome(failure)
-                : AdminReply.ofRefusal(failure);
+        return wasClosedWhileIdle ? null : reply;
     }
 }

@@ -32,6 +32,7 @@ import com.rakestone.cli.node.VenueCommand;
 import com.rakestone.cli.simulation.SimulateCommand;
 import com.rakestone.cli.strategy.EventsCommand;
 import com.rakestone.cli.strategy.OrderCommand;
+import com.rakestone.transport.AddressCachePolicy;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -92,6 +93,7 @@ public final class Rakestone {
     boolean isVersionRequested;
 
     public static void main(String[] arguments) {
+        AddressCachePolicy.shortenCacheTtl();
         if (selectSubcommands(arguments).equals(List.of(GatewayCommand.class))) {
             // Overlaps with parsing the command line, which takes as long.
             var unused = NodeLibraries.loadAsync();

@@ -27,6 +27,10 @@ public final class Dialer implements AutoCloseable {
 
     private InetSocketAddress address;
     private long attemptStartTimeNs;
+
+    /** Rotates a host's addresses, so that one that accepts connections but is not the peer hides no other. */
+    private int failedHandshakeCount;
+
     private @Nullable String lastFailure;
     private @Nullable RefusalReason lastRefusal;
 
@@ -91,6 +95,14 @@ public final class Dialer implements AutoCloseable {
         handshake = null;
     }
 
+    /** As {@link #close}, and forgets the last failure. */
+    public void reset() {
+        close();
+        connection = null;
+        lastFailure = null;
+        lastRefusal = null;
+    }
+
     private void advanceConnect(long nowNs) {
         try {
             if (connectingSocket == null) {
@@ -98,7 +110,7 @@ public final class Dialer implements AutoCloseable {
                     return;
                 }
                 attemptStartTimeNs = nowNs;
-                connectingSocket = context.network().connect(address);
+                connectingSocket = context.network().connect(address, failedHandshakeCount);
                 connectingSocket.attach(context.poller());
             }
             if (connectingSocket.finishConnect()) {
@@ -122,6 +134,7 @@ public final class Dialer implements AutoCloseable {
         } else if (!current.connection.isOpen() || nowNs - attemptStartTimeNs > HANDSHAKE_TIMEOUT_NS) {
             current.connection.close("handshake timed out");
             recordFailure(current.connection);
+            failedHandshakeCount++;
             handshake = null;
         }
     }

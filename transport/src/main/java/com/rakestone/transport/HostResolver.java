@@ -1,7 +1,9 @@
 package com.rakestone.transport;
 
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -15,17 +17,21 @@ final class HostResolver {
     /** A blocking name service. */
     @FunctionalInterface
     interface NameService {
-        InetAddress findAddress(String host) throws UnknownHostException;
+        List<InetAddress> findAddresses(String host) throws UnknownHostException;
+    }
+
+    static {
+        AddressCachePolicy.shortenCacheTtl();
     }
 
     /** It has threads only while host names are in use: at most one for each. */
     static final HostResolver SYSTEM = new HostResolver(
-            host -> InetAddress.getAllByName(host)[0], Executors.newCachedThreadPool(HostResolver::createThread));
+            host -> List.of(InetAddress.getAllByName(host)), Executors.newCachedThreadPool(HostResolver::createThread));
 
     private static final Pattern ADDRESS_LITERAL = Pattern.compile("\\d{1,3}(\\.\\d{1,3}){3}|.*:.*");
 
-    private final Map<String, CompletableFuture<InetAddress>> lookups = new ConcurrentHashMap<>();
-    private final Map<String, InetAddress> lastAddresses = new ConcurrentHashMap<>();
+    private final Map<String, CompletableFuture<List<InetAddress>>> lookups = new ConcurrentHashMap<>();
+    private final Map<String, List<InetAddress>> lastAddresses = new ConcurrentHashMap<>();
     private final NameService nameService;
     private final Executor executor;
 
@@ -35,26 +41,29 @@ final class HostResolver {
     }
 
     /**
-     * Starts a lookup unless one is pending. Returns the last known address if there is one, so that a name server
-     * outage prevents no reconnection. A changed address therefore takes effect one call later.
+     * Starts a lookup unless one is pending. Returns the last known addresses if there are any, so that a name server
+     * outage prevents no reconnection. A changed address therefore takes effect one call later. The name of an
+     * already resolved {@code address} is looked up too.
      */
-    CompletableFuture<InetAddress> resolveHost(String host) {
-        CompletableFuture<InetAddress> lookup = lookups.compute(
+    CompletableFuture<List<InetAddress>> resolveHost(InetSocketAddress address) {
+        String host = address.getHostString();
+        CompletableFuture<List<InetAddress>> lookup = lookups.compute(
                 host, (key, previous) -> previous == null || previous.isDone() ? startLookup(host) : previous);
-        InetAddress lastAddress = lastAddresses.get(host);
-        return lastAddress == null ? lookup : CompletableFuture.completedFuture(lastAddress);
+        List<InetAddress> knownAddresses =
+                lastAddresses.getOrDefault(host, address.isUnresolved() ? List.of() : List.of(address.getAddress()));
+        return knownAddresses.isEmpty() ? lookup : CompletableFuture.completedFuture(knownAddresses);
     }
 
-    private CompletableFuture<InetAddress> startLookup(String host) {
+    private CompletableFuture<List<InetAddress>> startLookup(String host) {
         return CompletableFuture.supplyAsync(
-                () -> refreshAddress(host), ADDRESS_LITERAL.matcher(host).matches() ? Runnable::run : executor);
+                () -> refreshAddresses(host), ADDRESS_LITERAL.matcher(host).matches() ? Runnable::run : executor);
     }
 
-    private InetAddress refreshAddress(String host) {
+    private List<InetAddress> refreshAddresses(String host) {
         try {
-            InetAddress address = nameService.findAddress(host);
-            lastAddresses.put(host, address);
-            return address;
+            List<InetAddress> addresses = nameService.findAddresses(host);
+            lastAddresses.put(host, addresses);
+            return addresses;
         } catch (UnknownHostException cause) {
             throw new CompletionException(cause.getMessage(), cause);
         }

@@ -19,6 +19,11 @@ public interface Network {
     /** Starts a connection attempt. {@link Socket#finishConnect} completes it. */
     Socket connect(InetSocketAddress address) throws IOException;
 
+    /** As {@link #connect(InetSocketAddress)}, and tries a host's addresses cyclically from {@code firstAddressIndex}. */
+    default Socket connect(InetSocketAddress address, int firstAddressIndex) throws IOException {
+        return connect(address);
+    }
+
     /** Allocates a buffer that this network's sockets read and write without an extra copy. */
     default ByteBuffer allocateBuffer(int capacity) {
         return ByteBuffer.allocateDirect(capacity);

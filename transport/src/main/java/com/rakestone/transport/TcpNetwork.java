@@ -5,8 +5,6 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
-import java.nio.channels.SocketChannel;
-import java.util.concurrent.CompletableFuture;
 
 /** TCP over the JDK's socket channels. */
 public final class TcpNetwork implements Network {
@@ -37,20 +35,13 @@ public final class TcpNetwork implements Network {
     }
 
     @Override
-    public Socket connect(InetSocketAddress address) throws IOException {
-        SocketChannel channel = SocketChannel.open();
-        try {
-            TcpSocket socket = new TcpSocket(channel);
-            socket.startConnect(
-                    address.isUnresolved()
-                            ? resolver.resolveHost(address.getHostString())
-                            : CompletableFuture.completedFuture(address.getAddress()),
-                    address.getPort());
-            return socket;
-        } catch (IOException cause) {
-            channel.close();
-            throw cause;
-        }
+    public Socket connect(InetSocketAddress address) {
+        return connect(address, 0);
+    }
+
+    @Override
+    public Socket connect(InetSocketAddress address, int firstAddressIndex) {
+        return new TcpSocket(new TcpConnector(resolver.resolveHost(address), address.getPort(), firstAddressIndex));
     }
 
     private static InetSocketAddress resolveAddress(InetSocketAddress address) throws UnknownHostException {

@@ -1,45 +1,44 @@
 package com.rakestone.transport;
 
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import java.util.Objects;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 
 final class TcpSocket implements Socket {
-    private record Destination(CompletableFuture<InetAddress> host, int port) {}
+    // Exactly one of these two is set.
+    private @Nullable TcpConnector connector;
+    private @Nullable SocketChannel channel;
 
-    private final SocketChannel channel;
+    private @Nullable TcpPoller poller;
     private @Nullable SelectionKey key;
     private boolean isReadable;
 
-    /** Set while the host name is being resolved. */
-    private @Nullable Destination destination;
+    TcpSocket(SocketChannel acceptedChannel) throws IOException {
+        configureChannel(acceptedChannel);
+        channel = acceptedChannel;
+    }
 
-    TcpSocket(SocketChannel channel) throws IOException {
-        this.channel = channel;
+    TcpSocket(TcpConnector connector) {
+        this.connector = connector;
+    }
+
+    static void configureChannel(SocketChannel channel) throws IOException {
         channel.configureBlocking(false);
         channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
     }
 
-    void startConnect(CompletableFuture<InetAddress> host, int port) throws IOException {
-        destination = new Destination(host, port);
-        connectIfResolved();
-    }
-
     @Override
-    public void attach(Poller poller) {
-        key = ((TcpPoller) poller).register(channel, 0, this::onReady);
-        if (destination == null) {
-            setInterest(channel.isConnected() ? SelectionKey.OP_READ : SelectionKey.OP_CONNECT);
+    public void attach(Poller threadPoller) {
+        poller = (TcpPoller) threadPoller;
+        if (connector != null) {
+            connector.attach(poller);
         } else {
-            var unused = destination.host().whenComplete((address, failure) -> poller.wake());
+            key = poller.register(getChannel(), SelectionKey.OP_READ, this::onReady);
         }
     }
 
@@ -53,12 +52,18 @@ final class TcpSocket implements Socket {
 
     @Override
     public boolean finishConnect() throws IOException {
-        connectIfResolved();
-        boolean isConnected = destination == null && channel.finishConnect();
-        if (isConnected) {
-            setInterest(SelectionKey.OP_READ);
+        if (connector != null) {
+            channel = connector.poll();
+            if (channel == null) {
+                return false;
+            }
+            connector.close();
+            connector = null;
+            if (poller != null) {
+                attach(poller);
+            }
         }
-        return isConnected;
+        return true;
     }
 
     @Override
@@ -68,7 +73,7 @@ final class TcpSocket implements Socket {
 
     @Override
     public int read(ByteBuffer destination) throws IOException {
-        int byteCount = channel.read(destination);
+        int byteCount = getChannel().read(destination);
         if (destination.hasRemaining()) {
             isReadable = false;
             setInterest(SelectionKey.OP_READ);
@@ -78,26 +83,17 @@ final class TcpSocket implements Socket {
 
     @Override
     public int write(ByteBuffer source) throws IOException {
-        return channel.write(source);
+        return getChannel().write(source);
     }
 
     @Override
     public void close() {
         key = null;
-        CloseHelper.quietClose(channel);
+        CloseHelper.quietCloseAll(connector, channel);
     }
 
-    private void connectIfResolved() throws IOException {
-        if (destination == null || !destination.host().isDone()) {
-            return;
-        }
-        try {
-            channel.connect(new InetSocketAddress(destination.host().join(), destination.port()));
-        } catch (CompletionException failure) {
-            throw new IOException(failure.getMessage(), failure);
-        }
-        destination = null;
-        setInterest(SelectionKey.OP_CONNECT);
+    private SocketChannel getChannel() {
+        return Objects.requireNonNull(channel);
     }
 
     private void onReady() {
