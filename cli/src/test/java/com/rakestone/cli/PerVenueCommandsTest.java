@@ -48,6 +48,14 @@ class PerVenueCommandsTest extends ClusterTestBase {
     }
 
     @Test
+    void allocatedIdIsAboveTheIdsOfEveryGroup() {
+        String cancel = "order cancel --strategy 2 --orig-id 1 --json --venue ";
+        run(cancel + "ALPHA --id 70").expectRefusal("UNKNOWN_ORDER");
+
+        assertThat(run(cancel + "BRAVO").getJson("/client_order_id").asLong()).isEqualTo(71);
+    }
+
+    @Test
     void groupsExportAnAccountsUseUnderOnePseudonym() {
         await().atMost(TIMEOUT)
                 .untilAsserted(() -> assertThat(findUsedSeries(1)).hasSize(1).isEqualTo(findUsedSeries(2)));

@@ -21,11 +21,12 @@ import org.agrona.sbe.MessageEncoderFlyweight;
  * events arrive once, in sequence.
  *
  * <p>It has no thread and is not thread-safe. The owning thread sends requests and calls {@link #poll} in a loop, at
- * least every 100 ms, since heartbeats are sent from it. No method blocks unless it takes a timeout.
+ * least every 100 ms, since heartbeats are sent from it. Only {@link #close()} and the methods that take a timeout block.
  */
 public final class GatewayClient implements AutoCloseable {
     private static final long MAX_BLOCK_MS = 20;
     private static final long UNSENT_REQUEST_BLOCK_MS = 1;
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
 
     private record VenueRoute(int venueId, PendingRequests requests) {}
 
@@ -181,8 +182,8 @@ public final class GatewayClient implements AutoCloseable {
         for (GroupSession session : sessions) {
             workCount += session.receiveFrames(nowNs);
             ClientTerminatedException termination = session.getTermination();
-            if (termination != null) {
-                close();
+            if (termination != null && !isClosed) {
+                close(Duration.ZERO);
                 listener.onTerminated(termination);
                 return workCount;
             }
@@ -246,17 +247,58 @@ public final class GatewayClient implements AutoCloseable {
         return Arrays.stream(sessions).map(GroupSession::describeStatus).collect(Collectors.joining("\n"));
     }
 
-    /** Closes the connections. The outcome of each pending request is then unknown until a new instance retries it. */
+    /**
+     * As {@link #close(Duration)} with a timeout of 5 s, and logs a warning if a request stays unanswered. A client on the
+     * caller's context does not wait, because that would stall the other clients of the thread.
+     */
     @Override
     public void close() {
-        isClosed = true;
-        // Write pacing must not drop a strategy's last cancels, which its last poll would otherwise have sent.
-        for (GroupSession session : sessions) {
-            session.flushDeferredRequests(context.clock().nanoTime());
+        if (!ownsPoller) {
+            close(Duration.ZERO);
+        } else if (!isClosed && !close(CLOSE_TIMEOUT)) {
+            System.getLogger(GatewayClient.class.getName())
+                    .log(
+                            System.Logger.Level.WARNING,
+                            "The client closed with " + getPendingRequestCount()
+                                    + " unanswered requests, whose outcome is unknown");
         }
-        CloseHelper.closeAll(sessions);
-        if (ownsPoller) {
-            context.poller().close();
+    }
+
+    /**
+     * Sends the pending requests, waits up to {@code timeout} for their answers, also on an interrupted thread, and closes
+     * the connections. The listener is not called again. Returns whether every request was answered; the outcome of the
+     * others is unknown until a new instance retries them.
+     */
+    public boolean close(Duration timeout) {
+        if (!isClosed) {
+            isClosed = true;
+            try {
+                drainRequests(context.clock().nanoTime() + timeout.toNanos());
+            } finally {
+                CloseHelper.closeAll(sessions);
+                if (ownsPoller) {
+                    context.poller().close();
+                }
+            }
+        }
+        return getPendingRequestCount() == 0;
+    }
+
+    private void drainRequests(long deadlineNs) {
+        Arrays.stream(sessions).forEach(GroupSession::stopDelivery);
+        flush();
+        boolean wasInterrupted = false;
+        while (Arrays.stream(sessions).anyMatch(GroupSession::isAwaitingAnswer)
+                && deadlineNs - context.clock().nanoTime() > 0) {
+            wasInterrupted |= Thread.interrupted();
+            context.poller().await(UNSENT_REQUEST_BLOCK_MS);
+            for (GroupSession session : sessions) {
+                session.receiveFrames(context.clock().nanoTime());
+            }
+            flush();
+        }
+        if (wasInterrupted) {
+            Thread.currentThread().interrupt();
         }
     }
 

@@ -27,16 +27,18 @@ final class GroupSession implements AutoCloseable {
     }
 
     private final GroupRoute route;
-    private final ClientListener listener;
+
     private final ReplicaSet replicas;
     private final SessionIdentity identity;
     private final PendingRequests pendingRequests;
     private final WritePacer writePacer;
-    private final InboundFrame frame = new InboundFrame();
+
+    private ClientListener listener;
+    private InboundFrame frame = new InboundFrame();
+    private @Nullable ResumePoint finalResumePoint;
 
     private State state = State.AWAITING_PRIMARY;
     private @Nullable ReplicaLink logonLink;
-    private boolean hasDeferredRequest;
     private long logonEpoch;
     private long logonSequence;
     private long highestClientOrderId = -1;
@@ -70,7 +72,6 @@ final class GroupSession implements AutoCloseable {
 
     /** Sends what the sockets accept, and returns the number of writes. */
     int flush(long nowNs) {
-        hasDeferredRequest = false;
         if (state == State.READY && logonLink != null) {
             int requestCount = pendingRequests.sendFrames(logonLink.getConnection());
             if (requestCount > 0) {
@@ -83,18 +84,15 @@ final class GroupSession implements AutoCloseable {
 
     /** As {@link #flush}, but leaves the requests that the {@link WritePacer} defers. */
     int flushPaced(long nowNs) {
-        if (!writePacer.isWriteDeferred(nowNs)) {
-            return flush(nowNs);
-        }
-        hasDeferredRequest = pendingRequests.hasUnsentRequest();
-        return replicas.flush();
+        return writePacer.isWriteDeferred(nowNs) ? replicas.flush() : flush(nowNs);
     }
 
-    /** Sends what the last {@link #flushPaced} has left, if anything. */
-    void flushDeferredRequests(long nowNs) {
-        if (hasDeferredRequest) {
-            flush(nowNs);
-        }
+    /** Later events only complete pending requests. They reach no listener, so they do not advance the resume point. */
+    void stopDelivery() {
+        finalResumePoint = getResumePoint();
+        listener = (groupId, event) -> {};
+        // The caller may be the listener, whose event is part of the current frame.
+        frame = new InboundFrame();
     }
 
     int getGroupId() {
@@ -105,12 +103,16 @@ final class GroupSession implements AutoCloseable {
         return state == State.READY;
     }
 
+    boolean isAwaitingAnswer() {
+        return state != State.CLOSED && pendingRequests.size() > 0;
+    }
+
     PendingRequests getPendingRequests() {
         return pendingRequests;
     }
 
     ResumePoint getResumePoint() {
-        return identity.getResumePoint();
+        return finalResumePoint != null ? finalResumePoint : identity.getResumePoint();
     }
 
     /** Returns the strategy's highest ID in the journal at the last logon, or -1 before the first. */

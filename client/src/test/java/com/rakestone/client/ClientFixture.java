@@ -4,7 +4,9 @@ import com.rakestone.protocol.Event;
 import com.rakestone.protocol.sbe.Role;
 import com.rakestone.transport.ClusterSecret;
 import com.rakestone.transport.Credential;
+import com.rakestone.transport.Poller;
 import com.rakestone.transport.Principal;
+import com.rakestone.transport.TransportContext;
 import com.rakestone.transport.memory.MemoryNetwork;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -33,6 +35,28 @@ final class ClientFixture implements ClientListener {
     ClientListener listener = this;
     GatewayClient client;
 
+    /** Runs whenever the client blocks. */
+    Runnable onClientWait = () -> {};
+
+    /** Advances the clock and runs the replicas while the client blocks. */
+    private final class ReplicaPoller implements Poller {
+        @Override
+        public void await(long timeoutMs) {
+            clock.advance(Duration.ofMillis(timeoutMs).toNanos());
+            replicas.forEach(FakeReplica::poll);
+            onClientWait.run();
+        }
+
+        @Override
+        public void poll() {}
+
+        @Override
+        public void wake() {}
+
+        @Override
+        public void close() {}
+    }
+
     ClientFixture(int groupCount) {
         for (int groupId = 1; groupId <= groupCount; groupId++) {
             List<InetSocketAddress> addresses = new ArrayList<>();
@@ -47,10 +71,11 @@ final class ClientFixture implements ClientListener {
     }
 
     GatewayClient startClient(UnaryOperator<ClientOptions.Builder> settings) {
+        TransportContext context = network.createContext("strategy", random);
         client = new GatewayClient(
                 settings.apply(ClientOptions.builder(STRATEGY_KEY, routes)).build(),
                 listener,
-                network.createContext("strategy", random));
+                new TransportContext(context.network(), new ReplicaPoller(), clock, random));
         exchangeFrames();
         return client;
     }

@@ -10,6 +10,7 @@ import com.rakestone.config.InvalidInputException;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.sbe.EventType;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -52,10 +53,12 @@ abstract class RequestCommand extends StrategyCommand {
 
     @Override
     final int runClient() {
+        long minAllocatedId = requestId == null ? findNextIdOfOtherGroups() : 1;
         try (GatewayClient client =
                 GatewayClient.connect(buildOptions(selectRoutes()).manual(true).build(), listener)) {
             awaitReady(client);
-            long clientOrderId = requestId == null ? client.allocateClientOrderId() : requestId;
+            long clientOrderId =
+                    requestId == null ? Math.max(minAllocatedId, client.allocateClientOrderId()) : requestId;
             List<Event> answers = awaitAnswers(client, clientOrderId, sendRequest(client, clientOrderId));
             if (answers.stream().anyMatch(answer -> answer.type != EventType.ACKED)) {
                 return ExitCodes.REFUSED;
@@ -65,7 +68,7 @@ abstract class RequestCommand extends StrategyCommand {
         }
     }
 
-    /** Returns only the venue's group if it is known, so that the other groups need not be up. */
+    /** Returns only the venue's group if it is known, so that the other groups' logons are not superseded. */
     final List<GroupRoute> selectRoutes() {
         List<GroupRoute> routes = buildRoutes().stream()
                 .filter(route -> getVenue().map(route.venueIds()::containsKey).orElse(true))
@@ -77,12 +80,32 @@ abstract class RequestCommand extends StrategyCommand {
         return routes;
     }
 
+    /** Returns an ID above those that the strategy has used in the groups that do not receive the request. */
+    private long findNextIdOfOtherGroups() {
+        List<GroupRoute> otherRoutes = new ArrayList<>(buildRoutes());
+        otherRoutes.removeAll(selectRoutes());
+        if (otherRoutes.isEmpty()) {
+            return 1;
+        }
+        try (GatewayClient observer =
+                GatewayClient.connect(buildOptions(otherRoutes).observer(true).build(), (groupId, event) -> {})) {
+            awaitCondition(
+                    observer,
+                    observer::isReady,
+                    "nothing was sent, because the used IDs of another group are unknown; choose an ID with --id");
+            return observer.allocateClientOrderId();
+        }
+    }
+
     private List<Event> awaitAnswers(GatewayClient client, long clientOrderId, int answerCount) {
         String message = "the outcome is unknown; retry with --id " + clientOrderId;
         try {
             awaitCondition(client, () -> listener.getAnswers(clientOrderId).size() >= answerCount, message);
         } catch (ClientTerminatedException termination) {
             throw new AdminException(Outcome.UNKNOWN, message + " (" + termination.getMessage() + ")");
+        } catch (AdminException timeoutFailure) {
+            client.close(Duration.ZERO);
+            throw timeoutFailure;
         }
         return listener.getAnswers(clientOrderId);
     }
