@@ -58,7 +58,7 @@ final class EventJoin {
                     Check.LIFECYCLE, row, "targets " + request.origClientOrderId + ", which is not an acked order");
         } else if (request.action != Action.CANCEL) {
             Admission ack = Admission.ofAck(request, row);
-            OrderLimitCheck.checkAck(context, request, order, ack);
+            OrderLimitCheck.checkAck(context, request, order, ack, exposure.isReducing(request, order));
             exposure.recordAdmission(request, order, ack, row.event.journalIndex);
         }
     }

@@ -25,6 +25,11 @@ final class ExposureRecorder {
         return workingOrders.containsKey(order.getOrderId());
     }
 
+    boolean isReducing(Request request, Order order) {
+        WorkingOrder working = workingOrders.get(order.getOrderId());
+        return working != null && working.isReducedBy(request);
+    }
+
     void recordAdmission(Request request, Order order, Admission admission, long orderingKey) {
         ExposureChange change = new ExposureChange();
         change.admission = admission;

@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 final class OrderLimitCheck {
     private OrderLimitCheck() {}
 
-    static void checkAck(StrategyContext context, Request request, Order order, Admission ack) {
-        String problem = findProblem(context.run(), request, order, ack);
+    static void checkAck(StrategyContext context, Request request, Order order, Admission ack, boolean isReducing) {
+        String problem = findProblem(context.run(), request, order, ack, isReducing);
         if (problem != null) {
             context.addViolation(
                     Check.ORDER_LIMIT,
@@ -19,13 +19,17 @@ final class OrderLimitCheck {
         }
     }
 
-    private static @Nullable String findProblem(RunContext run, Request request, Order order, Admission ack) {
+    private static @Nullable String findProblem(
+            RunContext run, Request request, Order order, Admission ack, boolean isReducing) {
         SymbolRules symbol = run.findSymbol(order.symbol);
         if (symbol == null) {
             return "the symbol is unknown";
         }
         if (!symbol.isValidOrder(request.quantity, request.price)) {
             return "it is not valid for " + symbol;
+        }
+        if (isReducing) {
+            return null;
         }
         LimitSchedule limits = run.getLimits(order.account);
         long maxQuantity = limits.getLimit(ack, version -> version.limits().maxOrderQuantity());

@@ -18,6 +18,12 @@ final class WorkingOrder {
         return isEnded;
     }
 
+    /** Returns whether {@code replace} only lowers the quantity of the newest version. */
+    boolean isReducedBy(Request replace) {
+        Request newest = pendingReplaces.isEmpty() ? liveVersion : pendingReplaces.get(pendingReplaces.size() - 1);
+        return replace.price == newest.price && replace.quantity < newest.quantity;
+    }
+
     void addReplace(Request replace) {
         pendingReplaces.add(replace);
     }

@@ -6,10 +6,13 @@ import static com.rakestone.checker.HistoryRecorder.createLimits;
 import static com.rakestone.checker.HistoryRecorder.toPrice;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rakestone.checker.history.LimitChange;
 import com.rakestone.checker.history.TraceRow;
 import com.rakestone.checker.result.Check;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.Prices;
+import com.rakestone.protocol.reference.AccountLimits;
+import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.Side;
@@ -52,6 +55,20 @@ class AdmissionLimitTest {
                 .singleElement()
                 .asString()
                 .contains("ORDER_LIMIT", evidence);
+    }
+
+    @Test
+    void cutOfTheOrderLimitsDoesNotBindAReplaceThatOnlyLowersTheQuantity() {
+        TraceRow order = history.completeRequest(history.sendNew(1));
+        LimitTable cut = new LimitTable(
+                List.of(new AccountLimits(HistoryRecorder.ACCOUNT, UNLIMITED, UNLIMITED, UNLIMITED, UNLIMITED, 1, 1)),
+                List.of());
+        history.metadata.limitChanges(List.of(new LimitChange(history.timeNs - 1, history.timeNs, 0, cut)));
+        history.completeRequest(history.sendReplace(2, order, 50, order.price));
+        assertThat(history.checkHistory().violations()).isEmpty();
+
+        history.completeRequest(history.sendReplace(3, order, 60, order.price));
+        assertThat(history.getFailedChecks()).containsExactly(Check.ORDER_LIMIT);
     }
 
     /** Fixed windows and token buckets both admit this pattern. */

@@ -86,7 +86,7 @@ final class NaiveRiskModel {
         if (checkTarget(order) != Reason.NONE) {
             return checkTarget(order);
         }
-        return order.versions.size() > 8 ? Reason.TOO_MANY_REPLACES : addVersion(order, version, timeNs);
+        return addVersion(order, version, timeNs);
     }
 
     void finishExhaustedOrders() {
@@ -112,12 +112,15 @@ final class NaiveRiskModel {
 
     /** Adds the version tentatively, and removes it again if a total rose above its limit. */
     private Reason addVersion(ModelOrder order, TestOrder version, long timeNs) {
+        TestOrder newest = order.versions.isEmpty() ? version : order.versions.get(order.versions.size() - 1);
+        boolean isReducing = version.price() == newest.price() && version.quantity() < newest.quantity();
         if (version.quantity() <= order.filledQuantity
                 || Math.abs(version.price() - referencePrice) > referencePrice / 2) {
             return Reason.INVALID_ORDER;
         }
-        if (version.quantity() > limits.get(LimitType.MAX_ORDER_QUANTITY)
-                || version.quantity() * version.price() > limits.get(LimitType.MAX_ORDER_NOTIONAL)) {
+        if (!isReducing
+                && (version.quantity() > limits.get(LimitType.MAX_ORDER_QUANTITY)
+                        || version.quantity() * version.price() > limits.get(LimitType.MAX_ORDER_NOTIONAL))) {
             return Reason.ORDER_LIMIT;
         }
         long maxUsage = Math.max(getPositionUsage(version.symbol(), version.side()), getPositionLimit(version.side()));

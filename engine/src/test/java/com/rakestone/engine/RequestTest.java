@@ -91,9 +91,9 @@ class RequestTest {
     @Test
     void pendingReplacesAreBounded() {
         fixture.openOrder(buy(1, 10, 20));
-        LongStream.rangeClosed(2, 9).forEach(id -> assertAcked(fixture.replaceOrder(buy(id, 10, 20), id - 1)));
-        assertDenied(fixture.replaceOrder(buy(10, 10, 20), 9), Reason.TOO_MANY_REPLACES, 8, 8, 1);
-        assertAcked(fixture.cancelOrder(11, 10));
+        LongStream.rangeClosed(2, 16_385).forEach(id -> assertAcked(fixture.replaceOrder(buy(id, 10, 20), id - 1)));
+        assertDenied(fixture.replaceOrder(buy(16_386, 10, 20), 9), Reason.TOO_MANY_REPLACES, 16_384, 16_384, 1);
+        assertAcked(fixture.cancelOrder(16_387, 16_386));
     }
 
     @Test

@@ -6,9 +6,11 @@ import com.rakestone.engine.risk.Exposure;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.RequestTable;
+import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 import java.util.function.ObjIntConsumer;
@@ -38,6 +40,7 @@ public final class OrderLifecycle {
     public void queueRequest(int order, int kind, long argument) {
         requests.enqueueRequest(orders.getInt(order, OrderTable.SESSION_ID), kind, order, argument);
         orders.add(order, OrderTable.UNANSWERED_COUNT, 1);
+        countRequest(order, kind, 1);
     }
 
     /** The order must be cancelable. {@code clientOrderId} is 0 for a cancel that the gateway makes itself. */
@@ -97,8 +100,9 @@ public final class OrderLifecycle {
     /** Removes a request that was answered or will never be sent. A replace stops counting toward the reservation. */
     public void retireRequest(int request) {
         int order = requests.getInt(request, RequestTable.ORDER);
-        if (requests.getInt(request, RequestTable.KIND) == RequestTable.REPLACE) {
-            state.aliases.settleAlias(requests.getInt(request, RequestTable.ARGUMENT));
+        int kind = requests.getInt(request, RequestTable.KIND);
+        if (kind == RequestTable.REPLACE) {
+            state.replaceChains.settleAlias(requests.getInt(request, RequestTable.ARGUMENT));
             if (orders.isSet(order, OrderTable.IS_OPEN)) {
                 refreshOrder(order);
             }
@@ -106,13 +110,38 @@ public final class OrderLifecycle {
         requests.removeRequest(request);
         if (order != NO_ROW) {
             orders.add(order, OrderTable.UNANSWERED_COUNT, -1);
+            countRequest(order, kind, -1);
             deleteIfUnreferenced(order);
+        }
+    }
+
+    /** Gives the orders and requests of version 1 the counts and links of version 2, which must be active. */
+    public void migrateOrders() {
+        orders.forEachRow(state.replaceChains::migrateChain);
+        for (int request = 0; request < requests.getRowLimit(); request++) {
+            if (requests.isSet(request, RequestTable.ORDER)) {
+                countRequest(
+                        requests.getInt(request, RequestTable.ORDER), requests.getInt(request, RequestTable.KIND), 1);
+            }
+        }
+    }
+
+    private void countRequest(int order, int kind, int increment) {
+        if (!state.group.isVersionActive(Versions.V2)) {
+            return;
+        }
+        if (kind == RequestTable.CANCEL) {
+            state.sessions.add(
+                    orders.getInt(order, OrderTable.SESSION_ID), SessionTable.UNANSWERED_CANCEL_COUNT, increment);
+        } else {
+            state.strategies.add(
+                    orders.getInt(order, OrderTable.STRATEGY_ID), StrategyTable.UNANSWERED_ADMISSION_COUNT, increment);
         }
     }
 
     private void deleteIfUnreferenced(int order) {
         if (!orders.isSet(order, OrderTable.IS_OPEN) && !orders.isSet(order, OrderTable.UNANSWERED_COUNT)) {
-            state.aliases.deleteAliases(order);
+            state.replaceChains.deleteChain(order);
             orders.deleteRow(order);
         }
     }

@@ -16,4 +16,7 @@ public final class Candidate {
     public boolean isSell;
     public long quantity;
     public long price;
+
+    /** A replace that only lowers the quantity of its order's newest version. */
+    public boolean isReducing;
 }

@@ -5,14 +5,13 @@ import static com.rakestone.engine.state.AccountTable.FILLED_NOTIONAL;
 import static com.rakestone.engine.state.AccountTable.WORKING_NOTIONAL;
 import static com.rakestone.engine.state.OrderTable.RESERVED_QUANTITY;
 import static com.rakestone.engine.state.OrderTable.VALUATION_PRICE;
-import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.api.LimitType;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.Alarms;
-import com.rakestone.engine.state.AliasTable;
 import com.rakestone.engine.state.Limits;
 import com.rakestone.engine.state.OrderTable;
+import com.rakestone.engine.state.PendingAliases;
 import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.State;
 import java.util.stream.IntStream;
@@ -22,7 +21,7 @@ public final class Exposure {
     private final AccountTable accounts;
     private final PositionTable positions;
     private final OrderTable orders;
-    private final AliasTable aliases;
+    private final PendingAliases pendingAliases;
     private final Limits limits;
     private final Alarms alarms;
 
@@ -30,7 +29,7 @@ public final class Exposure {
         accounts = state.accounts;
         positions = state.positions;
         orders = state.orders;
-        aliases = state.aliases;
+        pendingAliases = state.replaceChains.pending;
         limits = state.limits;
         this.alarms = alarms;
     }
@@ -51,11 +50,9 @@ public final class Exposure {
     public void updateReservation(int order) {
         long quantity = orders.get(order, OrderTable.QUANTITY);
         long price = orders.get(order, OrderTable.PRICE);
-        for (int alias = orders.getInt(order, OrderTable.PENDING_ALIASES);
-                alias != NO_ROW;
-                alias = aliases.getInt(alias, AliasTable.NEXT_ALIAS)) {
-            quantity = Math.max(quantity, aliases.get(alias, AliasTable.QUANTITY));
-            price = Math.max(price, aliases.get(alias, AliasTable.PRICE));
+        if (orders.isSet(order, OrderTable.PENDING_REPLACE_COUNT)) {
+            quantity = Math.max(quantity, pendingAliases.getMaxQuantity(order));
+            price = Math.max(price, pendingAliases.getMaxPrice(order));
         }
         long remainingQuantity = Math.max(0, quantity - orders.get(order, OrderTable.FILLED_QUANTITY));
         setReservation(

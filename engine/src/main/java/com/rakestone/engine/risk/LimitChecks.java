@@ -3,6 +3,7 @@ package com.rakestone.engine.risk;
 import static com.rakestone.engine.risk.Amounts.multiplySaturated;
 
 import com.rakestone.engine.api.LimitType;
+import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.Limits;
 import com.rakestone.engine.state.OrderTable;
@@ -32,6 +33,9 @@ public final class LimitChecks {
     }
 
     public boolean checkCandidate(Candidate candidate) {
+        if (candidate.isReducing) {
+            return checkReduction(candidate);
+        }
         int accountId = candidate.accountId;
         long oldQuantity = orders.get(candidate.order, OrderTable.RESERVED_QUANTITY);
         long oldPrice = orders.get(candidate.order, OrderTable.VALUATION_PRICE);
@@ -54,6 +58,16 @@ public final class LimitChecks {
         return candidate.isSell
                 ? state.symbols.get(candidate.symbolId, SymbolTable.SELL_VALUATION_PRICE)
                 : candidate.price;
+    }
+
+    /** A reduction adds only to the order rate, and needs no limit to be set. */
+    private boolean checkReduction(Candidate candidate) {
+        if (limits.getAccountLimit(candidate.accountId, LimitType.MAX_ORDERS_PER_SECOND) == LimitValues.UNSET) {
+            return true;
+        }
+        return state.accounts.isSet(candidate.accountId, AccountTable.IS_SHARED)
+                ? sharedChecks.checkCandidate(candidate, 0, 0, outcome)
+                : checkOrderRate(candidate.accountId);
     }
 
     private boolean checkOrderSize(Candidate candidate) {

@@ -37,6 +37,12 @@ public final class HeapEstimate {
         return Math.toIntExact(capacities.maxOpenOrders() + limitedCount);
     }
 
+    /** The table of a capacity below {@link ReplaceChains#MIN_EVICTABLE_COUNT} may grow beyond this, by under 2 MiB. */
+    static int countAliasRows(Capacities capacities) {
+        return capacities.maxReplaceAliases()
+                + Math.min(capacities.maxReplaceAliases(), ReplaceChains.MIN_EVICTABLE_COUNT);
+    }
+
     /** Returns the rows of the largest file of limits or positions. */
     static int countFileRows(Capacities capacities) {
         return Math.min(StagingTable.MAX_ROW_COUNT, capacities.maxPositions());
@@ -45,7 +51,7 @@ public final class HeapEstimate {
     private static long[] computeTableSizes(Capacities capacities, int sessionCount) {
         return new long[] {
             capacities.maxOpenOrders() * (SAMPLE.orders.getBytesPerRow() + OrderScopeIndex.BYTES_PER_ORDER),
-            capacities.maxReplaceAliases() * SAMPLE.aliases.getBytesPerRow(),
+            countAliasRows(capacities) * SAMPLE.aliases.getBytesPerRow(),
             capacities.maxAccounts() * (SAMPLE.accounts.getBytesPerRow() + BYTES_PER_NAME),
             capacities.maxSymbols() * (SAMPLE.symbols.getBytesPerRow() + BYTES_PER_NAME),
             capacities.maxStrategies()

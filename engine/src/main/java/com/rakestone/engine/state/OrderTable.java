@@ -11,8 +11,6 @@ import com.rakestone.protocol.sbe.TimeInForce;
 public final class OrderTable extends KeyedTable {
     private static final RowLayout LAYOUT = createKeyedLayout();
 
-    public static final int MAX_PENDING_REPLACES = 8;
-
     public static final Column STRATEGY_ID = OWNER;
     public static final Column ORDER_ID = KEY;
     public static final Column SESSION_ID = LAYOUT.addBits("session_id", Short.SIZE);
@@ -27,10 +25,10 @@ public final class OrderTable extends KeyedTable {
     /** The code of the {@link Reason} for the pending cancel; 0 if no cancel is pending. */
     public static final Column CANCEL_REASON = LAYOUT.addBits("cancel_reason", Byte.SIZE);
 
-    public static final Column PENDING_REPLACE_COUNT = LAYOUT.addBits("pending_replace_count", 4);
+    public static final Column PENDING_REPLACE_COUNT = LAYOUT.addBits("pending_replace_count", Short.SIZE);
 
     /** Rows of the {@link RequestTable}: at most the new order, the pending replaces and one cancel. */
-    public static final Column UNANSWERED_COUNT = LAYOUT.addBits("unanswered_count", 4);
+    public static final Column UNANSWERED_COUNT = LAYOUT.addBits("unanswered_count", Short.SIZE);
 
     /** With QUANTITY and PRICE: the new order, or the last replace that the venue confirmed. */
     public static final Column CURRENT_ID = LAYOUT.addLong("current_id");
@@ -48,10 +46,11 @@ public final class OrderTable extends KeyedTable {
     public static final Column POSITION = LAYOUT.addRowNumber("position");
     public static final Column ACCOUNT_ID = LAYOUT.addRowNumber("account_id");
 
-    /** The heads of the order's two lists in the {@link AliasTable}, newest first. */
+    /** The heads of the order's three lists in the {@link AliasTable}; see {@link ReplaceChains}. */
     public static final Column PENDING_ALIASES = LAYOUT.addRowNumber("pending_aliases");
 
     public static final Column SETTLED_ALIASES = LAYOUT.addRowNumber("settled_aliases");
+    static final Column OLDER_PENDING_ALIASES = LAYOUT.addRowNumber("older_pending_aliases");
 
     OrderTable(int initialCapacity) {
         super(LAYOUT, initialCapacity);

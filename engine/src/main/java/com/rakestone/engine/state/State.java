@@ -33,6 +33,7 @@ public final class State {
     public final PositionTable positions;
     public final OrderTable orders;
     public final AliasTable aliases;
+    public final ReplaceChains replaceChains;
     public final RequestTable requests;
     public final RateWindowTable rateWindow;
     public final Limits limits;
@@ -47,7 +48,8 @@ public final class State {
         symbols = new SymbolTable(preallocation.maxSymbols());
         positions = new PositionTable(preallocation.maxPositions(), accounts);
         orders = new OrderTable(preallocation.maxOpenOrders());
-        aliases = new AliasTable(preallocation.maxReplaceAliases(), orders);
+        aliases = new AliasTable(HeapEstimate.countAliasRows(preallocation));
+        replaceChains = new ReplaceChains(aliases, orders, strategies, group);
         requests = new RequestTable(HeapEstimate.countRequestRows(preallocation, PREALLOCATED_SESSION_COUNT), sessions);
         rateWindow = new RateWindowTable(preallocation.maxOrdersPerSecond(), group, accounts);
         limits = new Limits(this, HeapEstimate.countFileRows(preallocation));

@@ -20,7 +20,7 @@ public final class StrategyTable extends TopologyTable {
 
     public static final Column CANCELS_ON_DISCONNECT = LAYOUT.addFlag("cancels_on_disconnect");
 
-    /** A replace of the day was denied with REPLACE_CAPACITY, so its ID is in the event history only. */
+    /** In version 1: a replace of the day was denied with REPLACE_CAPACITY, so only the event history has its ID. */
     public static final Column HAS_UNINDEXED_ALIAS = LAYOUT.addFlag("has_unindexed_alias");
 
     public static final Column GRACE_PERIOD_MS = LAYOUT.addBits("grace_period_ms", Integer.SIZE);
@@ -86,6 +86,7 @@ public final class StrategyTable extends TopologyTable {
 
     public void resetDailyState(int strategyId) {
         set(strategyId, LAST_SEQUENCE, 0);
+        set(strategyId, ADDED_POSITION_COUNT, 0);
         set(strategyId, HIGHEST_CLIENT_ORDER_ID, 0);
         setFlag(strategyId, HAS_UNINDEXED_ALIAS, false);
     }

@@ -9,6 +9,7 @@ import com.rakestone.engine.risk.Candidate;
 import com.rakestone.engine.risk.Exposure;
 import com.rakestone.engine.risk.LimitChecks;
 import com.rakestone.engine.risk.Outcome;
+import com.rakestone.engine.state.AliasTable;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.OrderTable;
@@ -16,6 +17,7 @@ import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.RequestTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
+import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
@@ -62,13 +64,24 @@ final class OrderAdmission {
         candidate.isSell = orders.isSet(order, OrderTable.IS_SELL);
         candidate.quantity = entry.quantity;
         candidate.price = entry.price;
+        candidate.isReducing = isReducing(entry, order);
         if (!admitCandidate()) {
             return false;
         }
-        int alias = state.aliases.addPendingAlias(order, entry.clientOrderId, candidate.quantity, candidate.price);
+        int alias =
+                state.replaceChains.addPendingAlias(order, entry.clientOrderId, candidate.quantity, candidate.price);
         exposure.updateReservation(order);
         lifecycle.queueRequest(order, RequestTable.REPLACE, alias);
         return true;
+    }
+
+    private boolean isReducing(RequestEntry replace, int order) {
+        int alias = state.replaceChains.pending.findNewestAlias(order);
+        long quantity = alias == NO_ROW
+                ? orders.get(order, OrderTable.QUANTITY)
+                : state.aliases.get(alias, AliasTable.QUANTITY);
+        long price = alias == NO_ROW ? orders.get(order, OrderTable.PRICE) : state.aliases.get(alias, AliasTable.PRICE);
+        return replace.price == price && replace.quantity < quantity && state.group.isVersionActive(Versions.V2);
     }
 
     private boolean resolveNewOrder(RequestEntry entry) {
@@ -80,6 +93,7 @@ final class OrderAdmission {
             return outcome.deny(Reason.INVALID_ORDER);
         }
         candidate.order = NO_ROW;
+        candidate.isReducing = false;
         candidate.strategyId = entry.strategyId;
         candidate.accountId = entry.accountId;
         candidate.symbolId = entry.symbolId;
@@ -105,9 +119,7 @@ final class OrderAdmission {
     }
 
     private int insertOrder(RequestEntry entry) {
-        int position = candidate.position != NO_ROW
-                ? candidate.position
-                : state.positions.findOrAddPosition(candidate.accountId, candidate.symbolId);
+        int position = candidate.position != NO_ROW ? candidate.position : addPosition();
         int order = orders.insertRow(candidate.strategyId, entry.clientOrderId);
         orders.editRow(order)
                 .set(OrderTable.CURRENT_ID, entry.clientOrderId)
@@ -123,5 +135,12 @@ final class OrderAdmission {
         state.strategies.add(candidate.strategyId, StrategyTable.OPEN_ORDER_COUNT, 1);
         state.group.add(GroupTable.OPEN_ORDER_COUNT, 1);
         return order;
+    }
+
+    private int addPosition() {
+        if (state.group.isVersionActive(Versions.V2)) {
+            state.strategies.add(candidate.strategyId, StrategyTable.ADDED_POSITION_COUNT, 1);
+        }
+        return state.positions.findOrAddPosition(candidate.accountId, candidate.symbolId);
     }
 }

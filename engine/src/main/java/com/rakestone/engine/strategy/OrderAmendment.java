@@ -4,18 +4,24 @@ import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.order.Components;
 import com.rakestone.engine.order.OrderLifecycle;
+import com.rakestone.engine.risk.CapacityShares;
 import com.rakestone.engine.risk.Outcome;
-import com.rakestone.engine.state.AliasTable;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventHistory;
+import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.Reason;
 
 /** Cancels and replaces, which name their order by any ID in its chain. */
 final class OrderAmendment {
+    private static final int VERSION_1_MAX_PENDING_REPLACES = 8;
+
+    /** Bounds the one step in which a queue of pending replaces is reversed. */
+    private static final int MAX_PENDING_REPLACES = 16_384;
+
     private final State state;
     private final OrderTable orders;
     private final OrderLifecycle lifecycle;
@@ -42,14 +48,16 @@ final class OrderAmendment {
 
     void replaceOrder(RequestEntry entry) {
         int order = findOrder(entry.strategyId, entry.origClientOrderId);
-        if (!checkOpen(order) || !checkAliasCapacity(order)) {
+        if (!checkOpen(order) || (isVersion1() && !checkVersion1AliasCapacity(order))) {
             return;
         }
-        boolean isAdmitted =
-                checkNoCancelPending(order) && checkChainLength(order) && admission.admitReplace(entry, order);
+        boolean isAdmitted = checkNoCancelPending(order)
+                && checkChainLength(order)
+                && checkAliasCapacity(entry.strategyId)
+                && admission.admitReplace(entry, order);
         if (!isAdmitted && !outcome.isDeferred()) {
             // The strategy may already have sent a request that targets this ID.
-            state.aliases.addSettledAlias(order, entry.clientOrderId);
+            state.replaceChains.addDeniedAlias(order, entry.clientOrderId);
         }
     }
 
@@ -69,13 +77,25 @@ final class OrderAmendment {
     private boolean checkChainLength(int order) {
         return outcome.checkLimit(
                 Reason.TOO_MANY_REPLACES,
-                OrderTable.MAX_PENDING_REPLACES,
+                isVersion1() ? VERSION_1_MAX_PENDING_REPLACES : MAX_PENDING_REPLACES,
                 orders.get(order, OrderTable.PENDING_REPLACE_COUNT),
                 1);
     }
 
+    private boolean checkAliasCapacity(int strategyId) {
+        long limit = CapacityShares.computeLimit(
+                state.group,
+                state.group.get(GroupTable.MAX_REPLACE_ALIASES),
+                state.replaceChains.getPinnedCount(strategyId));
+        return outcome.checkLimit(Reason.REPLACE_CAPACITY, limit, state.replaceChains.getPinnedCount(), 1);
+    }
+
+    private boolean isVersion1() {
+        return !state.group.isVersionActive(Versions.V2);
+    }
+
     /** A denial records the order ID as its requested amount, so that the denied ID remains a valid target. */
-    private boolean checkAliasCapacity(int order) {
+    private boolean checkVersion1AliasCapacity(int order) {
         long capacity = state.group.get(GroupTable.MAX_REPLACE_ALIASES);
         if (state.aliases.size() < capacity) {
             return true;
@@ -88,9 +108,9 @@ final class OrderAmendment {
     private int findOrder(int strategyId, long targetId) {
         int order = orders.findRow(strategyId, targetId);
         if (order == NO_ROW) {
-            order = state.aliases.getInt(state.aliases.findRow(strategyId, targetId), AliasTable.ORDER);
+            order = state.replaceChains.resolveAlias(strategyId, targetId);
         }
-        return order == NO_ROW && isUnindexedAlias(strategyId, targetId)
+        return order == NO_ROW && isVersion1() && isUnindexedAlias(strategyId, targetId)
                 ? orders.findRow(strategyId, targetOutcome.requestedAmount)
                 : order;
     }

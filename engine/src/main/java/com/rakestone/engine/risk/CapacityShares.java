@@ -1,0 +1,21 @@
+package com.rakestone.engine.risk;
+
+import com.rakestone.engine.state.GroupTable;
+import com.rakestone.protocol.Versions;
+
+/**
+ * Keeps one strategy from taking all of a capacity. It must leave as much free as it holds, up to an eighth of the
+ * capacity. So anyone can use seven eighths, and the rest goes to the strategies that hold least.
+ */
+public final class CapacityShares {
+    private static final int RESERVE_DIVISOR = 8;
+
+    private CapacityShares() {}
+
+    /** Returns the total usage at which a strategy that holds {@code ownUsage} of {@code capacity} is denied. */
+    public static long computeLimit(GroupTable group, long capacity, long ownUsage) {
+        return group.isVersionActive(Versions.V2)
+                ? capacity - Math.min(ownUsage, capacity / RESERVE_DIVISOR)
+                : capacity;
+    }
+}

@@ -1,0 +1,146 @@
+package com.rakestone.engine.state;
+
+import static com.rakestone.engine.state.AliasTable.NEXT_ALIAS;
+import static com.rakestone.engine.state.AliasTable.PRICE;
+import static com.rakestone.engine.state.AliasTable.QUANTITY;
+import static com.rakestone.engine.state.OrderTable.OLDER_PENDING_ALIASES;
+import static com.rakestone.engine.state.OrderTable.PENDING_ALIASES;
+import static com.rakestone.engine.state.OrderTable.PENDING_REPLACE_COUNT;
+import static com.rakestone.engine.table.SlotTable.NO_ROW;
+
+import com.rakestone.engine.table.Column;
+import org.agrona.collections.IntArrayList;
+
+/**
+ * Each order's FIFO queue of unanswered replaces, with its highest quantity and price in amortized constant time. The
+ * queue is two stacks: new aliases are pushed on one, which is reversed into the other when that is empty. In a long
+ * queue, each alias also refers to the maxima of itself and the aliases below it. A short queue is only scanned.
+ */
+public final class PendingAliases {
+    private static final int MAX_SCANNED_COUNT = 8;
+
+    /** {@code NO_ROW} in an alias that was pushed while its queue was short. */
+    private static final Column MAX_QUANTITY_ALIAS = AliasTable.FIRST_LINK;
+
+    private static final Column MAX_PRICE_ALIAS = AliasTable.SECOND_LINK;
+
+    private final AliasTable aliases;
+    private final OrderTable orders;
+    private final IntArrayList visitedAliases = new IntArrayList();
+
+    PendingAliases(AliasTable aliases, OrderTable orders) {
+        this.aliases = aliases;
+        this.orders = orders;
+    }
+
+    public void addAlias(int alias, long quantity, long price) {
+        int order = aliases.getInt(alias, AliasTable.ORDER);
+        aliases.editRow(alias).set(QUANTITY, quantity).set(PRICE, price);
+        orders.add(order, PENDING_REPLACE_COUNT, 1);
+        pushAlias(order, PENDING_ALIASES, alias);
+    }
+
+    /** Takes linear time unless {@code alias} is the oldest of its order. */
+    public void removeAlias(int alias) {
+        int order = aliases.getInt(alias, AliasTable.ORDER);
+        if (isQueueLong(order) && !orders.isSet(order, OLDER_PENDING_ALIASES)) {
+            reverseStack(order);
+        }
+        if (!tryUnlinkAlias(order, OLDER_PENDING_ALIASES, alias)) {
+            tryUnlinkAlias(order, PENDING_ALIASES, alias);
+        }
+        orders.add(order, PENDING_REPLACE_COUNT, -1);
+    }
+
+    /** Returns 0 if no replace is pending. */
+    public long getMaxQuantity(int order) {
+        return getMaxValue(order, QUANTITY, MAX_QUANTITY_ALIAS);
+    }
+
+    /** Returns 0 if no replace is pending. */
+    public long getMaxPrice(int order) {
+        return getMaxValue(order, PRICE, MAX_PRICE_ALIAS);
+    }
+
+    /** Returns {@code NO_ROW} if no replace is pending. */
+    public int findNewestAlias(int order) {
+        int newest = orders.getInt(order, PENDING_ALIASES);
+        if (newest == NO_ROW) {
+            // Older aliases remain only if the newest one was answered out of order.
+            newest = orders.getInt(order, OLDER_PENDING_ALIASES);
+            while (aliases.isSet(newest, NEXT_ALIAS)) {
+                newest = aliases.getInt(newest, NEXT_ALIAS);
+            }
+        }
+        return newest;
+    }
+
+    private boolean isQueueLong(int order) {
+        return orders.get(order, PENDING_REPLACE_COUNT) > MAX_SCANNED_COUNT;
+    }
+
+    private long getMaxValue(int order, Column value, Column maxAlias) {
+        return Math.max(
+                aliases.get(findMaxAlias(orders.getInt(order, PENDING_ALIASES), value, maxAlias), value),
+                aliases.get(findMaxAlias(orders.getInt(order, OLDER_PENDING_ALIASES), value, maxAlias), value));
+    }
+
+    private int findMaxAlias(int top, Column value, Column maxAlias) {
+        int result = NO_ROW;
+        for (int alias = top; alias != NO_ROW; alias = aliases.getInt(alias, NEXT_ALIAS)) {
+            if (aliases.isSet(alias, maxAlias)) {
+                return selectLarger(result, aliases.getInt(alias, maxAlias), value);
+            }
+            result = selectLarger(result, alias, value);
+        }
+        return result;
+    }
+
+    private int selectLarger(int left, int right, Column value) {
+        return aliases.get(left, value) >= aliases.get(right, value) ? left : right;
+    }
+
+    private void pushAlias(int order, Column stack, int alias) {
+        int top = orders.getInt(order, stack);
+        int maxQuantityAlias = NO_ROW;
+        int maxPriceAlias = NO_ROW;
+        if (isQueueLong(order)) {
+            maxQuantityAlias = selectLarger(alias, findMaxAlias(top, QUANTITY, MAX_QUANTITY_ALIAS), QUANTITY);
+            maxPriceAlias = selectLarger(alias, findMaxAlias(top, PRICE, MAX_PRICE_ALIAS), PRICE);
+        }
+        aliases.editRow(alias)
+                .set(NEXT_ALIAS, top)
+                .set(MAX_QUANTITY_ALIAS, maxQuantityAlias)
+                .set(MAX_PRICE_ALIAS, maxPriceAlias);
+        orders.set(order, stack, alias);
+    }
+
+    /** The newest alias stays where {@link #findNewestAlias} looks first. */
+    private void reverseStack(int order) {
+        int newest = orders.getInt(order, PENDING_ALIASES);
+        int alias = aliases.getInt(newest, NEXT_ALIAS);
+        while (alias != NO_ROW) {
+            int next = aliases.getInt(alias, NEXT_ALIAS);
+            pushAlias(order, OLDER_PENDING_ALIASES, alias);
+            alias = next;
+        }
+        orders.set(order, PENDING_ALIASES, NO_ROW);
+        pushAlias(order, PENDING_ALIASES, newest);
+    }
+
+    /** The aliases above {@code alias} are pushed again, because their maxima may refer to it. */
+    private boolean tryUnlinkAlias(int order, Column stack, int alias) {
+        visitedAliases.clear();
+        for (int above = orders.getInt(order, stack); above != alias; above = aliases.getInt(above, NEXT_ALIAS)) {
+            if (above == NO_ROW) {
+                return false;
+            }
+            visitedAliases.pushInt(above);
+        }
+        orders.set(order, stack, aliases.get(alias, NEXT_ALIAS));
+        while (!visitedAliases.isEmpty()) {
+            pushAlias(order, stack, visitedAliases.popInt());
+        }
+        return true;
+    }
+}

@@ -1,0 +1,211 @@
+package com.rakestone.engine.state;
+
+import static com.rakestone.engine.state.AliasTable.IS_EVICTABLE;
+import static com.rakestone.engine.state.AliasTable.NEXT_ALIAS;
+import static com.rakestone.engine.state.AliasTable.ORDER;
+import static com.rakestone.engine.state.AliasTable.PREVIOUS_ALIAS;
+import static com.rakestone.engine.state.GroupTable.ORPHANED_ALIASES;
+import static com.rakestone.engine.state.OrderTable.SETTLED_ALIASES;
+import static com.rakestone.engine.table.SlotTable.NO_ROW;
+
+import com.rakestone.protocol.Versions;
+import org.agrona.collections.IntArrayList;
+
+/**
+ * Adds and deletes the rows of the {@link AliasTable}. A pending alias and an order's current ID are pinned. Every
+ * other settled alias is evictable: when the table is full, the strategy that has the most loses its least recently
+ * used ones. See journal/replace-chains.md.
+ */
+public final class ReplaceChains {
+    /** The table keeps this many evictable aliases beyond its capacity, so that a denied ID is always a valid target. */
+    static final int MIN_EVICTABLE_COUNT = 16_384;
+
+    /** Amortizes the search for the largest holder. */
+    private static final int MAX_EVICTIONS_PER_SEARCH = 256;
+
+    private static final int MAX_DELETIONS_PER_ORDER = 16;
+    private static final int MAX_DELETIONS_PER_STEP = 2048;
+
+    public final PendingAliases pending;
+
+    private final AliasTable aliases;
+    private final OrderTable orders;
+    private final StrategyTable strategies;
+    private final GroupTable group;
+    private final EvictableAliases evictable;
+
+    ReplaceChains(AliasTable aliases, OrderTable orders, StrategyTable strategies, GroupTable group) {
+        this.aliases = aliases;
+        this.orders = orders;
+        this.strategies = strategies;
+        this.group = group;
+        pending = new PendingAliases(aliases, orders);
+        evictable = new EvictableAliases(aliases, strategies, group);
+    }
+
+    public long getPinnedCount() {
+        return aliases.size() - group.get(GroupTable.EVICTABLE_ALIAS_COUNT);
+    }
+
+    public long getPinnedCount(int strategyId) {
+        return strategies.get(strategyId, StrategyTable.ALIAS_COUNT)
+                - strategies.get(strategyId, StrategyTable.EVICTABLE_ALIAS_COUNT);
+    }
+
+    /** Returns the order that has a replace with this ID, or {@code NO_ROW}. The alias counts as used. */
+    public int resolveAlias(int strategyId, long clientOrderId) {
+        int alias = aliases.findRow(strategyId, clientOrderId);
+        if (!aliases.isSet(alias, IS_EVICTABLE)) {
+            return aliases.getInt(alias, ORDER);
+        }
+        evictable.removeAlias(alias);
+        evictable.appendAlias(alias);
+        return orders.findRow(strategyId, aliases.get(alias, AliasTable.ORDER_ID));
+    }
+
+    public int addPendingAlias(int order, long clientOrderId, long quantity, long price) {
+        int alias = insertAlias(order, clientOrderId);
+        pending.addAlias(alias, quantity, price);
+        return alias;
+    }
+
+    public void addDeniedAlias(int order, long clientOrderId) {
+        linkSettledAlias(order, insertAlias(order, clientOrderId));
+    }
+
+    /** The alias of a confirmed replace must already be its order's current ID. */
+    public void settleAlias(int alias) {
+        pending.removeAlias(alias);
+        linkSettledAlias(aliases.getInt(alias, ORDER), alias);
+    }
+
+    /** The order must have no pending alias, and its row must be deleted next. A long chain leaves orphans. */
+    public void deleteChain(int order) {
+        int alias = orders.getInt(order, SETTLED_ALIASES);
+        for (int count = 0; alias != NO_ROW; count++) {
+            if (count == MAX_DELETIONS_PER_ORDER && group.isVersionActive(Versions.V2)) {
+                pushOrphans(alias);
+                return;
+            }
+            int next = aliases.getInt(alias, NEXT_ALIAS);
+            deleteAlias(alias);
+            alias = next;
+        }
+    }
+
+    public boolean hasOrphans() {
+        return group.isSet(ORPHANED_ALIASES);
+    }
+
+    /** Takes one bounded step. */
+    public void deleteOrphans() {
+        for (int count = 0; count < MAX_DELETIONS_PER_STEP && hasOrphans(); count++) {
+            deleteOrphan();
+        }
+    }
+
+    /** Links and counts the aliases of a version 1 order. */
+    public void migrateChain(int order) {
+        IntArrayList chain = new IntArrayList();
+        for (int alias = orders.getInt(order, SETTLED_ALIASES);
+                alias != NO_ROW;
+                alias = aliases.getInt(alias, NEXT_ALIAS)) {
+            chain.pushInt(alias);
+        }
+        countAliases(
+                orders.getInt(order, OrderTable.STRATEGY_ID),
+                chain.size() + orders.getInt(order, OrderTable.PENDING_REPLACE_COUNT));
+        orders.set(order, SETTLED_ALIASES, NO_ROW);
+        while (!chain.isEmpty()) {
+            linkSettledAlias(order, chain.popInt());
+        }
+    }
+
+    private int insertAlias(int order, long clientOrderId) {
+        if (hasOrphans()) {
+            deleteOrphan();
+        } else if (aliases.size() >= group.get(GroupTable.MAX_REPLACE_ALIASES)
+                && group.get(GroupTable.EVICTABLE_ALIAS_COUNT) >= MIN_EVICTABLE_COUNT) {
+            evictAliases(evictable.findLargestHolder());
+        }
+        int strategyId = orders.getInt(order, OrderTable.STRATEGY_ID);
+        int alias = aliases.insertRow(strategyId, clientOrderId);
+        aliases.set(alias, ORDER, order);
+        countAliases(strategyId, 1);
+        return alias;
+    }
+
+    /** The current ID is first in the list, so that it is found when the next replace is confirmed. */
+    private void linkSettledAlias(int order, int alias) {
+        int first = orders.getInt(order, SETTLED_ALIASES);
+        if (!group.isVersionActive(Versions.V2)) {
+            aliases.set(alias, NEXT_ALIAS, first);
+            orders.set(order, SETTLED_ALIASES, alias);
+            return;
+        }
+        boolean isCurrent = aliases.get(alias, AliasTable.CLIENT_ORDER_ID) == orders.get(order, OrderTable.CURRENT_ID);
+        linkAliases(order, alias, isCurrent ? first : aliases.getInt(first, NEXT_ALIAS));
+        linkAliases(order, isCurrent ? NO_ROW : first, alias);
+        int unpinned = isCurrent ? first : alias;
+        if (unpinned != NO_ROW && !aliases.isSet(unpinned, IS_EVICTABLE)) {
+            aliases.editRow(unpinned)
+                    .setFlag(IS_EVICTABLE, true)
+                    .set(AliasTable.ORDER_ID, orders.get(order, OrderTable.ORDER_ID));
+            evictable.appendAlias(unpinned);
+        }
+    }
+
+    private void linkAliases(int order, int previous, int next) {
+        if (previous == NO_ROW) {
+            orders.set(order, SETTLED_ALIASES, next);
+        } else {
+            aliases.set(previous, NEXT_ALIAS, next);
+        }
+        if (next != NO_ROW) {
+            aliases.set(next, PREVIOUS_ALIAS, previous);
+        }
+    }
+
+    /** There must be no orphan, so that each alias is in the list of its order. */
+    private void evictAliases(int strategyId) {
+        long evictionCount = Math.min(
+                MAX_EVICTIONS_PER_SEARCH, (strategies.get(strategyId, StrategyTable.EVICTABLE_ALIAS_COUNT) + 1) / 2);
+        for (int count = 0; count < evictionCount; count++) {
+            int alias = strategies.getInt(strategyId, StrategyTable.OLDEST_EVICTABLE_ALIAS);
+            linkAliases(
+                    aliases.getInt(alias, ORDER),
+                    aliases.getInt(alias, PREVIOUS_ALIAS),
+                    aliases.getInt(alias, NEXT_ALIAS));
+            deleteAlias(alias);
+        }
+    }
+
+    /** The orphans are a stack of lists. PREVIOUS_ALIAS of a list's first alias is the list below it. */
+    private void pushOrphans(int firstAlias) {
+        aliases.set(firstAlias, PREVIOUS_ALIAS, group.get(ORPHANED_ALIASES));
+        group.set(ORPHANED_ALIASES, firstAlias);
+    }
+
+    private void deleteOrphan() {
+        int alias = group.getInt(ORPHANED_ALIASES);
+        group.set(ORPHANED_ALIASES, aliases.get(alias, PREVIOUS_ALIAS));
+        if (aliases.isSet(alias, NEXT_ALIAS)) {
+            pushOrphans(aliases.getInt(alias, NEXT_ALIAS));
+        }
+        deleteAlias(alias);
+    }
+
+    private void deleteAlias(int alias) {
+        if (aliases.isSet(alias, IS_EVICTABLE)) {
+            evictable.removeAlias(alias);
+        }
+        countAliases(aliases.getInt(alias, AliasTable.STRATEGY_ID), -1);
+        aliases.deleteRow(alias);
+    }
+
+    private void countAliases(int strategyId, int increment) {
+        if (group.isVersionActive(Versions.V2)) {
+            strategies.add(strategyId, StrategyTable.ALIAS_COUNT, increment);
+        }
+    }
+}
