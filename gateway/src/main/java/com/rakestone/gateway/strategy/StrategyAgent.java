@@ -51,6 +51,7 @@ public final class StrategyAgent implements Agent, AutoCloseable {
     @Override
     public int doWork() {
         channel.progress.recordProgress();
+        checkReferenceData();
         int workCount = adoptConnection();
         if (stage.updateServingEpoch()) {
             sessions.forEach(StrategySession::onEpochChanged);
@@ -96,6 +97,7 @@ public final class StrategyAgent implements Agent, AutoCloseable {
         }
         arrival.connection().attach(transport.poller());
         StrategySession session = new StrategySession(stage, arrival.principal(), arrival.connection());
+        session.checkAccess(referenceData);
         ownSessions.add(session);
         sessions.add(session);
         return 1;
@@ -149,7 +151,6 @@ public final class StrategyAgent implements Agent, AutoCloseable {
     }
 
     private void onTick() {
-        checkReferenceData();
         boolean hasResponsiveStrategy = false;
         boolean hasRecentFrame = false;
         for (int index = 0; index < sessions.size(); index++) {
@@ -167,7 +168,7 @@ public final class StrategyAgent implements Agent, AutoCloseable {
     private void checkReferenceData() {
         if (referenceData != stage.pipeline.referenceData) {
             referenceData = stage.pipeline.referenceData;
-            sessions.forEach(session -> session.checkObserverAccess(referenceData));
+            sessions.forEach(session -> session.checkAccess(referenceData));
         }
     }
 

@@ -144,8 +144,21 @@ final class StrategySession implements FrameHandler, AutoCloseable {
         }
     }
 
+    /** Disconnects a revoked key, with or without a logon, and ends an observer's logon that is no longer valid. */
+    void checkAccess(ReferenceSnapshot referenceData) {
+        if (principal.keyGeneration() >= referenceData.getMinKeyGeneration(Role.STRATEGY, getStrategyId())) {
+            checkObserverAccess(referenceData);
+            return;
+        }
+        outbox.discardBacklog();
+        outbox.setImagePending(false);
+        sendLogout(stage.servingEpoch, LogoutReason.KEY_REVOKED, "the key of " + principal + " was revoked");
+        connection.flush();
+        connection.close("the key was revoked");
+    }
+
     /** The state machine ends trading logons itself, but keeps no record of observers. */
-    void checkObserverAccess(ReferenceSnapshot referenceData) {
+    private void checkObserverAccess(ReferenceSnapshot referenceData) {
         if (logon == null || !logon.isObserver()) {
             return;
         }
@@ -153,8 +166,6 @@ final class StrategySession implements FrameHandler, AutoCloseable {
             logOut(LogoutReason.WRONG_TRADING_DAY, "the trading day is now " + referenceData.tradingDay());
         } else if (!referenceData.strategyIds().contains(getStrategyId())) {
             logOut(LogoutReason.UNKNOWN_STRATEGY, "strategy " + getStrategyId() + " was removed");
-        } else if (principal.keyGeneration() < referenceData.getMinKeyGeneration(Role.STRATEGY, getStrategyId())) {
-            logOut(LogoutReason.KEY_REVOKED, "the key of " + principal + " was revoked");
         }
     }
 
@@ -208,6 +219,8 @@ final class StrategySession implements FrameHandler, AutoCloseable {
                     .wrap(buffer, frameOffset + Frame.HEADER_LENGTH, LogonAcceptedDecoder.BLOCK_LENGTH, 0);
             LogonScope scope = new LogonScope(getStrategyId(), accepted.tradingDay(), logonNumber);
             logon = new StrategyLogon(stage, scope, outbox, resumeSequence.orElse(accepted.lastSequence()), accepted);
+            // The stage may already have seen a change that was committed after this logon.
+            checkAccess(stage.pipeline.referenceData);
         } else if (type == ImageEndDecoder.TEMPLATE_ID) {
             outbox.setImagePending(false);
         } else if (type == LogoutDecoder.TEMPLATE_ID) {

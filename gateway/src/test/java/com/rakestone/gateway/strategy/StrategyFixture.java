@@ -5,6 +5,7 @@ import static com.rakestone.gateway.pipeline.PipelineFixture.BUFFER_SIZES;
 import static com.rakestone.gateway.pipeline.PipelineFixture.SECRET;
 import static com.rakestone.gateway.pipeline.PipelineFixture.filterByType;
 
+import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.eventstore.EventReader;
 import com.rakestone.eventstore.EventStore;
@@ -27,6 +28,8 @@ import com.rakestone.protocol.sbe.ImageEndEncoder;
 import com.rakestone.protocol.sbe.LogonAcceptedEncoder;
 import com.rakestone.protocol.sbe.LogonEncoder;
 import com.rakestone.protocol.sbe.LogonEntryDecoder;
+import com.rakestone.protocol.sbe.LogoutDecoder;
+import com.rakestone.protocol.sbe.LogoutReason;
 import com.rakestone.protocol.sbe.Role;
 import com.rakestone.protocol.sbe.StrategyHeartbeatEncoder;
 import com.rakestone.storage.memory.MemoryDisk;
@@ -52,8 +55,10 @@ final class StrategyFixture {
 
     final StrategyChannel channel = pipeline.getChannel(STRATEGY_ID);
     final List<Long> receivedSequences = new ArrayList<>();
+    final List<LogoutReason> logoutReasons = new ArrayList<>();
     Connection client;
     boolean isSequencerStalled;
+    boolean isObserver;
 
     /** A frozen client neither reads nor writes. */
     boolean isClientFrozen;
@@ -72,11 +77,21 @@ final class StrategyFixture {
     StrategyFixture() {
         eventStore.startDay(TRADING_DAY);
         pipeline.eventStore = eventStore;
-        pipeline.referenceData = new ReferenceSnapshot(
-                TRADING_DAY, new NameTable(), new NameTable(), List.of(), List.of(STRATEGY_ID), List.of());
+        publishAccess(List.of(STRATEGY_ID), 1);
         pipeline.servingEpoch = EPOCH;
         channel.notifications.setEpoch(EPOCH);
         connectClient();
+    }
+
+    void publishAccess(List<Integer> strategyIds, int minKeyGeneration) {
+        List<Command.RevokeKeys> revocations =
+                List.of(new Command.RevokeKeys(Role.STRATEGY, STRATEGY_ID, minKeyGeneration));
+        pipeline.referenceData = new ReferenceSnapshot(
+                TRADING_DAY, new NameTable(), new NameTable(), List.of(), strategyIds, revocations);
+    }
+
+    void becomeStandby() {
+        pipeline.servingEpoch = 0;
     }
 
     /** Completes a handshake without running the strategy stage. */
@@ -106,6 +121,10 @@ final class StrategyFixture {
     /** Returns the connection token. */
     long logOn(long resumeSequence, boolean requestsImage) {
         sendLogon(resumeSequence, requestsImage);
+        return acceptLogon();
+    }
+
+    long acceptLogon() {
         long token = entries.remove(0).decodeWith(new LogonEntryDecoder()).connectionToken();
         MutableDirectBuffer buffer = channel.notifications.getBuffer();
         int frameOffset = claimNotification(token, Frame.HEADER_LENGTH + LogonAcceptedEncoder.BLOCK_LENGTH);
@@ -187,13 +206,17 @@ final class StrategyFixture {
     private int claimNotification(long token, int frameLength) {
         ChunkQueue queue = channel.notifications;
         return Notification.putHeader(
-                queue.getBuffer(), queue.claim(Notification.HEADER_LENGTH + frameLength), token, 1);
+                queue.getBuffer(), queue.claim(Notification.HEADER_LENGTH + frameLength), token, isObserver ? 0 : 1);
     }
 
     private boolean onClientFrame(int type, DirectBuffer buffer, int offset, int length) {
         Event event = new Event();
         if (codec.decodeBody(type, buffer, offset, length, event)) {
             receivedSequences.add(event.sequence);
+        } else if (type == LogoutDecoder.TEMPLATE_ID) {
+            logoutReasons.add(new LogoutDecoder()
+                    .wrap(buffer, offset, LogoutDecoder.BLOCK_LENGTH, 0)
+                    .reason());
         }
         return true;
     }
