@@ -3,11 +3,11 @@ package com.rakestone.admin;
 import com.rakestone.protocol.sbe.RefusalReason;
 import com.rakestone.transport.BufferSizes;
 import com.rakestone.transport.Connection;
-import java.io.ByteArrayOutputStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.util.ByteArrayBuilder;
 
 /**
  * Carries JSON messages over a connection, for both the client and the gateway. A message is split into frames of at
@@ -15,27 +15,39 @@ import tools.jackson.core.JacksonException;
  */
 public final class AdminChannel {
     public static final BufferSizes BUFFER_SIZES = new BufferSizes(64 * 1024, 64 * 1024);
-    public static final int MAX_MESSAGE_LENGTH = 64 * 1024 * 1024;
+    public static final int MAX_REQUEST_LENGTH = 16 * 1024 * 1024;
+    public static final int MAX_REPLY_LENGTH = 64 * 1024 * 1024;
 
     private static final int PARTIAL_FRAME_TYPE = 1;
     private static final int FINAL_FRAME_TYPE = 2;
     private static final int MAX_CHUNK_LENGTH = 32 * 1024;
+    private static final byte[] NO_BYTES = {};
 
     private final Connection connection;
-    private final UnsafeBuffer unsentBytes = new UnsafeBuffer(new byte[0]);
-    private ByteArrayOutputStream receivedBytes = new ByteArrayOutputStream();
-    private boolean isMessageComplete;
+    private final int maxReceivedLength;
+    private final UnsafeBuffer unsentBytes = new UnsafeBuffer(NO_BYTES);
 
-    public AdminChannel(Connection connection) {
+    /** It grows in small segments, so it holds little more than its content. */
+    private ByteArrayBuilder receivedBytes = new ByteArrayBuilder();
+
+    private boolean isMessageComplete;
+    private int lastReceivedLength;
+
+    public AdminChannel(Connection connection, int maxReceivedLength) {
+        this.maxReceivedLength = maxReceivedLength;
         this.connection = connection;
     }
 
     /** Starts to send {@code message}; {@link #flush} sends the rest. Requires that {@link #isSending} is false. */
     public void send(Object message) {
+        sendJson(AdminJson.MAPPER.writeValueAsBytes(message));
+    }
+
+    void sendJson(byte[] json) {
         if (isSending()) {
             throw new IllegalStateException("the previous message has " + unsentBytes.capacity() + " unsent bytes");
         }
-        unsentBytes.wrap(AdminJson.MAPPER.writeValueAsBytes(message));
+        unsentBytes.wrap(json);
         flush();
     }
 
@@ -48,6 +60,16 @@ public final class AdminChannel {
         return unsentBytes.capacity() > 0 || connection.getUnsentByteCount() > 0;
     }
 
+    /** Returns the bytes that a partly received and a partly sent message occupy. */
+    public int getBufferedByteCount() {
+        return receivedBytes.size() + unsentBytes.byteArray().length;
+    }
+
+    /** Returns the length of the message that {@link #poll} last returned. */
+    public int getLastReceivedLength() {
+        return lastReceivedLength;
+    }
+
     /** Writes what the socket accepts and returns the number of bytes. Call it in every duty cycle. */
     public int flush() {
         while (unsentBytes.capacity() > 0) {
@@ -57,7 +79,11 @@ public final class AdminChannel {
                     remainingLength == 0 ? FINAL_FRAME_TYPE : PARTIAL_FRAME_TYPE, unsentBytes, 0, chunkLength)) {
                 break;
             }
-            unsentBytes.wrap(unsentBytes, chunkLength, remainingLength);
+            if (remainingLength == 0) {
+                unsentBytes.wrap(NO_BYTES);
+            } else {
+                unsentBytes.wrap(unsentBytes, chunkLength, remainingLength);
+            }
         }
         return connection.flush();
     }
@@ -69,8 +95,9 @@ public final class AdminChannel {
             return null;
         }
         byte[] json = receivedBytes.toByteArray();
-        receivedBytes = new ByteArrayOutputStream();
+        receivedBytes = new ByteArrayBuilder();
         isMessageComplete = false;
+        lastReceivedLength = json.length;
         try {
             return AdminJson.MAPPER.readValue(json, messageType);
         } catch (JacksonException cause) {
@@ -87,12 +114,12 @@ public final class AdminChannel {
         }
         if (type != PARTIAL_FRAME_TYPE && type != FINAL_FRAME_TYPE) {
             connection.refuseFrame(type, length);
-        } else if (receivedBytes.size() + length > MAX_MESSAGE_LENGTH) {
-            connection.refuse(RefusalReason.MALFORMED_FRAME, "admin message exceeds " + MAX_MESSAGE_LENGTH + " bytes");
+        } else if (receivedBytes.size() + length > maxReceivedLength) {
+            connection.refuse(RefusalReason.MALFORMED_FRAME, "admin message exceeds " + maxReceivedLength + " bytes");
         } else {
             byte[] chunk = new byte[length];
             buffer.getBytes(offset, chunk);
-            receivedBytes.writeBytes(chunk);
+            receivedBytes.write(chunk);
             isMessageComplete = type == FINAL_FRAME_TYPE;
         }
         return connection.isOpen();

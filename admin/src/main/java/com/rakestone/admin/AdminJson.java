@@ -7,6 +7,8 @@ import com.fasterxml.jackson.annotation.Nulls;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.ResultData;
 import java.util.Optional;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
@@ -17,7 +19,14 @@ import tools.jackson.databind.json.JsonMapper;
  * sealed interface also has its simple name under the key {@code kind}.
  */
 public final class AdminJson {
-    public static final JsonMapper MAPPER = JsonMapper.builder()
+    /** Bounds the objects that one message creates. The largest topology has six tokens for each of its rows. */
+    private static final long MAX_TOKEN_COUNT = 2_000_000;
+
+    public static final JsonMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
+                    .streamReadConstraints(StreamReadConstraints.builder()
+                            .maxTokenCount(MAX_TOKEN_COUNT)
+                            .build())
+                    .build())
             .addMixIn(AdminRequest.class, Tagged.class)
             .addMixIn(Command.class, Tagged.class)
             .addMixIn(ResultData.class, Tagged.class)

@@ -69,10 +69,15 @@ final class AdminLink implements AutoCloseable {
             return dialer.hasFailed() ? onFailure() : null;
         }
         if (channel == null) {
-            channel = new AdminChannel(connection);
+            channel = new AdminChannel(connection, AdminChannel.MAX_REPLY_LENGTH);
         }
         if (unsentRequest != null) {
-            channel.send(unsentRequest);
+            byte[] json = AdminJson.MAPPER.writeValueAsBytes(unsentRequest);
+            if (json.length > AdminChannel.MAX_REQUEST_LENGTH) {
+                return AdminReply.ofRefusal("the request has " + json.length + " bytes, but the limit is "
+                        + AdminChannel.MAX_REQUEST_LENGTH);
+            }
+            channel.sendJson(json);
             unsentRequest = null;
             lastSendTimeNs = nowNs;
         } else if (isAwaitingReply && nowNs - lastSendTimeNs >= KEEPALIVE_INTERVAL_NS) {

@@ -31,7 +31,8 @@ final class FakeReplica {
         if (isFrozen) {
             return;
         }
-        acceptor.poll((principal, connection) -> channels.add(new AdminChannel(connection)));
+        acceptor.poll(
+                (principal, connection) -> channels.add(new AdminChannel(connection, AdminChannel.MAX_REQUEST_LENGTH)));
         for (AdminChannel channel : channels) {
             AdminRequest request = channel.poll(AdminRequest.class);
             if (request instanceof AdminRequest.Execute execute) {

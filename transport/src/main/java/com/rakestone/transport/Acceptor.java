@@ -2,13 +2,17 @@ package com.rakestone.transport;
 
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 
 /** Listens on one address and authenticates inbound connections. */
 public final class Acceptor implements AutoCloseable {
     private static final long HANDSHAKE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
-    private static final int MAX_HANDSHAKE_COUNT = 1024;
+    static final int MAX_HANDSHAKE_COUNT = 1024;
 
     private final ArrayDeque<AcceptorHandshake> handshakes = new ArrayDeque<>();
     private final TransportContext context;
@@ -62,9 +66,19 @@ public final class Acceptor implements AutoCloseable {
             return;
         }
         if (handshakes.size() == MAX_HANDSHAKE_COUNT) {
-            handshakes.remove().connection.close();
+            evictHandshake();
         }
         socket.attach(context.poller());
         handshakes.add(new AcceptorHandshake(socket, context, clusterId, credentials));
+    }
+
+    /** Closes the oldest handshake of the host that has the most, so that a flood from one host evicts only its own. */
+    private void evictHandshake() {
+        Map<String, Long> countsByHost = handshakes.stream()
+                .collect(Collectors.groupingBy(handshake -> handshake.remoteHost, Collectors.counting()));
+        AcceptorHandshake evicted = Collections.max(
+                handshakes, Comparator.comparingLong(handshake -> countsByHost.getOrDefault(handshake.remoteHost, 0L)));
+        evicted.connection.close();
+        handshakes.remove(evicted);
     }
 }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Checks the Hello, sends the Challenge, verifies the response and sends the Welcome. */
 final class AcceptorHandshake extends Handshake {
     final long startTimeNs;
+    final String remoteHost;
     private final long clusterId;
     private final CredentialSource credentials;
     private @Nullable Credential credential;
@@ -22,6 +23,7 @@ final class AcceptorHandshake extends Handshake {
         this.clusterId = clusterId;
         this.credentials = credentials;
         startTimeNs = context.clock().nanoTime();
+        remoteHost = socket.getRemoteHost();
     }
 
     Principal getPrincipal() {

@@ -13,6 +13,9 @@ public interface Socket extends AutoCloseable {
     /** Returns whether the connection is established. */
     boolean finishConnect() throws IOException;
 
+    /** Returns the peer's address without its port. Requires an established connection. */
+    String getRemoteHost();
+
     /** Returns false, without a system call, if {@link #read} is known to return 0. */
     boolean isReadable();
 

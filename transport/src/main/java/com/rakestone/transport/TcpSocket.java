@@ -67,6 +67,11 @@ final class TcpSocket implements Socket {
     }
 
     @Override
+    public String getRemoteHost() {
+        return getChannel().socket().getInetAddress().getHostAddress();
+    }
+
+    @Override
     public boolean isReadable() {
         return isReadable;
     }

@@ -12,10 +12,6 @@ import com.rakestone.transport.Acceptor;
 import com.rakestone.transport.Connection;
 import com.rakestone.transport.Principal;
 import com.rakestone.transport.TransportContext;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.agrona.concurrent.Agent;
@@ -23,8 +19,6 @@ import org.agrona.concurrent.NanoClock;
 
 /** Serves one replica's admin port, and initializes a new group. See {@link AdminRequest} for the requests. */
 public final class AdminAgent implements Agent {
-    /** A further connection replaces the longest idle one, so leaked connections cannot lock an operator out. */
-    static final int MAX_SESSION_COUNT = 64;
 
     private final NanoClock clock;
     private final AdminAuthorizer authorizer;
@@ -33,12 +27,13 @@ public final class AdminAgent implements Agent {
     private final AdminRequestHandler requestHandler;
     private final Acceptor acceptor;
     private final BiConsumer<Principal, Connection> connectionHandler = this::addSession;
-    private final List<AdminSession> sessions = new ArrayList<>();
+    private final AdminSessions sessions;
 
     /** Binds the admin port. */
     public AdminAgent(TransportContext context, AdminOptions options, GatewayControl control) {
         clock = context.clock();
         authorizer = new AdminAuthorizer(options.configuration(), options.secret(), control::getReferenceData);
+        sessions = new AdminSessions(authorizer);
         submitter = new CommandSubmitter(control, clock.nanoTime());
         bootstrap = new GroupBootstrap(context, options, control, submitter);
         requestHandler = new AdminRequestHandler(options, control, submitter, bootstrap);
@@ -64,17 +59,13 @@ public final class AdminAgent implements Agent {
         int workCount = submitter.receiveResults() + acceptor.poll(connectionHandler);
         bootstrap.advance();
         long nowNs = clock.nanoTime();
-        for (int index = 0; index < sessions.size(); index++) {
-            workCount += sessions.get(index).poll(nowNs);
-        }
-        sessions.removeIf(session -> !session.isOpen());
-        return workCount + submitter.sendEntries(nowNs);
+        return workCount + sessions.poll(nowNs) + submitter.sendEntries(nowNs);
     }
 
     @Override
     public void onClose() {
         acceptor.close();
-        sessions.forEach(AdminSession::close);
+        sessions.close();
     }
 
     @Override
@@ -84,13 +75,8 @@ public final class AdminAgent implements Agent {
 
     private void addSession(Principal principal, Connection connection) {
         long nowNs = clock.nanoTime();
-        if (sessions.size() == MAX_SESSION_COUNT) {
-            AdminSession evicted =
-                    Collections.max(sessions, Comparator.comparingLong(session -> session.getIdleDurationNs(nowNs)));
-            evicted.close();
-            sessions.remove(evicted);
-        }
-        sessions.add(new AdminSession(connection, request -> answerRequest(principal, request), nowNs));
+        sessions.addSession(
+                new AdminSession(principal, connection, request -> answerRequest(principal, request), nowNs), nowNs);
     }
 
     private CompletableFuture<AdminReply> answerRequest(Principal principal, AdminRequest request) {

@@ -50,21 +50,25 @@ public final class AdminAuthorizer implements CredentialSource {
         }
         Principal principal = key.getPrincipal();
         return principal.role() == AdminRole.VIEW.getConnectionRole()
-                && principal.keyGeneration() >= getMinGeneration(principal)
+                && findKeyRefusal(principal).isEmpty()
                 && MessageDigest.isEqual(
                         secret.deriveCredential(principal).format().getBytes(StandardCharsets.US_ASCII),
                         key.format().getBytes(StandardCharsets.US_ASCII));
     }
 
-    /** Returns why {@code principal} may not make {@code request}. A revocation applies to open connections too. */
-    Optional<String> findRefusal(Principal principal, AdminRequest request) {
+    /** Returns why the key of {@code principal} is not valid. */
+    Optional<String> findKeyRefusal(Principal principal) {
         int minGeneration = getMinGeneration(principal);
-        if (principal.keyGeneration() < minGeneration) {
-            return Optional.of("the key of " + principal + " is revoked; the minimum generation is " + minGeneration);
-        }
+        return principal.keyGeneration() < minGeneration
+                ? Optional.of("the key of " + principal + " is revoked; the minimum generation is " + minGeneration)
+                : Optional.empty();
+    }
+
+    /** Returns why {@code principal} may not make {@code request}. */
+    Optional<String> findRefusal(Principal principal, AdminRequest request) {
         AdminRole requiredRole = request.getRequiredRole();
         return requiredRole.isGrantedTo(principal.role())
-                ? Optional.empty()
+                ? findKeyRefusal(principal)
                 : Optional.of("the request needs role " + requiredRole + ", but the key is of " + principal);
     }
 

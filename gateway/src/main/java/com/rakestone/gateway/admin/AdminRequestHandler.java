@@ -11,6 +11,7 @@ import com.rakestone.engine.api.Command;
 import com.rakestone.replication.CommandReply;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +19,10 @@ import org.slf4j.LoggerFactory;
 final class AdminRequestHandler {
     private static final Logger LOG = LoggerFactory.getLogger(AdminRequestHandler.class);
 
+    /** Requests of closed connections stay in the queues of a stalled stage. */
+    private static final int MAX_PENDING_STATUS_REQUESTS = 256;
+
+    private final Semaphore statusPermits = new Semaphore(MAX_PENDING_STATUS_REQUESTS);
     private final AdminOptions options;
     private final GatewayControl control;
     private final CommandSubmitter submitter;
@@ -41,7 +46,17 @@ final class AdminRequestHandler {
         } else if (request instanceof AdminRequest.SetPeerAddress move) {
             return setPeerAddress(move);
         }
-        return control.collectStatus().thenApply(status -> AdminReply.ofStatus(addBootstrapFailure(status)));
+        return collectStatus();
+    }
+
+    private CompletableFuture<AdminReply> collectStatus() {
+        if (!statusPermits.tryAcquire()) {
+            return completedFuture(AdminReply.ofUnknownOutcome(
+                    MAX_PENDING_STATUS_REQUESTS + " status requests are waiting for a stalled stage"));
+        }
+        CompletableFuture<ReplicaStatus> collection = control.collectStatus();
+        var unused = collection.whenComplete((status, failure) -> statusPermits.release());
+        return collection.thenApply(status -> AdminReply.ofStatus(addBootstrapFailure(status)));
     }
 
     private ReplicaStatus addBootstrapFailure(ReplicaStatus status) {

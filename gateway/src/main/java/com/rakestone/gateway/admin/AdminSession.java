@@ -3,24 +3,39 @@ package com.rakestone.gateway.admin;
 import com.rakestone.admin.AdminChannel;
 import com.rakestone.admin.AdminReply;
 import com.rakestone.admin.AdminRequest;
+import com.rakestone.config.AdminRole;
 import com.rakestone.protocol.sbe.RefusalReason;
 import com.rakestone.transport.Connection;
+import com.rakestone.transport.Principal;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One authenticated admin connection. It carries one request at a time. */
 final class AdminSession {
+    /** A view key sends only queries, which have no rows. */
+    static final int MAX_VIEW_REQUEST_LENGTH = 16 * 1024;
+
+    private final Principal principal;
     private final Connection connection;
     private final AdminChannel channel;
     private final Function<AdminRequest, CompletableFuture<AdminReply>> handler;
     private @Nullable CompletableFuture<AdminReply> pendingReply;
     private long lastRequestTimeNs;
 
-    AdminSession(Connection connection, Function<AdminRequest, CompletableFuture<AdminReply>> handler, long nowNs) {
+    AdminSession(
+            Principal principal,
+            Connection connection,
+            Function<AdminRequest, CompletableFuture<AdminReply>> handler,
+            long nowNs) {
+        this.principal = principal;
         this.connection = connection;
         this.handler = handler;
-        channel = new AdminChannel(connection);
+        channel = new AdminChannel(
+                connection,
+                AdminRole.RISK.isGrantedTo(principal.role())
+                        ? AdminChannel.MAX_REQUEST_LENGTH
+                        : MAX_VIEW_REQUEST_LENGTH);
         lastRequestTimeNs = nowNs;
     }
 
@@ -47,8 +62,34 @@ final class AdminSession {
         return pendingReply == null ? nowNs - lastRequestTimeNs : 0;
     }
 
+    Principal getPrincipal() {
+        return principal;
+    }
+
+    /** A request in progress counts with the length of its message. */
+    long getBufferedByteCount() {
+        return (long) channel.getBufferedByteCount() + (pendingReply == null ? 0 : channel.getLastReceivedLength());
+    }
+
+    /**
+     * Sends {@code reason} as the reply to the next request, and closes the connection. It does nothing while a request is
+     * in progress, which may be the one that revoked this key.
+     */
+    void refuseKey(String reason) {
+        if (pendingReply != null) {
+            return;
+        }
+        if (!channel.isSending()) {
+            channel.send(AdminReply.ofRefusal(reason));
+        }
+        close();
+    }
+
     void close() {
         connection.close();
+        if (pendingReply != null) {
+            pendingReply.cancel(false);
+        }
     }
 
     private void onRequest(AdminRequest request) {

@@ -1,7 +1,9 @@
 package com.rakestone.gateway.admin;
 
 import com.rakestone.admin.AdminReply;
+import com.rakestone.admin.AdminRequest;
 import com.rakestone.admin.CommandOrigin;
+import com.rakestone.config.AdminRole;
 import com.rakestone.engine.CommandEncoder;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.CommandResult;
@@ -20,6 +22,9 @@ final class CommandSubmitter {
     /** Orders wait behind staged entries in the journal and in the engine, so a file is sent in short bursts. */
     private static final int STAGED_ENTRIES_PER_BURST = 512;
 
+    /** Bounds the answers in memory, and the work that precedes a kill or an order in the journal. */
+    static final int MAX_SENT_QUERIES = 4;
+
     private static final long BURST_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(4);
 
     private final GatewayControl control;
@@ -27,6 +32,8 @@ final class CommandSubmitter {
 
     /** Single-entry commands. They go first, so that a kill never waits for the rows of a large file. */
     private final Queue<Submission> unsentSingles = new ArrayDeque<>();
+
+    private final Queue<Submission> unsentQueries = new ArrayDeque<>();
 
     /** Commands with staged rows. The engine has one staging area, so their entries never interleave. */
     private final Queue<Submission> unsentStaged = new ArrayDeque<>();
@@ -42,11 +49,16 @@ final class CommandSubmitter {
         final Iterator<byte[]> laterFrames;
         final CompletableFuture<AdminReply> reply = new CompletableFuture<>();
         byte[] nextFrame;
+        boolean isStarted;
 
         Submission(long commandId, Iterator<byte[]> frames) {
             this.commandId = commandId;
             nextFrame = frames.next();
             laterFrames = frames;
+        }
+
+        boolean isAbandoned() {
+            return reply.isCancelled() && !isStarted;
         }
     }
 
@@ -61,7 +73,7 @@ final class CommandSubmitter {
 
     /** Returns the reply, which completes on the admin thread. Requires {@link #isPrimary}. */
     CompletableFuture<AdminReply> submitCommand(CommandOrigin origin, Command command) {
-        int pendingCount = unsentSingles.size() + unsentStaged.size() + sent.size();
+        int pendingCount = unsentSingles.size() + unsentQueries.size() + unsentStaged.size() + sent.size();
         if (pendingCount == GatewayControl.MAX_PENDING_COMMANDS) {
             return CompletableFuture.completedFuture(
                     AdminReply.ofUnknownOutcome(pendingCount + " commands are waiting for the journal"));
@@ -74,7 +86,13 @@ final class CommandSubmitter {
             return CompletableFuture.completedFuture(AdminReply.ofRefusal(String.valueOf(cause.getMessage())));
         }
         Submission submission = new Submission(origin.commandId(), frames);
-        (frames.hasNext() ? unsentStaged : unsentSingles).add(submission);
+        if (frames.hasNext()) {
+            unsentStaged.add(submission);
+        } else if (new AdminRequest.Execute(origin, command).getRequiredRole() == AdminRole.VIEW) {
+            unsentQueries.add(submission);
+        } else {
+            unsentSingles.add(submission);
+        }
         return submission.reply;
     }
 
@@ -98,9 +116,14 @@ final class CommandSubmitter {
         if (burstTimer.pollTick(nowNs)) {
             remainingBurstCount = STAGED_ENTRIES_PER_BURST;
         }
-        int workCount = unsentSingles.size() + Math.min(remainingBurstCount, unsentStaged.size());
+        // A reply is canceled when its connection closes. A kill is still journaled then.
+        unsentQueries.removeIf(Submission::isAbandoned);
+        unsentStaged.removeIf(Submission::isAbandoned);
+        int queryCount = Math.max(0, Math.min(unsentQueries.size(), MAX_SENT_QUERIES - sent.size()));
+        int workCount = unsentSingles.size() + queryCount + Math.min(remainingBurstCount, unsentStaged.size());
         sendFrames(unsentSingles, Integer.MAX_VALUE);
         if (unsentSingles.isEmpty()) {
+            sendFrames(unsentQueries, queryCount);
             remainingBurstCount -= sendFrames(unsentStaged, remainingBurstCount);
         }
         return workCount;
@@ -115,6 +138,7 @@ final class CommandSubmitter {
                 break;
             }
             frameCount++;
+            submission.isStarted = true;
             if (submission.laterFrames.hasNext()) {
                 submission.nextFrame = submission.laterFrames.next();
             } else {

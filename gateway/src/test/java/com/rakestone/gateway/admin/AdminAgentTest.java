@@ -21,7 +21,6 @@ import com.rakestone.transport.Dialer;
 import com.rakestone.transport.Principal;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -99,24 +98,6 @@ class AdminAgentTest {
         fixture.runUntil(() -> dialer.poll(fixture.clock.nanoTime()) == null && dialer.hasFailed());
 
         assertThat(dialer.getLastRefusal()).isEqualTo(RefusalReason.NOT_AUTHORIZED);
-    }
-
-    @Test
-    void revocationAppliesToAnOpenConnection() {
-        Client oldKeyClient = fixture.connect(Role.ADMIN_RISK);
-
-        operator.executeCommand(new Command.RevokeKeys(Role.ADMIN_RISK, 1, 2));
-
-        assertRefused(oldKeyClient.executeCommand(KILL), "is revoked");
-        assertThat(fixture.connect(new Principal(Role.ADMIN_RISK, 1, 2))
-                        .executeCommand(KILL)
-                        .outcome())
-                .isEqualTo(Outcome.DONE);
-    }
-
-    @Test
-    void keyOlderThanTheConfiguredGenerationIsRefused() {
-        assertRefused(fixture.connect(new Principal(Role.ADMIN_RISK, 1, 0)).executeCommand(KILL), "is revoked");
     }
 
     @Test
@@ -210,21 +191,10 @@ class AdminAgentTest {
         client.startLongCommand();
         client.channel.send(new AdminRequest.GetStatus());
 
-        awaitClose(client);
+        client.awaitClose();
 
         assertThat(client.connection.getRefusalReason()).isEqualTo(RefusalReason.MALFORMED_FRAME);
         assertThat(operator.executeCommand(KILL).outcome()).isEqualTo(Outcome.DONE);
-    }
-
-    @Test
-    void connectionOverTheLimitReplacesTheLongestIdleOne() {
-        List<Client> clients = Stream.generate(() -> fixture.connect(Role.ADMIN_RISK))
-                .limit(AdminAgent.MAX_SESSION_COUNT)
-                .toList();
-
-        awaitClose(operator);
-
-        assertThat(clients).allMatch(client -> client.executeCommand(KILL).outcome() == Outcome.DONE);
     }
 
     private Outcome requestTransfer(int targetReplicaId) {
@@ -232,11 +202,7 @@ class AdminAgentTest {
                 .outcome();
     }
 
-    private void awaitClose(Client client) {
-        fixture.runUntil(() -> client.channel.poll(AdminReply.class) == null && !client.connection.isOpen());
-    }
-
-    private static void assertRefused(AdminReply reply, String expectedText) {
+    static void assertRefused(AdminReply reply, String expectedText) {
         assertThat(reply.outcome()).isEqualTo(Outcome.REFUSED);
         assertThat(reply.message()).contains(expectedText);
     }

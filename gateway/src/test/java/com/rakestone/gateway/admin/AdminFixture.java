@@ -102,7 +102,11 @@ final class AdminFixture {
     }
 
     Client connect(Role role) {
-        return connect(new Principal(role, 1, 1));
+        return connect(configuration.adminKeys().stream()
+                .filter(key -> key.role().getConnectionRole() == role)
+                .map(key -> new Principal(role, key.id(), 1))
+                .findFirst()
+                .orElseThrow());
     }
 
     Client connect(Principal principal) {
@@ -131,7 +135,7 @@ final class AdminFixture {
 
         Client(Connection connection) {
             this.connection = connection;
-            channel = new AdminChannel(connection);
+            channel = new AdminChannel(connection, AdminChannel.MAX_REPLY_LENGTH);
         }
 
         AdminReply executeCommand(Command command) {
@@ -148,6 +152,14 @@ final class AdminFixture {
             long startIndex = gateway.engine.getAppliedIndex();
             channel.send(createRequest(new Command.ApplySymbols(createSymbols(200))));
             runUntil(() -> gateway.engine.getAppliedIndex() > startIndex);
+        }
+
+        void awaitClose() {
+            runUntil(this::isClosed);
+        }
+
+        boolean isClosed() {
+            return channel.poll(AdminReply.class) == null && !connection.isOpen();
         }
 
         AdminReply awaitReply() {

@@ -30,6 +30,11 @@ final class MemorySocket implements Socket {
     }
 
     @Override
+    public String getRemoteHost() {
+        return remoteHost;
+    }
+
+    @Override
     public boolean isReadable() {
         return inbound.isReset || inbound.hasDeliveredSegment();
     }
