@@ -9,7 +9,7 @@ import java.util.OptionalInt;
 import picocli.CommandLine;
 
 /** Prints an expected failure as one line, and a defect with its stack trace. Each method returns the exit code. */
-final class ErrorReporter {
+public final class ErrorReporter {
     private ErrorReporter() {}
 
     static int reportUsageError(CommandLine.ParameterException error) {
@@ -20,7 +20,7 @@ final class ErrorReporter {
         return ExitCodes.BAD_INPUT;
     }
 
-    static int reportFailure(Exception failure, PrintWriter errors) {
+    public static int reportFailure(Exception failure, PrintWriter errors) {
         OptionalInt exitCode = findExitCode(failure);
         if (exitCode.isEmpty()) {
             failure.printStackTrace(errors);

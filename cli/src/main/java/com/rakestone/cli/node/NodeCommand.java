@@ -3,10 +3,13 @@ package com.rakestone.cli.node;
 import ch.qos.logback.classic.LoggerContext;
 import com.rakestone.cli.BaseCommand;
 import com.rakestone.cli.ConfigurationOption;
+import com.rakestone.cli.ErrorReporter;
 import com.rakestone.cli.ExitCodes;
 import com.rakestone.config.Address;
 import com.rakestone.config.NodeTuning;
+import com.rakestone.storage.disk.StorageException;
 import com.rakestone.warmup.WarmUp;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +44,16 @@ abstract class NodeCommand extends BaseCommand {
 
     @Override
     public final Integer call() {
+        try {
+            return runNode();
+        } catch (UncheckedIOException | StorageException failure) {
+            // A port, host name, lock or disk can be available at the next start, and systemd never retries BAD_INPUT.
+            ErrorReporter.reportFailure(failure, getErrorOutput());
+            return ExitCodes.REFUSED;
+        }
+    }
+
+    private int runNode() {
         NodeLibraries.loadAsync().join();
         Duration warmUpDuration =
                 NodeTuning.of(configuration.get(), getNodeAddress()).getWarmUpDuration();
