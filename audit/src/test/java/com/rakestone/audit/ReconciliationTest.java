@@ -10,7 +10,10 @@ import com.rakestone.audit.reconcile.SessionSummary;
 import com.rakestone.protocol.TradingDays;
 import com.rakestone.venue.ledger.LedgerField;
 import com.rakestone.venue.ledger.LedgerRow;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -111,6 +114,32 @@ class ReconciliationTest {
         assertThat(reconcileLedger(ledger, TradingDays.ALL).getBreaks()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void venueWithoutLedgerIsBreakIfSelected(boolean isSelected) {
+        Reconciliation result = Reconciliation.run(
+                journal.writeJournal(),
+                List.of(),
+                JournalScript.createOptions(TradingDays.ALL, null),
+                name -> isSelected,
+                true);
+        assertThat(result.getUncomparedVenues()).containsExactly("ALPHA");
+        assertThat(result.getBreaks())
+                .map(Break::kind)
+                .isEqualTo(isSelected ? List.of(Kind.LEDGER_MISSING) : List.of());
+    }
+
+    @Test
+    void incompleteCopyThatHidesFillIsBreak() throws IOException {
+        long matchingLength = venue.writeLedger(directory.resolve("earlier")).length();
+        venue.addUnreportedFill(1, 1);
+        Path path = venue.writeLedger(directory).path();
+        Files.write(path, Arrays.copyOf(Files.readAllBytes(path), (int) matchingLength + 1));
+        assertThat(reconcileLedger(LedgerFile.open(path), TradingDays.ALL).getBreaks())
+                .map(Break::kind)
+                .containsExactly(Kind.LEDGER_TRUNCATED);
+    }
+
     @Test
     void selectedDayExcludesBreaksOfOtherDays() {
         venue.rows.get(FILL_ROW).setField(LedgerField.QUANTITY, 5);
@@ -143,6 +172,10 @@ class ReconciliationTest {
 
     private Reconciliation reconcileLedger(LedgerFile ledger, int tradingDay) {
         return Reconciliation.run(
-                journal.writeJournal(), List.of(ledger), JournalScript.createOptions(tradingDay, null), true);
+                journal.writeJournal(),
+                List.of(ledger),
+                JournalScript.createOptions(tradingDay, null),
+                name -> true,
+                true);
     }
 }

@@ -11,8 +11,11 @@ import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.protocol.TradingDays;
 import com.rakestone.storage.disk.Disk;
+import com.rakestone.storage.disk.DiskFile;
+import com.rakestone.storage.disk.OpenMode;
 import com.rakestone.storage.memory.MemoryDisk;
 import java.io.StringWriter;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -73,6 +76,15 @@ class TrailExportTest {
     }
 
     @Test
+    void damageAtTheEndOfEveryReplicaIsRefused() {
+        LongStream.rangeClosed(1, 300).forEach(id -> journal.addNewOrder(id, 1));
+        assertThat(exportReplicas(writeWithDamagedEnd(), journal.writeReplica(1)))
+                .isEqualTo(exportReplicas(journal.writeReplica(1)));
+        assertThatThrownBy(() -> exportReplicas(writeWithDamagedEnd(), writeWithDamagedEnd()))
+                .hasMessageContaining("lacks index");
+    }
+
+    @Test
     void checkpointReplacesTheJournalBeforeItsDay() {
         LongStream.rangeClosed(100, 200).forEach(id -> journal.addCancel(id, 99));
         tradeTwoDays();
@@ -107,6 +119,17 @@ class TrailExportTest {
     private ReplicaJournal writeWithoutSegment(int segmentIndex) {
         ReplicaJournal replica = journal.writeReplica(1);
         replica.disk().delete(replica.disk().list("journal-").get(segmentIndex));
+        return replica;
+    }
+
+    /** Overwrites the header of every segment but the first. */
+    private ReplicaJournal writeWithDamagedEnd() {
+        ReplicaJournal replica = journal.writeReplica(1);
+        replica.disk().list("journal-").stream().skip(1).forEach(name -> {
+            try (DiskFile file = replica.disk().open(name, OpenMode.WRITE)) {
+                file.write(16, ByteBuffer.allocate(Long.BYTES).putLong(0, -2));
+            }
+        });
         return replica;
     }
 

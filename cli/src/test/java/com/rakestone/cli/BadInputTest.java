@@ -27,6 +27,7 @@ import com.rakestone.transport.Dialer;
 import com.rakestone.transport.Poller;
 import com.rakestone.transport.Principal;
 import com.rakestone.transport.TransportContext;
+import com.rakestone.venue.ledger.LedgerReader;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -145,6 +146,34 @@ class BadInputTest extends ClusterTestBase {
         run("format").expectErrorLine(ExitCodes.REFUSED, "already holds data");
     }
 
+    @Test
+    void reconcileWithoutOneLedgerFailsUnlessVenuesAreSelected() {
+        Path ledger = LedgerReader.getLedgerPath(
+                cluster.getConfiguration().getVenue("BRAVO").dataDirectory());
+
+        run("reconcile --settle 0 --ledger", ledger).expectRefusal("LEDGER_MISSING", "ALPHA");
+        run("reconcile --settle 0 --venue BRAVO").expectDone().expectOutput("venues_not_compared", "ALPHA");
+    }
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            reconcile --venue ALHPA, 2, --venue ALHPA has no ledger
+            reconcile --settle 0 --archive-dir DIRECTORY, 2, needs --dir
+            audit export --strategy 99 --output DIRECTORY/audit.csv, 2, no request or event of strategy 99
+            export-ledger --day 20000101 --output DIRECTORY, 2, no request of --day 20000101
+            journal verify --replica 0 --dir DIRECTORY, 2, exclude each other
+            journal verify --replica 0 --from 999999999, 1, no entry at or after index
+            journal dump --replica 0 --from 3 --to 2, 1, No entry matches
+            journal dump --replica 0 --type CommandEntry --to 999999999, 1, before --to
+            snapshot verify --dir DIRECTORY, 1, no snapshot was verified
+            """)
+    void emptyOrIncompleteAuditSelectionFails(String command, int expectedExitCode, String expectedMessage) {
+        CommandRun result =
+                run(command.replace("DIRECTORY", directory.toString())).expectExitCode(expectedExitCode);
+
+        assertThat(result.output() + result.errors()).contains(expectedMessage);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"gateway --replica 0", "venue --venue ALPHA"})
     void dataDirectoryInUseIsRefused(String command) {
@@ -153,7 +182,7 @@ class BadInputTest extends ClusterTestBase {
                 .mapAddresses(address -> LoopbackPorts.allocateAddress())
                 .write(file);
 
-        CommandRun.execute(command, "--config=" + file).expectErrorLine(ExitCodes.BAD_INPUT, "in use");
+        CommandRun.execute(command, "--config=" + file).expectErrorLine(ExitCodes.REFUSED, "in use");
     }
 
     @ParameterizedTest
@@ -165,7 +194,7 @@ class BadInputTest extends ClusterTestBase {
         ClusterConfiguration configuration = cluster.getConfiguration();
 
         CommandRun.execute(command, "--config=" + file)
-                .expectErrorLine(ExitCodes.BAD_INPUT, "cannot listen on 127.0.0.1:");
+                .expectErrorLine(ExitCodes.REFUSED, "cannot listen on 127.0.0.1:");
 
         assertThat(Witness.open(
                                 configuration.gateway().witnessDirectory(),

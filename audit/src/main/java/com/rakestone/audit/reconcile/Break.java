@@ -16,6 +16,8 @@ public record Break(
         REPORT_MISSING_IN_JOURNAL,
         REPORT_MISMATCH,
         SESSION_MISSING_IN_JOURNAL,
+        LEDGER_MISSING,
+        LEDGER_TRUNCATED,
         ENGINE_ALARM
     }
 }

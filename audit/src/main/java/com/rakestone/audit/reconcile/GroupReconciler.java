@@ -77,6 +77,7 @@ final class GroupReconciler implements ReplayListener, AutoCloseable {
     private void openNewSessions() {
         mayHaveNewSessions = false;
         for (Topology.Session session : replay.getReferenceData().sessions()) {
+            result.addJournalVenue(session.venue());
             for (LedgerFile ledger : ledgers) {
                 if (ledger.venue().equals(session.venue()) && !sessions.containsKey(session.sessionId())) {
                     sessions.put(

@@ -8,7 +8,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /** The result of comparing journals with ledgers. It counts every break and keeps the first {@link #MAX_LISTED_BREAKS}. */
 public final class Reconciliation {
@@ -17,17 +20,23 @@ public final class Reconciliation {
     private final List<Break> breaks = new ArrayList<>();
     private final List<SessionSummary> sessions = new ArrayList<>();
     private final Map<String, BitSet> ledgerSessionIds = new TreeMap<>();
+    private final Set<String> uncomparedVenues = new TreeSet<>();
     private long breakCount;
 
     private Reconciliation() {}
 
     /**
-     * Compares the sessions of {@code journals} whose venue is among {@code ledgers}.
+     * Compares the sessions of {@code journals} with {@code ledgers}.
      *
+     * @param isVenueSelected whether it is a break if a venue of the journals has no ledger
      * @param hasAllGroups whether a session that is in none of {@code journals} is a break
      */
     public static Reconciliation run(
-            List<GroupJournal> journals, List<LedgerFile> ledgers, ReplayOptions options, boolean hasAllGroups) {
+            List<GroupJournal> journals,
+            List<LedgerFile> ledgers,
+            ReplayOptions options,
+            Predicate<String> isVenueSelected,
+            boolean hasAllGroups) {
         Reconciliation result = new Reconciliation();
         for (GroupJournal journal : journals) {
             try (Replay replay = new Replay(journal, options);
@@ -41,7 +50,18 @@ public final class Reconciliation {
                 throw new InvalidInputException(
                         ledger.path() + ": the journal has no session at venue " + ledger.venue());
             }
+            result.uncomparedVenues.remove(ledger.venue());
         }
+        result.uncomparedVenues.stream()
+                .filter(isVenueSelected)
+                .forEach(venue -> result.addBreak(new Break(
+                        Break.Kind.LEDGER_MISSING,
+                        0,
+                        0,
+                        venue,
+                        0,
+                        0,
+                        "the journal has a session at this venue, but its ledger was not given")));
         if (hasAllGroups) {
             result.ledgerSessionIds.forEach(result::reportUnknownSessions);
         }
@@ -58,6 +78,15 @@ public final class Reconciliation {
 
     public List<SessionSummary> getSessions() {
         return List.copyOf(sessions);
+    }
+
+    /** Returns the venues of the journals that had no ledger, selected or not. */
+    public List<String> getUncomparedVenues() {
+        return List.copyOf(uncomparedVenues);
+    }
+
+    void addJournalVenue(String venue) {
+        uncomparedVenues.add(venue);
     }
 
     void addBreak(Break difference) {

@@ -64,6 +64,9 @@ final class SessionReconciler implements AutoCloseable {
             for (LedgerRow row = rows.peekRow(); row != null && rows.isRowSettled(); row = rows.advanceRow()) {
                 handleUnmatchedRow(row);
             }
+            if (rows.isRowSettled()) {
+                addBreak(Kind.LEDGER_TRUNCATED, 0, 0, "may have more rows: the ledger ends inside a block");
+            }
         }
         result.addSession(
                 new SessionSummary(

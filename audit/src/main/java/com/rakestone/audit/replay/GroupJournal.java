@@ -58,12 +58,15 @@ public final class GroupJournal {
         }
         sources.sort(Comparator.comparingLong(Source::lastIndex).reversed());
         // A damaged replica may have lost its copy of entries that were committed.
-        isCommitted = tails.stream()
-                        .filter(tail -> tail.summary().problems().isEmpty())
-                        .count()
-                == GroupConfiguration.REPLICA_COUNT;
+        List<Tail> intactTails = tails.stream()
+                .filter(tail -> tail.summary().problems().isEmpty())
+                .toList();
+        isCommitted = intactTails.size() == GroupConfiguration.REPLICA_COUNT;
         lastIndex = sources.get(isCommitted ? 1 : 0).lastIndex();
-        tailProblems = tails.size() == 1 ? highest.summary().problems() : List.of();
+        // The damage can hide later entries, unless a quorum is intact or an intact replica ends at the same position.
+        boolean isEndConfirmed = intactTails.size() > 1
+                || intactTails.stream().anyMatch(tail -> tail.getPosition().equals(highest.getPosition()));
+        tailProblems = isEndConfirmed ? List.of() : highest.summary().problems();
     }
 
     public int getGroupId() {

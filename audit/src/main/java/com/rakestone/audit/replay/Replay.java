@@ -3,6 +3,7 @@ package com.rakestone.audit.replay;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.engine.Engine;
 import com.rakestone.engine.api.Capacities;
+import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.eventstore.EventStore;
 import com.rakestone.eventstore.EventStoreContext;
@@ -61,6 +62,8 @@ public final class Replay implements AutoCloseable {
             throw new InvalidInputException(journal.describeJournal() + " has no trading day " + options.tradingDay()
                     + "; it reached trading day " + tradingDay);
         }
+        boolean isDayClosed = engine.getSummary().dayState() == EngineSummary.DayState.CLOSED;
+        options.progress().onEnd(journal, isDayClosed || isPastSelectedDay());
     }
 
     /** Returns the engine, for queries only. */

@@ -21,5 +21,8 @@ public record ReplayOptions(
     @FunctionalInterface
     public interface ProgressListener {
         void onProgress(GroupJournal journal, long index);
+
+        /** {@code isDayComplete} is false if the journal ends before the close of the selected or last trading day. */
+        default void onEnd(GroupJournal journal, boolean isDayComplete) {}
     }
 }

@@ -3,6 +3,7 @@ package com.rakestone.audit.trail;
 import com.rakestone.audit.replay.GroupJournal;
 import com.rakestone.audit.replay.Replay;
 import com.rakestone.audit.replay.ReplayOptions;
+import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.csv.CsvColumns;
 import com.rakestone.config.csv.CsvWriter;
 import java.util.List;
@@ -38,6 +39,7 @@ public final class TrailExport {
 
     private final CsvWriter csv;
     private long rowCount;
+    private boolean hasStrategyRow;
 
     /** The entries of a batch share one time, so it is formatted once. */
     private long formattedTimeNs = Long.MIN_VALUE;
@@ -55,6 +57,9 @@ public final class TrailExport {
             try (Replay replay = new Replay(journal, options)) {
                 replay.run(new TrailBuilder(replay, strategyId, export::writeRow));
             }
+        }
+        if (strategyId != ALL_STRATEGIES && !export.hasStrategyRow) {
+            throw new InvalidInputException("the selected entries have no request or event of strategy " + strategyId);
         }
         return export.rowCount;
     }
@@ -81,6 +86,8 @@ public final class TrailExport {
         addNumbers(record.isNotional, record.limitAmount, record.usedAmount, record.requestedAmount);
         csv.addText(record.author).addText(record.detail).endRow();
         rowCount++;
+        hasStrategyRow |=
+                record.category == TrailRecord.Category.REQUEST || record.category == TrailRecord.Category.EVENT;
     }
 
     private void addIntegers(long... values) {

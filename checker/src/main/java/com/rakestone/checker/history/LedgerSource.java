@@ -26,13 +26,13 @@ public record LedgerSource(Supplier<LedgerReader> ledgerOpener, int tradingDay) 
                 .toList();
     }
 
-    /** Returns the latest trading day of any arrival, or {@link TradingDays#ALL} if there is none. */
-    public static int findLatestDay(List<VenueConfiguration> venues) {
+    /** Returns the latest trading day of any arrival up to {@code maxDay}, or {@link TradingDays#ALL} for none. */
+    public static int findLatestDay(List<VenueConfiguration> venues, int maxDay) {
         int latestDay = TradingDays.ALL;
         for (VenueConfiguration venue : venues) {
             try (LedgerReader ledger = openLedger(venue)) {
                 for (LedgerRow row = ledger.readRow(); row != null; row = ledger.readRow()) {
-                    if (row.getType().isArrival()) {
+                    if (row.getType().isArrival() && row.getTradingDay() <= maxDay) {
                         latestDay = Math.max(latestDay, row.getTradingDay());
                     }
                 }

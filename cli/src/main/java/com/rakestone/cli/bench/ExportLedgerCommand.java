@@ -10,11 +10,14 @@ import com.rakestone.cli.ExitCodes;
 import com.rakestone.cli.OutputFiles;
 import com.rakestone.cli.Report;
 import com.rakestone.cli.ReportingCommand;
+import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.VenueConfiguration;
+import com.rakestone.protocol.TradingDays;
 import com.rakestone.supervisor.FileTrees;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -50,7 +53,11 @@ public final class ExportLedgerCommand extends ReportingCommand {
                         .distinct()
                         .map(configuration.get()::getVenue)
                         .toList();
-        int exportedDay = tradingDay == null ? LedgerSource.findLatestDay(venues) : tradingDay;
+        int exportedDay = LedgerSource.findLatestDay(venues, Objects.requireNonNullElse(tradingDay, Integer.MAX_VALUE));
+        if (tradingDay == null ? exportedDay == TradingDays.ALL : exportedDay != tradingDay) {
+            throw new InvalidInputException(
+                    "the ledgers have no request" + (tradingDay == null ? "" : " of --day " + tradingDay));
+        }
         List<RowSource<VenueRow>> ledgers = LedgerSource.openAll(venues, exportedDay);
         // A missing ledger fails here, before the directory is created.
         ledgers.forEach(ledger -> ledger.openReader().close());

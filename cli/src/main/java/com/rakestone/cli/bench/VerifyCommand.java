@@ -9,6 +9,7 @@ import com.rakestone.checker.result.CheckResult;
 import com.rakestone.checker.result.TimingListener;
 import com.rakestone.cli.BaseCommand;
 import com.rakestone.cli.ExitCodes;
+import com.rakestone.config.InvalidInputException;
 import java.nio.file.Path;
 import java.util.concurrent.Executors;
 import picocli.CommandLine.Command;
@@ -32,6 +33,9 @@ public final class VerifyCommand extends BaseCommand {
         History history = HistoryDirectory.readHistory(directory);
         CheckResult result = new HistoryChecker(Executors.newWorkStealingPool(), strategyId -> TimingListener.NONE)
                 .checkHistory(lacksCommonClock ? history.withoutCommonClock() : history);
+        if (result.isPassed() && result.counts().requests() == 0) {
+            throw new InvalidInputException("the history in " + directory + " has no request, so nothing was checked");
+        }
         if (isJson) {
             getOutput().println(AdminJson.MAPPER.writeValueAsString(result));
         } else {

@@ -47,6 +47,7 @@ public final class DataOptions {
     final ConfigurationOption configuration = new ConfigurationOption();
 
     public Disk openDataDisk() {
+        rejectIgnoredOptions();
         return new FileSystemDisk(
                 dataDirectory == null ? getGroup().getReplica(getReplicaId()).dataDirectory() : dataDirectory);
     }
@@ -60,6 +61,7 @@ public final class DataOptions {
 
     /** Opens the selected replica or, without --dir and --replica, every replica whose directory exists. */
     List<GroupJournal> openJournals() {
+        rejectIgnoredOptions();
         if (dataDirectory != null) {
             int groupId = groupOption.findGroupId().orElse(GroupJournal.UNKNOWN_GROUP);
             return List.of(new GroupJournal(groupId, List.of(new ReplicaJournal(openDataDisk(), openArchiveDisk()))));
@@ -91,6 +93,16 @@ public final class DataOptions {
             }
         });
         return new GroupJournal(group.id(), List.copyOf(replicas.values()));
+    }
+
+    private void rejectIgnoredOptions() {
+        if (dataDirectory == null && archiveDirectory != null) {
+            throw new InvalidInputException("--archive-dir " + archiveDirectory + " needs --dir");
+        }
+        if (dataDirectory != null && replicaId != null) {
+            throw new InvalidInputException(
+                    "--dir " + dataDirectory + " and --replica " + replicaId + " exclude each other");
+        }
     }
 
     private GroupConfiguration getGroup() {

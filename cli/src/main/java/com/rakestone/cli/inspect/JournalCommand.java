@@ -1,5 +1,6 @@
 package com.rakestone.cli.inspect;
 
+import com.rakestone.cli.Converters;
 import com.rakestone.cli.ExitCodes;
 import com.rakestone.cli.Report;
 import com.rakestone.cli.ReportingCommand;
@@ -10,8 +11,11 @@ import com.rakestone.storage.journal.JournalSummary;
 import com.rakestone.storage.journal.JournalVisitor;
 import com.rakestone.storage.journal.OfflineJournalReader;
 import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** {@code rakestone journal}. */
 @Command(
@@ -23,14 +27,34 @@ public final class JournalCommand {
         output.println("read file " + fileCount + " of " + totalFileCount);
     }
 
+    /** Returns the damage and gaps in {@code summary}, with the gap before its first entry. */
+    static List<String> listProblems(JournalSummary summary, long expectedFirstIndex) {
+        List<String> problems = new ArrayList<>(summary.problems());
+        if (summary.entryCount() == 0) {
+            problems.add("The journal has no entry at or after index " + expectedFirstIndex);
+        } else if (summary.firstIndex() > Math.max(1, expectedFirstIndex)) {
+            problems.add("Indexes %d to %d are missing; if their archives are elsewhere, pass --from %d"
+                    .formatted(expectedFirstIndex, summary.firstIndex() - 1, summary.firstIndex()));
+        }
+        return problems;
+    }
+
     @Command(name = "verify", description = "Check every checksum, and that no index is missing.")
     static final class Verify extends ReportingCommand implements JournalVisitor {
         @Mixin
         final DataOptions data = new DataOptions();
 
+        @Option(
+                names = "--from",
+                paramLabel = "INDEX",
+                converter = Converters.Count.class,
+                description = "The first index that must be present (default: 1).")
+        long firstIndex = 1;
+
         @Override
         protected int buildReport(Report report) {
-            JournalSummary summary = OfflineJournalReader.read(data.openDataDisk(), data.openArchiveDisk(), 1, this);
+            JournalSummary summary =
+                    OfflineJournalReader.read(data.openDataDisk(), data.openArchiveDisk(), firstIndex, this);
             if (summary.entryCount() == 0 && summary.problems().isEmpty() && !Storage.hasData(data.openDataDisk())) {
                 throw new InvalidInputException("the directory holds no journal and no archive");
             }
@@ -38,9 +62,10 @@ public final class JournalCommand {
             report.addValue("last_index", summary.last().index());
             report.addValue("last_epoch", summary.last().epoch());
             report.addValue("entries", summary.entryCount());
-            report.addValue("intact", summary.problems().isEmpty());
-            report.addValue("problems", summary.problems());
-            return summary.problems().isEmpty() ? ExitCodes.DONE : ExitCodes.REFUSED;
+            List<String> problems = listProblems(summary, firstIndex);
+            report.addValue("intact", problems.isEmpty());
+            report.addValue("problems", problems);
+            return problems.isEmpty() ? ExitCodes.DONE : ExitCodes.REFUSED;
         }
 
         @Override

@@ -12,6 +12,7 @@ import com.rakestone.storage.journal.JournalVisitor;
 import com.rakestone.storage.journal.OfflineJournalReader;
 import java.time.Instant;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -50,6 +51,7 @@ final class JournalDumpCommand extends BaseCommand {
     boolean isJson;
 
     private final StringBuilder unwrittenLines = new StringBuilder();
+    private boolean hasMatch;
 
     @Override
     public Integer call() {
@@ -76,9 +78,18 @@ final class JournalDumpCommand extends BaseCommand {
                         }
                     }
                 });
-        writeLines();
-        summary.problems().forEach(problem -> getErrorOutput().println("rakestone: " + problem));
-        return summary.problems().isEmpty() ? ExitCodes.DONE : ExitCodes.REFUSED;
+        boolean isOutputOpen = writeLines();
+        List<String> problems = JournalCommand.listProblems(summary, firstIndex);
+        if (isOutputOpen
+                && lastIndex != Long.MAX_VALUE
+                && summary.entryCount() > 0
+                && summary.last().index() < lastIndex) {
+            problems.add("The journal ends at index " + summary.last().index() + ", before --to " + lastIndex);
+        } else if (!hasMatch && problems.isEmpty()) {
+            problems.add("No entry matches --from, --to and --type");
+        }
+        problems.forEach(problem -> getErrorOutput().println("rakestone: " + problem));
+        return problems.isEmpty() ? ExitCodes.DONE : ExitCodes.REFUSED;
     }
 
     /** Returns false if the output is closed. */
@@ -107,6 +118,7 @@ final class JournalDumpCommand extends BaseCommand {
     }
 
     private void formatEntry(Entry entry) {
+        hasMatch = true;
         unwrittenLines
                 .append(
                         isJson

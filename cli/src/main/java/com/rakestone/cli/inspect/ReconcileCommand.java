@@ -32,6 +32,13 @@ public final class ReconcileCommand extends ReplayCommand {
     List<Path> ledgerPaths = new ArrayList<>();
 
     @Option(
+            names = "--venue",
+            paramLabel = "NAME",
+            split = ",",
+            description = "Compare only these venues (default: every venue of the journal).")
+    List<String> venueNames = new ArrayList<>();
+
+    @Option(
             names = "--settle",
             paramLabel = "SECONDS",
             description = "How long a report may take to reach the journal while trading (default: 1).")
@@ -39,8 +46,15 @@ public final class ReconcileCommand extends ReplayCommand {
 
     @Override
     int runReplay(ReplayOptions options, Report report) {
-        List<LedgerFile> ledgers =
-                listLedgerPaths().stream().map(LedgerFile::open).toList();
+        List<LedgerFile> ledgers = listLedgerPaths().stream()
+                .map(LedgerFile::open)
+                .filter(ledger -> isVenueSelected(ledger.venue()))
+                .toList();
+        for (String venue : venueNames) {
+            if (ledgers.stream().noneMatch(ledger -> ledger.venue().equals(venue))) {
+                throw new InvalidInputException("--venue " + venue + " has no ledger in --ledger or the configuration");
+            }
+        }
         if (ledgers.stream().map(LedgerFile::venue).distinct().count() < ledgers.size()) {
             throw new InvalidInputException("--ledger " + ledgerPaths + " names two ledgers of one venue");
         }
@@ -48,11 +62,17 @@ public final class ReconcileCommand extends ReplayCommand {
         List<GroupJournal> journals = data.openJournals();
         boolean hasAllGroups = data.dataDirectory == null
                 && journals.size() == data.configuration.get().groups().size();
-        Reconciliation result = Reconciliation.run(journals, ledgers, options, hasAllGroups);
+        Reconciliation result = Reconciliation.run(journals, ledgers, options, this::isVenueSelected, hasAllGroups);
         report.addValue("break_count", result.getBreakCount());
+        report.addValue("venues_not_compared", result.getUncomparedVenues());
+        report.addValue("all_groups_read", hasAllGroups);
         addJournalTable(report, journals);
         addResultTables(report, result);
         return result.getBreakCount() == 0 ? ExitCodes.DONE : ExitCodes.REFUSED;
+    }
+
+    private boolean isVenueSelected(String venue) {
+        return venueNames.isEmpty() || venueNames.contains(venue);
     }
 
     private List<Path> listLedgerPaths() {
@@ -62,6 +82,7 @@ public final class ReconcileCommand extends ReplayCommand {
         ClusterConfiguration configuration = data.configuration.get();
         return data.groupOption.selectGroups(configuration).stream()
                 .flatMap(group -> configuration.getSessionsOfGroup(group.id()).stream())
+                .filter(session -> isVenueSelected(session.venue()))
                 .map(session -> LedgerReader.getLedgerPath(
                         configuration.getVenue(session.venue()).dataDirectory()))
                 .distinct()

@@ -15,7 +15,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +25,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** A command that replays journals. It reports progress, and which part of each journal it could read. */
-abstract class ReplayCommand extends ReportingCommand {
+abstract class ReplayCommand extends ReportingCommand implements ReplayOptions.ProgressListener {
     private static final long PROGRESS_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
 
     @Mixin
@@ -49,6 +51,7 @@ abstract class ReplayCommand extends ReportingCommand {
             description = "For temporary files (default: the system's).")
     Path temporaryDirectory = Path.of(System.getProperty("java.io.tmpdir"));
 
+    private final Map<GroupJournal, Boolean> dayCompletions = new HashMap<>();
     private long lastProgressNs = System.nanoTime();
 
     /** Adds the results to {@code report} and returns the exit code. */
@@ -63,15 +66,18 @@ abstract class ReplayCommand extends ReportingCommand {
                     new FileSystemDisk(scratchDirectory),
                     checkpointDirectory == null ? null : FileSystemDisk.create(checkpointDirectory),
                     EventStoreOptions.defaults(),
-                    this::printProgress);
+                    this);
             return runReplay(options, report);
         }
     }
 
-    static void addJournalTable(Report report, List<GroupJournal> journals) {
-        Table table = report.addTable("journals", "group", "last_index", "known_committed");
-        journals.forEach(
-                journal -> table.addRow(toCell(journal.getGroupId()), journal.getLastIndex(), journal.isCommitted()));
+    void addJournalTable(Report report, List<GroupJournal> journals) {
+        Table table = report.addTable("journals", "group", "last_index", "known_committed", "day_complete");
+        journals.forEach(journal -> table.addRow(
+                toCell(journal.getGroupId()),
+                journal.getLastIndex(),
+                journal.isCommitted(),
+                dayCompletions.getOrDefault(journal, false)));
     }
 
     static Optional<Long> toCell(long value) {
@@ -90,7 +96,13 @@ abstract class ReplayCommand extends ReportingCommand {
         }
     }
 
-    private void printProgress(GroupJournal journal, long index) {
+    @Override
+    public final void onEnd(GroupJournal journal, boolean isDayComplete) {
+        dayCompletions.put(journal, isDayComplete);
+    }
+
+    @Override
+    public final void onProgress(GroupJournal journal, long index) {
         long nowNs = System.nanoTime();
         if (nowNs - lastProgressNs >= PROGRESS_INTERVAL_NS) {
             lastProgressNs = nowNs;

@@ -34,6 +34,10 @@ public final class SnapshotCommand {
             return files.readManifest(number);
         }
 
+        boolean requiresSnapshot() {
+            return false;
+        }
+
         @Override
         protected final int buildReport(Report report) {
             SnapshotFiles files = new SnapshotFiles(data.openDataDisk());
@@ -42,9 +46,11 @@ public final class SnapshotCommand {
             report.addValue("snapshot_count", numbers.size());
             report.addValue("problems", problems);
             Table table = report.addTable("snapshots", "number", "epoch", "index", "state_bytes", "total_bytes");
+            boolean hasReadSnapshot = false;
             for (long number : numbers) {
                 try {
                     Snapshot snapshot = readSnapshot(files, number);
+                    hasReadSnapshot = true;
                     table.addRow(
                             number,
                             snapshot.position().epoch(),
@@ -58,12 +64,20 @@ public final class SnapshotCommand {
                     }
                 }
             }
+            if (requiresSnapshot() && !hasReadSnapshot) {
+                problems.add("no snapshot was verified");
+            }
             return problems.isEmpty() ? ExitCodes.DONE : ExitCodes.REFUSED;
         }
     }
 
     @Command(name = "verify", description = "Check the checksums of each snapshot and of its event and index files.")
     static final class Verify extends ListSnapshots {
+        @Override
+        boolean requiresSnapshot() {
+            return true;
+        }
+
         @Override
         Snapshot readSnapshot(SnapshotFiles files, long number) throws IOException {
             Snapshot snapshot = files.readManifest(number);
