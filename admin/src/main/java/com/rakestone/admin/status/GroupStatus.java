@@ -55,10 +55,20 @@ public record GroupStatus(int groupId, TradingState state, List<String> reasons,
 
     /** Returns how many committed entries a standby has not applied, by its last heartbeat to the primary. */
     public Optional<Long> findLagEntries(int replicaId) {
+        return findPeerOfPrimary(replicaId).map(ReplicationStatus.Peer::lagEntries);
+    }
+
+    /** Returns a replica's own measurement of its lag or, if it did not answer, the last one that the primary has. */
+    public Optional<Long> findLagMs(ReplicaStatus replica) {
+        return replica.isReachable()
+                ? replica.replication().lagMs()
+                : findPeerOfPrimary(replica.replicaId()).flatMap(ReplicationStatus.Peer::lagMs);
+    }
+
+    private Optional<ReplicationStatus.Peer> findPeerOfPrimary(int replicaId) {
         return findPrimary().stream()
                 .flatMap(primary -> primary.replication().peers().stream())
                 .filter(peer -> peer.replicaId() == replicaId && peer.role() != ReplicaStatus.Role.UNREACHABLE)
-                .map(ReplicationStatus.Peer::lagEntries)
                 .findFirst();
     }
 
@@ -100,7 +110,9 @@ public record GroupStatus(int groupId, TradingState state, List<String> reasons,
     private static boolean followsUnreachablePrimary(ReplicaStatus standby, List<ReplicaStatus> replicas) {
         return standby.replication().isCaughtUp()
                 && standby.replication().peers().stream()
-                        .anyMatch(peer -> peer.role() == ReplicaStatus.Role.PRIMARY
-                                && !replicas.get(peer.replicaId()).isReachable());
+                        .filter(peer -> peer.role() == ReplicaStatus.Role.PRIMARY)
+                        .anyMatch(primary -> replicas.stream()
+                                .anyMatch(replica ->
+                                        replica.replicaId() == primary.replicaId() && !replica.isReachable()));
     }
 }

@@ -94,6 +94,7 @@ public final class StatusCommand extends AdminCommand {
                 "snapshot",
                 "caught_up",
                 "lag",
+                "lag_ms",
                 "admin_address");
         for (GroupStatus group : status.groups()) {
             for (ReplicaStatus replica : group.replicas()) {
@@ -115,6 +116,7 @@ public final class StatusCommand extends AdminCommand {
                         journal.map(JournalStatus::snapshotIndex),
                         answer.map(ReplicaStatus::replication).map(ReplicationStatus::isCaughtUp),
                         group.findLagEntries(replica.replicaId()),
+                        group.findLagMs(replica),
                         address);
             }
         }
