@@ -5,6 +5,7 @@
   <xi:include href="types.xml"/>
   <!-- In every message the int64 fields come first and, except for a digest, lie in [0, 2^62). -->
   <types>
+    <type name="MemberValues" primitiveType="int64" length="7"/>
     <enum name="ReplicaRole" encodingType="uint8">
       <validValue name="RECOVERING">1</validValue>
       <validValue name="STANDBY">2</validValue>
@@ -25,12 +26,14 @@
       <choice name="lagging" description="Its lag exceeds the limit">3</choice>
       <choice name="strategiesConnected">4</choice>
       <choice name="impaired" description="Low disk space, or a stalled event file or admin thread">5</choice>
+      <choice name="stateConfirmed" description="A peer has computed the same state digest">6</choice>
     </set>
   </types>
 
-  <!-- The first frame in each direction. Nothing else is sent until the peer's has arrived. -->
+  <!-- The first frame in each direction. Nothing but MemberReport follows until the peer's has arrived. -->
   <sbe:message name="PeerHello" id="1">
     <field name="incarnation" id="1" type="int64"/>
+    <field name="addressHash" id="75" type="int64" description="Of the sender's replication address in its own configuration"/>
     <field name="groupId" id="2" type="uint16"/>
     <field name="replicaId" id="3" type="uint8"/>
     <field name="flags" id="4" type="ReplicaFlags"/>
@@ -158,5 +161,12 @@
   <sbe:message name="StateDigestReport" id="20">
     <field name="index" id="1" type="int64"/>
     <field name="digest" id="2" type="int64"/>
+    <field name="isReply" id="3" type="uint8" description="If 0, a receiver that has a digest at index replies with it"/>
+    <field name="isConfirmed" id="4" type="uint8" description="The third replica has reported the same digest"/>
+  </sbe:message>
+
+  <!-- The sender's synced member table. It directly follows PeerHello, and is sent again after each change. -->
+  <sbe:message name="MemberReport" id="75">
+    <field name="values" id="1" type="MemberValues"/>
   </sbe:message>
 </sbe:messageSchema>

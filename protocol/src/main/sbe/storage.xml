@@ -3,6 +3,9 @@
                    package="com.rakestone.protocol.sbe" id="6" version="0" byteOrder="littleEndian"
                    description="Headers and records of stored files">
   <xi:include href="types.xml"/>
+  <types>
+    <type name="StoredMemberValues" primitiveType="int64" length="7"/>
+  </types>
   <sbe:message name="BatchHeader" id="1" description="Precedes the entry frames of a batch">
     <field name="checksum" id="1" type="int32" description="CRC32C of the rest of the batch"/>
     <field name="batchLength" id="2" type="int32" description="Header included"/>
@@ -44,6 +47,11 @@
     <field name="replicaId" id="7" type="int32"/>
     <field name="rebuilding" id="8" type="int8"/>
     <field name="cleanStop" id="9" type="int8"/>
+  </sbe:message>
+  <sbe:message name="MetadataMembers" id="75" description="Follows a MetadataSlot in its sector. Version 1 wrote zeros there.">
+    <field name="checksum" id="1" type="int32" description="CRC32C of the rest of this record"/>
+    <field name="values" id="2" type="StoredMemberValues" description="The member table"/>
+    <field name="exclusion" id="3" type="int8"/>
   </sbe:message>
   <sbe:message name="SnapshotManifest" id="5" description="Followed by derivedFileCount SnapshotManifestFile records">
     <field name="checksum" id="1" type="int32" description="CRC32C of the rest of the manifest"/>

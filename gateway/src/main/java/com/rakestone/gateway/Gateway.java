@@ -23,6 +23,7 @@ import com.rakestone.gateway.strategy.StrategyAcceptor;
 import com.rakestone.gateway.strategy.StrategyAgent;
 import com.rakestone.replication.Replica;
 import com.rakestone.replication.ReplicaContext;
+import com.rakestone.replication.ReplicaExcludedException;
 import com.rakestone.storage.Storage;
 import com.rakestone.storage.StorageContext;
 import com.rakestone.storage.Wakeups;
@@ -107,13 +108,16 @@ public final class Gateway implements AutoCloseable {
                     throw new InvalidInputException(shortage);
                 });
         Deque<AutoCloseable> resources = new ArrayDeque<>();
+        resources.push(environment.witness());
         SnapshotInvalidation invalidation = new SnapshotInvalidation();
         try {
             return new Gateway(identity, options, environment, resources, invalidation);
         } catch (RuntimeException failure) {
             invalidation.recordFailure(failure);
             CloseHelper.closeAll(failure::addSuppressed, resources);
-            throw failure;
+            throw failure instanceof ReplicaExcludedException
+                    ? new InvalidInputException(environment.disk() + ": " + failure.getMessage())
+                    : failure;
         }
     }
 

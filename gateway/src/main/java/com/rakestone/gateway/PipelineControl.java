@@ -74,9 +74,8 @@ final class PipelineControl implements GatewayControl {
     }
 
     @Override
-    public CompletableFuture<Void> setPeerAddress(int peerId, Address address) {
-        return CompletableFuture.runAsync(
-                () -> replica.setPeerAddress(peerId, address.toSocketAddress()), pipeline.sequencerTasks);
+    public CompletableFuture<CommandReply> setPeerAddress(int peerId, Address address) {
+        return callReplica(target -> target.setPeerAddress(peerId, address.toSocketAddress()));
     }
 
     <T> CompletableFuture<T> callReplica(Function<Replica, T> call) {

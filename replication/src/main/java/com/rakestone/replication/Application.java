@@ -22,8 +22,8 @@ public interface Application {
     long getAppliedJournalTimeNs();
 
     /**
-     * This replica won an election and accepts entries. Its {@code EpochStarted} entry is not committed yet, so batches
-     * of earlier epochs may still follow.
+     * This replica won an election, a peer has confirmed its state, and it accepts entries. Its {@code EpochStarted}
+     * entry may be uncommitted, so batches of earlier epochs may still follow.
      */
     void onBecamePrimary(Takeover takeover);
 

@@ -58,7 +58,12 @@ final class CandidateRole extends VotingRole {
     void onVoteGrant(VoteGrantDecoder grant) {
         if (hasRequestedVotes && grant.epoch() == epoch) {
             long epochStartIndex = core.journal.getLastIndex() + 1;
-            core.roles.becomePrimary(new Takeover(epoch, epochStartIndex, detection, core.clock.readMonotonicNs()));
+            core.roles.becomePrimary(new Takeover(
+                    epoch,
+                    epochStartIndex,
+                    detection,
+                    core.clock.readMonotonicNs(),
+                    core.durableState.getMembers().getColdStartEpoch()));
         }
     }
 

@@ -1,53 +1,124 @@
 package com.rakestone.replication;
 
 import com.rakestone.protocol.sbe.StateDigestReportDecoder;
+import com.rakestone.replication.DigestHistory.Comparison;
+import com.rakestone.storage.metadata.Exclusion;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Compares the state digests of the three replicas at equal indexes. */
+/**
+ * Compares the state digests of the three replicas at equal indexes. Of two replicas, the one that reached an index
+ * first answers the other's report. See journal/exclusion.md.
+ *
+ * <pre>
+ * unconfirmed  no comparison since the state was loaded
+ * confirmed    a peer had the same digest in the latest comparison
+ * disputed     a peer had another digest, and none the same
+ * diverged     both peers had one other digest, so the replica is excluded
+ * </pre>
+ */
 final class DigestExchange {
     private static final Logger LOG = LoggerFactory.getLogger(DigestExchange.class);
 
     private final ReplicaCore core;
-    private final DigestHistory localDigests = new DigestHistory();
+    private final DigestHistory history = new DigestHistory();
+    private long installedIndex;
+    private long confirmedIndex;
+    private long mismatchIndex;
 
     DigestExchange(ReplicaCore core) {
         this.core = core;
     }
 
-    void onLocalDigest(long index, long digest) {
-        localDigests.add(index, digest);
-        for (Peer peer : core.peers) {
-            if (peer.isConnected()) {
-                peer.writer.sendStateDigest(index, digest);
-            }
+    boolean isConfirmed() {
+        return confirmedIndex > 0 && !isDisputed();
+    }
+
+    boolean isDisputed() {
+        return mismatchIndex > confirmedIndex;
+    }
+
+    long getConfirmedIndex() {
+        return confirmedIndex;
+    }
+
+    /** Returns an empty string if the state is confirmed. */
+    String describeProblem() {
+        if (isDisputed()) {
+            return "its state at index " + mismatchIndex + " differs from a peer's, and the third replica must decide";
         }
-        compareDigests(index);
+        return isConfirmed() ? "" : "no peer has confirmed its state digest yet";
+    }
+
+    void onSnapshotInstalled(long index) {
+        history.clear();
+        installedIndex = index;
+        confirmedIndex = 0;
+        mismatchIndex = 0;
+    }
+
+    /** Called with each heartbeat, since the peer may have been disconnected or silent when the digest was new. */
+    void resendUnconfirmedDigest(Peer peer) {
+        Comparison latest = history.findLatest();
+        if (latest != null && latest.index > confirmedIndex) {
+            sendDigest(peer, latest, false);
+        }
+    }
+
+    void onLocalDigest(long index, long digest) {
+        if (index < installedIndex) {
+            // The application computed it from the state that the snapshot replaces.
+            return;
+        }
+        Comparison comparison = history.addComparison(index);
+        comparison.setDigest(core.replicaId, digest);
+        for (Peer peer : core.peers) {
+            sendDigest(peer, comparison, false);
+        }
     }
 
     void onPeerDigest(Peer peer, StateDigestReportDecoder report) {
-        peer.digests.add(report.index(), report.digest());
-        if (localDigests.contains(report.index())) {
-            compareDigests(report.index());
+        Comparison comparison = history.findComparison(report.index());
+        if (comparison == null) {
+            return;
+        }
+        Peer otherPeer = core.getOtherPeer(peer);
+        comparison.setDigest(peer.id, report.digest());
+        boolean isMatch = comparison.areEqual(core.replicaId, peer.id);
+        if (!isMatch && (report.isConfirmed() != 0 || comparison.areEqual(peer.id, otherPeer.id))) {
+            core.roles.excludeReplica(
+                    Exclusion.DIVERGED,
+                    "State digest %016x at index %d differs from %016x of both peers"
+                            .formatted(comparison.getDigest(core.replicaId), comparison.index, report.digest()));
+            return;
+        }
+        recordResult(peer, comparison.index, isMatch);
+        if (report.isReply() == 0) {
+            sendDigest(peer, comparison, true);
+        }
+        if (isMatch && otherPeer.hasDigestMismatch) {
+            // That peer may be unable to reach the replica that decides against it.
+            sendDigest(otherPeer, comparison, true);
         }
     }
 
-    private void compareDigests(long index) {
-        long digest = localDigests.getDigest(index);
-        int mismatchCount = 0;
-        for (Peer peer : core.peers) {
-            if (peer.digests.contains(index)) {
-                boolean isMismatch = peer.digests.getDigest(index) != digest;
-                if (isMismatch && !peer.hasDigestMismatch) {
-                    LOG.error("Replicas {} and {} have different state at index {}", core.replicaId, peer.id, index);
-                }
-                peer.hasDigestMismatch = isMismatch;
-                mismatchCount += isMismatch ? 1 : 0;
+    private void recordResult(Peer peer, long index, boolean isMatch) {
+        if (isMatch) {
+            confirmedIndex = Math.max(confirmedIndex, index);
+        } else {
+            mismatchIndex = Math.max(mismatchIndex, index);
+            if (!peer.hasDigestMismatch) {
+                LOG.error("Replicas {} and {} have different state at index {}", core.replicaId, peer.id, index);
             }
         }
-        if (mismatchCount == core.peers.length) {
-            throw new StateDivergedException("State digest %016x of replica %d at index %d differs from both peers'"
-                    .formatted(digest, core.replicaId, index));
+        peer.hasDigestMismatch = !isMatch;
+    }
+
+    /** Any frame counts as a heartbeat, so a replica that withholds heartbeats withholds digests too. */
+    private void sendDigest(Peer peer, Comparison comparison, boolean isReply) {
+        if (peer.isConnected() && core.roles.getCurrent().isHeartbeatEnabled()) {
+            boolean isConfirmed = comparison.areEqual(core.replicaId, core.getOtherPeer(peer).id);
+            peer.writer.sendStateDigest(comparison.index, comparison.getDigest(core.replicaId), isReply, isConfirmed);
         }
     }
 }

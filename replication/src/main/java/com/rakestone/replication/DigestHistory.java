@@ -1,36 +1,57 @@
 package com.rakestone.replication;
 
-/** The latest state digests of one replica. Replicas apply at different times, so a comparison needs several. */
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The latest local state digests by index, each with what the peers have reported for that index. */
 final class DigestHistory {
-    private static final int CAPACITY = 64;
+    /** About 20 minutes at the peak rate. A peer that lags further cannot be compared until it is closer. */
+    private static final int CAPACITY = 8192;
 
-    private final long[] indexes = new long[CAPACITY];
-    private final long[] digests = new long[CAPACITY];
-    private long addedCount;
+    /** The digests at one index, by replica ID. */
+    static final class Comparison {
+        final long index;
+        private final long[] digests = new long[Membership.REPLICA_COUNT];
+        private final boolean[] isReported = new boolean[Membership.REPLICA_COUNT];
 
-    void add(long index, long digest) {
-        int slot = (int) (addedCount++ % CAPACITY);
-        indexes[slot] = index;
-        digests[slot] = digest;
+        private Comparison(long index) {
+            this.index = index;
+        }
+
+        void setDigest(int replicaId, long digest) {
+            digests[replicaId] = digest;
+            isReported[replicaId] = true;
+        }
+
+        long getDigest(int replicaId) {
+            return digests[replicaId];
+        }
+
+        boolean areEqual(int firstId, int secondId) {
+            return isReported[firstId] && isReported[secondId] && digests[firstId] == digests[secondId];
+        }
     }
 
-    boolean contains(long index) {
-        return findSlot(index) >= 0;
+    private final TreeMap<Long, Comparison> comparisonsByIndex = new TreeMap<>();
+
+    Comparison addComparison(long index) {
+        if (comparisonsByIndex.size() == CAPACITY) {
+            comparisonsByIndex.pollFirstEntry();
+        }
+        return comparisonsByIndex.computeIfAbsent(index, Comparison::new);
     }
 
-    long getDigest(long index) {
-        return digests[findSlot(index)];
+    @Nullable
+    Comparison findComparison(long index) {
+        return comparisonsByIndex.get(index);
+    }
+
+    @Nullable
+    Comparison findLatest() {
+        return comparisonsByIndex.isEmpty() ? null : comparisonsByIndex.get(comparisonsByIndex.lastKey());
     }
 
     void clear() {
-        addedCount = 0;
-    }
-
-    private int findSlot(long index) {
-        int slot = (int) Math.min(addedCount, CAPACITY) - 1;
-        while (slot >= 0 && indexes[slot] != index) {
-            slot--;
-        }
-        return slot;
+        comparisonsByIndex.clear();
     }
 }

@@ -2,7 +2,10 @@ package com.rakestone.replication;
 
 import com.rakestone.storage.Storage;
 import com.rakestone.storage.journal.Journal;
+import com.rakestone.storage.metadata.Exclusion;
+import com.rakestone.storage.metadata.MemberTable;
 import com.rakestone.storage.metadata.MetadataStore;
+import com.rakestone.storage.metadata.ReplicaMetadata;
 import com.rakestone.storage.metadata.Witness;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +29,7 @@ final class DurableState {
     private long syncedEpoch;
     private long syncedIndex;
     private long observedEpoch;
+    private MemberTable syncedMembers;
 
     DurableState(Storage storage, Witness witness, boolean isMemoryDurability) {
         this.witness = witness;
@@ -33,13 +37,19 @@ final class DurableState {
         journal = storage.getJournal();
         metadata = storage.getMetadata();
         hasUncleanStop = !metadata.get().cleanStop();
+        syncedMembers = metadata.getSynced().members();
         // Metadata writes are not ordered with appends, so a crash can leave the journal in a later epoch.
         promiseEpoch(journal.getLastEpoch());
     }
 
     /** Returns 1 if a sync has completed since the last call, and otherwise 0. */
     int poll() {
-        long promisedEpoch = metadata.getSynced().promisedEpoch();
+        ReplicaMetadata synced = metadata.getSynced();
+        if (!synced.members().equals(syncedMembers)) {
+            syncedMembers = synced.members();
+            witness.setMembersRevision(syncedMembers.computeRevision());
+        }
+        long promisedEpoch = synced.promisedEpoch();
         long index = journal.getSyncedIndex();
         long epoch = journal.getEpochAt(index);
         if (promisedEpoch == syncedPromisedEpoch && index == syncedIndex && epoch == syncedEpoch) {
@@ -105,9 +115,42 @@ final class DurableState {
         if (!witness.isValid()) {
             return "there is no witness, as after a host reboot or on the first start";
         }
-        boolean isCurrent = getPromisedEpoch() >= witness.getPromisedEpoch()
-                && journal.getLastPosition().compareTo(witness.getSyncedPosition()) >= 0;
-        return isCurrent ? null : "the disk is older than the witness";
+        if (getMembers().computeRevision() > witness.getMembersRevision()) {
+            return "the witness is older than the member table";
+        }
+        return isOlderThanWitness() ? "the disk is older than the witness" : null;
+    }
+
+    /** Returns whether the witness proves that the disk has lost synced data. */
+    boolean isOlderThanWitness() {
+        return witness.isValid()
+                && (getPromisedEpoch() < witness.getPromisedEpoch()
+                        || journal.getLastPosition().compareTo(witness.getSyncedPosition()) < 0
+                        || getMembers().computeRevision() < witness.getMembersRevision());
+    }
+
+    MemberTable getMembers() {
+        return metadata.get().members();
+    }
+
+    MemberTable getSyncedMembers() {
+        return syncedMembers;
+    }
+
+    void updateMembers(MemberTable members) {
+        metadata.update(metadata.get().withMembers(members));
+    }
+
+    void markExcluded(Exclusion exclusion) {
+        metadata.update(metadata.get().withExclusion(exclusion));
+    }
+
+    /** Throws {@link ReplicaExcludedException} if an exclusion is synced. */
+    void requireNotExcluded(int replicaId) {
+        Exclusion exclusion = metadata.getSynced().exclusion();
+        if (exclusion != Exclusion.NONE) {
+            throw new ReplicaExcludedException(replicaId, exclusion);
+        }
     }
 
     void beginRecovery() {
@@ -128,6 +171,7 @@ final class DurableState {
     void completeRecovery() {
         poll();
         isRecovered = true;
+        witness.setMembersRevision(syncedMembers.computeRevision());
         updateWitness();
     }
 

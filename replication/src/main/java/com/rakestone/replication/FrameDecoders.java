@@ -1,6 +1,7 @@
 package com.rakestone.replication;
 
 import com.rakestone.protocol.sbe.HandoverRequestDecoder;
+import com.rakestone.protocol.sbe.MemberReportDecoder;
 import com.rakestone.protocol.sbe.PeerHeartbeatDecoder;
 import com.rakestone.protocol.sbe.PeerHelloDecoder;
 import com.rakestone.protocol.sbe.PositionReplyDecoder;
@@ -37,6 +38,7 @@ final class FrameDecoders {
     FrameDecoders() {
         List.of(
                         new PeerHelloDecoder(),
+                        new MemberReportDecoder(),
                         new PeerHeartbeatDecoder(),
                         new PositionRequestDecoder(),
                         new PositionReplyDecoder(),

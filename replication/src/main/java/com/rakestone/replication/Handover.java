@@ -120,6 +120,7 @@ final class Handover {
                 && peer.hasRole(ReplicaRole.STANDBY, epoch)
                 && peer.journalSender.isStreamingInEpoch(epoch)
                 && peer.heartbeat.flags().healthy()
+                && peer.heartbeat.flags().stateConfirmed()
                 && !peer.heartbeat.flags().lagging();
     }
 

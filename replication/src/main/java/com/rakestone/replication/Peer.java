@@ -3,6 +3,7 @@ package com.rakestone.replication;
 import com.rakestone.protocol.sbe.PeerHeartbeatDecoder;
 import com.rakestone.protocol.sbe.ReplicaRole;
 import com.rakestone.storage.Position;
+import com.rakestone.storage.metadata.MemberTable;
 import com.rakestone.transport.Connection;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
@@ -23,13 +24,18 @@ final class Peer {
     final JournalSender journalSender;
     final SnapshotUpload snapshotUpload;
     final Reachability reachability = new Reachability();
-    final DigestHistory digests = new DigestHistory();
+
     final Deadline nextHeartbeat;
 
     /** The peer's last heartbeat. Every field is zero until the first one arrives. */
     final PeerHeartbeatDecoder heartbeat = new PeerHeartbeatDecoder();
 
     boolean hasDigestMismatch;
+    long addressHash;
+
+    /** The peer's synced member table, or null until it has arrived. */
+    @Nullable
+    MemberTable members;
 
     private final ReplicaCore core;
     private final UnsafeBuffer heartbeatBuffer = new UnsafeBuffer(new byte[PeerHeartbeatDecoder.BLOCK_LENGTH]);
@@ -48,7 +54,7 @@ final class Peer {
         this.id = id;
         writer = new PeerWriter(core, this);
         journalSender = new JournalSender(core, this, writer);
-        snapshotUpload = new SnapshotUpload(core, writer);
+        snapshotUpload = new SnapshotUpload(core, this, writer);
         nextHeartbeat = new Deadline(core.clock, core.options.heartbeatIntervalNs());
         failureDeadline = new Deadline(core.clock, core.options.failureTimeoutNs());
         connectionDeadline = new Deadline(core.clock, core.options.connectionTimeoutNs());
@@ -89,6 +95,7 @@ final class Peer {
         connection = newConnection;
         connectionDeadline.restart();
         writer.sendHello();
+        writer.sendMembers();
     }
 
     void onHello(long peerIncarnation) {
@@ -137,7 +144,7 @@ final class Peer {
             LOG.info("Replica {} disconnected from replica {}: {}", core.replicaId, id, connectionFailure);
             incarnation = 0;
             heartbeatBuffer.setMemory(0, heartbeatBuffer.capacity(), (byte) 0);
-            digests.clear();
+            members = null;
             hasDigestMismatch = false;
             journalSender.reset();
             snapshotUpload.reset();

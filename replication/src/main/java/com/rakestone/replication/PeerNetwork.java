@@ -1,5 +1,6 @@
 package com.rakestone.replication;
 
+import com.rakestone.protocol.sbe.RefusalReason;
 import com.rakestone.transport.Acceptor;
 import com.rakestone.transport.BufferSizes;
 import com.rakestone.transport.Connection;
@@ -78,9 +79,11 @@ final class PeerNetwork implements AutoCloseable {
         int workCount = 0;
         for (Peer peer : core.peers) {
             if (peer.isConnected() && core.roles.getCurrent().isHeartbeatEnabled()) {
+                peer.writer.sendMembersIfChanged();
                 workCount += peer.journalSender.sendBatches() + peer.snapshotUpload.sendChunk();
                 if (peer.nextHeartbeat.restartIfExpired()) {
                     peer.writer.sendHeartbeat();
+                    core.digests.resendUnconfirmedDigest(peer);
                 }
             }
             peer.writer.flush();
@@ -123,6 +126,9 @@ final class PeerNetwork implements AutoCloseable {
         Peer peer = inboundPeers.get(principal);
         if (peer == null) {
             foreignHandler.accept(principal, connection);
+        } else if (peer.isResponsive()) {
+            // Two processes with one replica ID would otherwise displace each other continually.
+            connection.refuse(RefusalReason.NOT_AUTHORIZED, "another process is connected as replica " + peer.id);
         } else {
             peer.adoptConnection(connection);
         }

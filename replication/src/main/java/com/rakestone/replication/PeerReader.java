@@ -1,6 +1,7 @@
 package com.rakestone.replication;
 
 import com.rakestone.protocol.sbe.HandoverRequestDecoder;
+import com.rakestone.protocol.sbe.MemberReportDecoder;
 import com.rakestone.protocol.sbe.PeerHeartbeatDecoder;
 import com.rakestone.protocol.sbe.PeerHelloDecoder;
 import com.rakestone.protocol.sbe.PositionReplyDecoder;
@@ -95,6 +96,7 @@ final class PeerReader implements FrameHandler {
     private void dispatchValidFrame(MessageDecoderFlyweight message) {
         RoleState role = core.roles.getCurrent();
         switch (message.sbeTemplateId()) {
+            case MemberReportDecoder.TEMPLATE_ID -> core.members.onReport(peer, (MemberReportDecoder) message);
             case PositionRequestDecoder.TEMPLATE_ID ->
                 peer.writer.sendPositionReply(((PositionRequestDecoder) message).requestId());
             case PositionReplyDecoder.TEMPLATE_ID -> role.onPositionReply(peer, (PositionReplyDecoder) message);
@@ -119,10 +121,11 @@ final class PeerReader implements FrameHandler {
         String expected = describeMember(core.membership.groupId(), peer.id, core.options.memoryDurability());
         String actual =
                 describeMember(hello.groupId(), hello.replicaId(), hello.flags().memoryDurability());
-        if (actual.equals(expected)) {
-            peer.onHello(hello.incarnation());
-        } else {
+        peer.addressHash = hello.addressHash();
+        if (!actual.equals(expected)) {
             connection.refuse(RefusalReason.WRONG_CLUSTER, "expected " + expected + ", got " + actual);
+        } else if (core.members.checkPlacement(peer)) {
+            peer.onHello(hello.incarnation());
         }
     }
 

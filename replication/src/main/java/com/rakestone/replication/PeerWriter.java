@@ -1,6 +1,7 @@
 package com.rakestone.replication;
 
 import com.rakestone.protocol.sbe.HandoverRequestEncoder;
+import com.rakestone.protocol.sbe.MemberReportEncoder;
 import com.rakestone.protocol.sbe.PeerHeartbeatEncoder;
 import com.rakestone.protocol.sbe.PeerHelloEncoder;
 import com.rakestone.protocol.sbe.PositionReplyEncoder;
@@ -24,6 +25,7 @@ import com.rakestone.protocol.sbe.VoteRefusalEncoder;
 import com.rakestone.protocol.sbe.VoteRequestEncoder;
 import com.rakestone.storage.Position;
 import com.rakestone.storage.journal.Batch;
+import com.rakestone.storage.metadata.MemberTable;
 import com.rakestone.transport.Connection;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
@@ -36,6 +38,7 @@ import org.agrona.sbe.MessageEncoderFlyweight;
  */
 final class PeerWriter {
     private final PeerHelloEncoder peerHello = new PeerHelloEncoder();
+    private final MemberReportEncoder memberReport = new MemberReportEncoder();
     private final PeerHeartbeatEncoder peerHeartbeat = new PeerHeartbeatEncoder();
     private final PositionRequestEncoder positionRequest = new PositionRequestEncoder();
     private final PositionReplyEncoder positionReply = new PositionReplyEncoder();
@@ -61,6 +64,7 @@ final class PeerWriter {
 
     private final ReplicaCore core;
     private final Peer peer;
+    private MemberTable sentMembers = MemberTable.EMPTY;
 
     PeerWriter(ReplicaCore core, Peer peer) {
         this.core = core;
@@ -84,10 +88,27 @@ final class PeerWriter {
         peerHello
                 .wrap(body, 0)
                 .incarnation(core.incarnation)
+                .addressHash(MemberRegistry.hashAddress(
+                        core.membership.replicaAddresses().get(core.replicaId)))
                 .groupId(core.membership.groupId())
                 .replicaId((short) core.replicaId);
         encodeFlags(peerHello.flags());
         sendControlFrame(peerHello);
+    }
+
+    void sendMembers() {
+        sentMembers = core.durableState.getSyncedMembers();
+        memberReport.wrap(body, 0);
+        for (int index = 0; index < MemberTable.VALUE_COUNT; index++) {
+            memberReport.values(index, sentMembers.values().get(index));
+        }
+        sendControlFrame(memberReport);
+    }
+
+    void sendMembersIfChanged() {
+        if (!sentMembers.equals(core.durableState.getSyncedMembers())) {
+            sendMembers();
+        }
     }
 
     void sendHeartbeat() {
@@ -214,8 +235,13 @@ final class PeerWriter {
         sendControlFrame(snapshotCancel.wrap(body, 0).transferId(transferId));
     }
 
-    void sendStateDigest(long index, long digest) {
-        sendControlFrame(stateDigestReport.wrap(body, 0).index(index).digest(digest));
+    void sendStateDigest(long index, long digest, boolean isReply, boolean isConfirmed) {
+        sendControlFrame(stateDigestReport
+                .wrap(body, 0)
+                .index(index)
+                .digest(digest)
+                .isReply((short) (isReply ? 1 : 0))
+                .isConfirmed((short) (isConfirmed ? 1 : 0)));
     }
 
     private void encodeFlags(ReplicaFlagsEncoder flags) {
@@ -224,6 +250,7 @@ final class PeerWriter {
                 .faulty(core.durableState.isFaulty())
                 .healthy(core.health.isHealthy())
                 .lagging(core.lag.isLagging())
+                .stateConfirmed(core.digests.isConfirmed())
                 .impaired(core.health.reachability.isImpaired())
                 .strategiesConnected(core.health.reachability.areStrategiesConnected());
     }

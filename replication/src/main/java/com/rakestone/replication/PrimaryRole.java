@@ -14,9 +14,12 @@ final class PrimaryRole extends VotingRole {
     private final BatchBuilder batchBuilder;
     private final long epochStartIndex;
     private final Deadline quorumDeadline;
+    private final Takeover takeover;
+    private boolean isServing;
 
     PrimaryRole(ReplicaCore core, Takeover takeover) {
         super(core, takeover.epoch());
+        this.takeover = takeover;
         batchBuilder = core.batchBuilder;
         epochStartIndex = takeover.epochStartIndex();
         handover = new Handover(core, takeover);
@@ -44,8 +47,17 @@ final class PrimaryRole extends VotingRole {
         return true;
     }
 
+    /** Until a peer has confirmed its state, a primary only replicates, which lets the peers compute their digests. */
+    void startServingIfConfirmed() {
+        if (!isServing && core.digests.isConfirmed()) {
+            isServing = true;
+            core.application.onBecamePrimary(takeover);
+        }
+    }
+
     boolean appendEntry(int type, DirectBuffer body, int bodyOffset, int bodyLength) {
-        if (!hasStartedEpoch()
+        if (!isServing
+                || !hasStartedEpoch()
                 || handover.isInProgress()
                 || core.health.isPipelineStuck()
                 || core.getWindowSpace() == 0) {
@@ -96,7 +108,10 @@ final class PrimaryRole extends VotingRole {
         }
         if (quorumDeadline.isExpired()) {
             core.roles.becomeStandby("no standby followed epoch " + epoch + " within the quorum timeout");
+        } else if (isServing && core.digests.isDisputed()) {
+            core.roles.becomeStandby("a peer has another state digest, and none confirms this one");
         } else if (!stepDownIfSuperseded()) {
+            startServingIfConfirmed();
             handover.doWork();
         }
     }

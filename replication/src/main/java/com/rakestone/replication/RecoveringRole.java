@@ -16,13 +16,15 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Each quorum that included this replica also included one of its peers, so the higher of both peers' answers covers
  * it. The query starts only after both handshakes: before that, a peer could still complete a quorum with an
- * acknowledgement from an earlier incarnation, after the other peer had answered.
+ * acknowledgement from an earlier incarnation, after the other peer had answered. It also waits until both have
+ * synced a new generation, after which no other process with this replica ID can complete a quorum.
  */
 final class RecoveringRole extends RoleState {
     private static final Logger LOG = LoggerFactory.getLogger(RecoveringRole.class);
 
     private enum Step {
         CONNECTING,
+        REGISTERING,
         QUERYING,
         COPYING,
         SYNCING_COPY,
@@ -37,6 +39,7 @@ final class RecoveringRole extends RoleState {
     private List<Peer> requiredPeers;
 
     private boolean isForced;
+    private boolean hasGeneration;
     private @Nullable PositionQuery query;
     private @Nullable JournalReceiver receiver;
     private @Nullable Peer secondFaultyReplica;
@@ -66,8 +69,13 @@ final class RecoveringRole extends RoleState {
             removeDamage(damage);
             return;
         }
+        if (core.members.isSuperseded()) {
+            hasGeneration = false;
+            moveToStep(Step.CONNECTING);
+        }
         switch (step) {
-            case CONNECTING -> startQuery();
+            case CONNECTING -> startRegistration();
+            case REGISTERING -> startQuery();
             case QUERYING -> startCopy(Objects.requireNonNull(query));
             case COPYING -> continueCopy(Objects.requireNonNull(receiver), Objects.requireNonNull(query));
             case SYNCING_COPY, SYNCING_METADATA -> finishAfterSync();
@@ -103,7 +111,8 @@ final class RecoveringRole extends RoleState {
             LOG.warn("Force-join: {}", reply.message());
             requiredPeers = reachablePeers;
             isForced = true;
-            if (step == Step.QUERYING) {
+            hasGeneration = false;
+            if (step == Step.REGISTERING || step == Step.QUERYING) {
                 moveToStep(Step.CONNECTING);
             }
         }
@@ -118,9 +127,19 @@ final class RecoveringRole extends RoleState {
         }
     }
 
+    private void startRegistration() {
+        if (requiredPeers.stream().allMatch(peer -> peer.members != null)) {
+            if (!hasGeneration) {
+                core.members.startGeneration(isForced);
+                hasGeneration = true;
+            }
+            moveToStep(Step.REGISTERING);
+        }
+    }
+
     private void startQuery() {
         if (core.journal.isSynced()
-                && requiredPeers.stream().allMatch(Peer::isConnected)
+                && requiredPeers.stream().allMatch(core.members::isGenerationSyncedBy)
                 && nextAttempt.restartIfExpired()) {
             query = new PositionQuery(core.createRequestId(), requiredPeers);
             moveToStep(Step.QUERYING);
@@ -137,6 +156,10 @@ final class RecoveringRole extends RoleState {
             return;
         }
         core.durableState.promiseEpoch(answers.getHighestEpoch());
+        if (core.durableState.getPromisedEpoch() > 0
+                && (isForced || requiredPeers.stream().noneMatch(Peer::isVoter))) {
+            core.members.recordColdStart();
+        }
         Peer source = answers.findSource(core.journal.getLastPosition());
         moveToStep(source == null ? Step.SYNCING_COPY : Step.COPYING);
         if (source != null) {
@@ -178,7 +201,7 @@ final class RecoveringRole extends RoleState {
             return core.snapshotDownload.describeProgress();
         }
         return switch (step) {
-            case CONNECTING, QUERYING -> describePeers();
+            case CONNECTING, REGISTERING, QUERYING -> describePeers();
             case COPYING ->
                 "copying the journal up to index "
                         + Objects.requireNonNull(query).getHighestPosition().index();

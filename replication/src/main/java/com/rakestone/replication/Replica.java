@@ -35,6 +35,7 @@ public final class Replica implements AutoCloseable {
             long restoredIndex) {
         options.validate();
         core = new ReplicaCore(context, membership, options, application, restoredIndex);
+        core.durableState.requireNotExcluded(core.replicaId);
         network = new PeerNetwork(core, context.transport());
         core.roles.start();
     }
@@ -46,6 +47,10 @@ public final class Replica implements AutoCloseable {
 
     /** Runs one duty cycle and returns the amount of work done, which excludes heartbeats. */
     public int doWork() {
+        if (core.roles.getCurrent() instanceof ExcludedRole excluded) {
+            excluded.doWork();
+            return 0;
+        }
         int workCount = sealBatch();
         core.clock.update();
         workCount += network.receive();
@@ -108,12 +113,17 @@ public final class Replica implements AutoCloseable {
     }
 
     /**
-     * Reports the digest of the state after the entry at {@code index}. All replicas must report the same indexes.
-     *
-     * @throws StateDivergedException here or from {@link #doWork}, if the digest differs from those of both peers
+     * Reports the digest of the state after the entry at {@code index}. The replicas must report enough equal
+     * indexes, and always the last applied one when no entry follows it. A primary accepts entries only once a peer has
+     * reported the same digest. If both peers report another, {@link #doWork} throws {@link ReplicaExcludedException}.
      */
     public void reportStateDigest(long index, long digest) {
         core.digests.onLocalDigest(index, digest);
+    }
+
+    /** Returns the highest index at which a peer had the same state digest, or 0. */
+    public long getConfirmedIndex() {
+        return core.digests.getConfirmedIndex();
     }
 
     /** Makes the next election use at least {@code minimumNextEpoch}. The primary of a lower epoch steps down. */
@@ -143,9 +153,18 @@ public final class Replica implements AutoCloseable {
                 : new CommandReply(false, "replica " + core.replicaId + " is not recovering");
     }
 
-    /** Changes where this replica connects to a peer. An open connection is kept. */
-    public void setPeerAddress(int replicaId, InetSocketAddress address) {
-        network.setPeerAddress(replicaId, address);
+    /** Connects to a peer at {@code address} from now on, and refuses its processes that have another address. */
+    public CommandReply setPeerAddress(int replicaId, InetSocketAddress address) {
+        for (Peer peer : core.peers) {
+            if (peer.id == replicaId) {
+                CommandReply reply = core.members.movePeer(peer, address);
+                if (reply.isAccepted()) {
+                    network.setPeerAddress(replicaId, address);
+                }
+                return reply;
+            }
+        }
+        return new CommandReply(false, "replica " + replicaId + " is not a peer of replica " + core.replicaId);
     }
 
     /** Starts a clean stop, with a handover if this is the primary. Call {@link #doWork} until it is complete. */
@@ -176,8 +195,11 @@ public final class Replica implements AutoCloseable {
                 core.lag.getLagNs(),
                 role.getPrimaryId() != NO_REPLICA
                         && core.applier.getAppliedEpoch() == role.getActiveEpoch()
-                        && !core.lag.isLagging(),
-                detail.isEmpty() ? Objects.requireNonNullElse(core.health.findProblem(), "") : detail,
+                        && !core.lag.isLagging()
+                        && core.digests.isConfirmed(),
+                detail.isEmpty()
+                        ? Objects.requireNonNullElse(core.health.findProblem(), core.digests.describeProblem())
+                        : detail,
                 Arrays.stream(core.peers).map(Peer::getStatus).toList());
     }
 

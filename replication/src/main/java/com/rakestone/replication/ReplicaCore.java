@@ -26,6 +26,7 @@ final class ReplicaCore {
     final Applier applier;
     final Health health;
     final LagMeter lag;
+    final MemberRegistry members;
     final DigestExchange digests;
     final SnapshotDownload snapshotDownload;
     final Peer[] peers;
@@ -56,6 +57,7 @@ final class ReplicaCore {
         applier = new Applier(this, restoredIndex);
         health = new Health(this);
         lag = new LagMeter(this);
+        members = new MemberRegistry(this, context.transport().random());
         digests = new DigestExchange(this);
         snapshotDownload = new SnapshotDownload(this);
         peers = IntStream.range(0, Membership.REPLICA_COUNT)

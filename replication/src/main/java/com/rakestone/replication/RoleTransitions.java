@@ -2,6 +2,7 @@ package com.rakestone.replication;
 
 import com.rakestone.protocol.sbe.ReplicaRole;
 import com.rakestone.storage.journal.JournalDamage;
+import com.rakestone.storage.metadata.Exclusion;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * CANDIDATE  -> PRIMARY     a peer voted for it
  * CANDIDATE  -> STANDBY     the election failed, or there is a later epoch
  * PRIMARY    -> STANDBY     it hears no quorum, or there is a later epoch
- * any        -> STOPPED     clean shutdown
+ * any        -> STOPPED     clean shutdown, or the replica has diverged or been replaced
  * </pre>
  */
 final class RoleTransitions {
@@ -37,10 +38,14 @@ final class RoleTransitions {
     }
 
     void start() {
+
         String recoveryReason = core.durableState.findRecoveryReason();
         if (recoveryReason == null) {
             completeRecovery("the witness shows that the disk is current");
         } else {
+            if (core.durableState.isOlderThanWitness()) {
+                core.durableState.markRebuilding();
+            }
             beginRecovery(recoveryReason);
         }
     }
@@ -114,8 +119,19 @@ final class RoleTransitions {
     }
 
     void becomePrimary(Takeover takeover) {
-        transitionTo(new PrimaryRole(core, takeover), "a peer granted its vote");
-        core.application.onBecamePrimary(takeover);
+        PrimaryRole primary = new PrimaryRole(core, takeover);
+        transitionTo(primary, "a peer granted its vote");
+        primary.startServingIfConfirmed();
+    }
+
+    /** Leaves the group permanently. */
+    void excludeReplica(Exclusion exclusion, String reason) {
+        LOG.error("Replica {} is excluded as {}: {}", core.replicaId, exclusion, reason);
+        core.durableState.markExcluded(exclusion);
+        transitionTo(new ExcludedRole(core), reason);
+        for (Peer peer : core.peers) {
+            peer.disconnect("this replica is excluded");
+        }
     }
 
     /** New handshakes make both peers forget what this replica has acknowledged. */

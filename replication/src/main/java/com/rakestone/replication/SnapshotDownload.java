@@ -54,6 +54,7 @@ final class SnapshotDownload {
         }
         boolean isOtherPeerSuitable = otherPeer.isResponsive()
                 && otherPeer.heartbeat.role() == ReplicaRole.STANDBY
+                && otherPeer.heartbeat.flags().stateConfirmed()
                 && otherPeer.heartbeat.snapshotIndex() >= minimumIndex;
         fetcher = new ChunkFetcher(core, isOtherPeerSuitable ? otherPeer : journalSource, minimumIndex);
         LOG.info("Replica {} copies a snapshot from replica {}", core.replicaId, fetcher.source.id);
@@ -102,6 +103,7 @@ final class SnapshotDownload {
         }
         LOG.info("Replica {} installed the snapshot at {}", core.replicaId, snapshot.position());
         core.applier.restartAfter(snapshot.position());
+        core.digests.onSnapshotInstalled(snapshot.position().index());
         core.application.onSnapshotInstalled(snapshot);
         return true;
     }

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** Sends the latest local snapshot to one peer, a chunk per request. A storage agent does the disk reads. */
 final class SnapshotUpload {
     private final ReplicaCore core;
+    private final Peer peer;
     private final PeerWriter writer;
     private final UnsafeBuffer chunk;
     private @Nullable SnapshotSender sender;
@@ -18,7 +19,8 @@ final class SnapshotUpload {
     private long requestedChunkCount;
     private long sentLength;
 
-    SnapshotUpload(ReplicaCore core, PeerWriter writer) {
+    SnapshotUpload(ReplicaCore core, Peer peer, PeerWriter writer) {
+        this.peer = peer;
         this.core = core;
         this.writer = writer;
         chunk = new UnsafeBuffer(new byte[core.chunkLength]);
@@ -33,7 +35,7 @@ final class SnapshotUpload {
         if (request.transferId() != transferId) {
             reset();
             transferId = request.transferId();
-            sender = core.snapshots.openSender();
+            sender = isStateTrusted() ? core.snapshots.openSender() : null;
             if (sender == null || sender.getSnapshot().position().index() < request.minimumIndex()) {
                 writer.sendSnapshotUnavailable(transferId);
                 closeSender();
@@ -77,6 +79,19 @@ final class SnapshotUpload {
         transferId = 0;
         requestedChunkCount = 0;
         sentLength = 0;
+    }
+
+    /**
+     * A copy of a diverged state would confirm its source and outvote the correct replica. So an unconfirmed replica
+     * waits for the third one, unless that is absent or may need a snapshot itself.
+     */
+    private boolean isStateTrusted() {
+        Peer otherPeer = core.getOtherPeer(peer);
+        boolean canOtherPeerConfirm = otherPeer.isResponsive()
+                && !otherPeer.heartbeat.flags().faulty()
+                && otherPeer.heartbeat.flags().healthy()
+                && otherPeer.heartbeat.commitIndex() >= core.journal.getFirstIndex() - 1;
+        return core.digests.isConfirmed() || !(core.digests.isDisputed() || canOtherPeerConfirm);
     }
 
     private void closeSender() {

@@ -1,7 +1,6 @@
 package com.rakestone.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -96,23 +95,5 @@ class CommitTest extends GroupFixture {
 
         assertThat(group.history.getEntry(index + 1).journalTimeNs())
                 .isEqualTo(group.history.getEntry(index).journalTimeNs());
-    }
-
-    @Test
-    void onlyReplicaWhoseDigestDiffersFromBothPeersStops() {
-        primary.replica.reportStateDigest(1, -5);
-        standbyA.replica.reportStateDigest(1, 6);
-        group.runFor(5);
-        assertThat(primary.getStatus().peers())
-                .extracting(PeerStatus::hasDigestMismatch)
-                .containsExactly(true, false);
-
-        standbyB.replica.reportStateDigest(1, -5);
-        standbyB.runReplica();
-        primary.runReplica();
-
-        assertThatThrownBy(standbyA::runReplica)
-                .isInstanceOf(StateDivergedException.class)
-                .hasMessageContaining("replica 1 at index 1");
     }
 }

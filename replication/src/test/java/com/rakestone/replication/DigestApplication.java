@@ -22,12 +22,17 @@ final class DigestApplication implements Application {
     boolean isBackPressured;
     Position appliedPosition = Position.NONE;
     long digest;
+
+    /** Added to the reported digest and kept in snapshots. A value other than 0 simulates a diverged state. */
+    long digestError;
+
     int installCount;
     String stepDownReason;
     private final TestGroup group;
     private final int replicaId;
     private final SnapshotStore snapshots;
     private long journalTimeNs;
+    private long reportedIndex;
     private boolean isStalled;
     private long stalledIndex;
     private long stalledJournalTimeNs;
@@ -93,14 +98,27 @@ final class DigestApplication implements Application {
     @Override
     public void onSnapshotInstalled(Snapshot snapshot) {
         installCount++;
+        reportedIndex = 0;
         loadSnapshot(snapshot);
+    }
+
+    void reportDigest(Replica replica) {
+        if (reportedIndex != appliedPosition.index()) {
+            reportedIndex = appliedPosition.index();
+            replica.reportStateDigest(reportedIndex, digest + digestError);
+        }
     }
 
     void beginSnapshot() {
         if (appliedPosition.index() > snapshots.getLatestIndex()) {
             SnapshotWriter writer = snapshots.beginSnapshot(appliedPosition, journalTimeNs);
             if (writer != null) {
-                writer.offer(new UnsafeBuffer(ByteBuffer.allocate(STATE_LENGTH).putLong(digest)), 0, STATE_LENGTH);
+                writer.offer(
+                        new UnsafeBuffer(ByteBuffer.allocate(STATE_LENGTH)
+                                .putLong(digest)
+                                .putLong(digestError)),
+                        0,
+                        STATE_LENGTH);
                 writer.finish(List.of());
             }
         }
@@ -112,7 +130,9 @@ final class DigestApplication implements Application {
             appliedPosition = snapshot.position();
             journalTimeNs = snapshot.journalTimeNs();
             try (InputStream state = snapshots.openState(snapshot)) {
-                digest = ByteBuffer.wrap(state.readAllBytes()).getLong();
+                ByteBuffer values = ByteBuffer.wrap(state.readAllBytes());
+                digest = values.getLong();
+                digestError = values.getLong();
             } catch (IOException cause) {
                 throw new UncheckedIOException(cause);
             }

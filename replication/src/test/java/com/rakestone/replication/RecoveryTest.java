@@ -123,8 +123,8 @@ class RecoveryTest extends GroupFixture {
 
         standbyB.wipeDisk();
         standbyB.start();
+        group.partition(primary, standbyA);
         primary.start();
-        primary.isDiskStalled = true;
         group.runUntil(() -> standbyB.getRole() != ReplicaRole.RECOVERING);
 
         assertThat(standbyB.storage.getMetadata().getSynced().promisedEpoch()).isEqualTo(epoch);

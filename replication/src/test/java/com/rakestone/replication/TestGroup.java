@@ -39,7 +39,7 @@ final class TestGroup {
         random = new SplittableRandom(seed);
         network = new MemoryNetwork(() -> timeNs, 8192);
         for (int id = 0; id < 3; id++) {
-            nodes.add(new TestNode(this, id));
+            nodes.add(new TestNode(this, id, ADDRESSES.get(id)));
         }
         nodes.forEach(TestNode::start);
     }

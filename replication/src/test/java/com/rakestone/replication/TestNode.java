@@ -10,6 +10,8 @@ import com.rakestone.storage.memory.SimulatedCrashException;
 import com.rakestone.storage.metadata.Witness;
 import com.rakestone.transport.Network;
 import com.rakestone.transport.TransportContext;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import org.agrona.LangUtil;
@@ -31,14 +33,20 @@ final class TestNode {
     DigestApplication application;
     boolean isPaused;
     boolean isDiskStalled;
+    boolean isExclusionExpected;
+
+    /** The addresses in the configuration of this host. */
+    final List<InetSocketAddress> addresses = new ArrayList<>(TestGroup.ADDRESSES);
+
     private final TestGroup group;
     private final ReplicaIdentity identity;
     private List<Agent> backgroundAgents;
 
-    TestNode(TestGroup group, int id) {
+    TestNode(TestGroup group, int id, InetSocketAddress address) {
         this.group = group;
         this.id = id;
-        host = TestGroup.ADDRESSES.get(id).getHostString();
+        host = address.getHostString();
+        addresses.set(id, address);
         identity = new ReplicaIdentity(TestGroup.SECRET.getClusterId(), TestGroup.GROUP_ID, id);
         witness = Witness.inMemory(identity);
         Storage.format(disk, identity, createStorageOptions());
@@ -62,7 +70,7 @@ final class TestNode {
         application = new DigestApplication(group, id, storage.getSnapshots());
         replica = new Replica(
                 new ReplicaContext(transport, clock::nanoTime, storage, witness),
-                createMembership(TestGroup.GROUP_ID, id),
+                new Membership(TestGroup.SECRET, TestGroup.GROUP_ID, id, addresses.get(id), addresses),
                 group.options,
                 application,
                 application.appliedPosition.index());
@@ -111,7 +119,16 @@ final class TestNode {
 
     void runReplica() {
         if (isRunning() && !isPaused) {
-            replica.doWork();
+            try {
+                replica.doWork();
+            } catch (ReplicaExcludedException exclusion) {
+                if (!isExclusionExpected) {
+                    throw exclusion;
+                }
+                kill();
+                return;
+            }
+            application.reportDigest(replica);
             if (replica.isShutdownComplete()) {
                 replica.close();
                 kill();

@@ -127,11 +127,9 @@ final class AdminRequestHandler {
     }
 
     private CompletableFuture<AdminReply> setPeerAddress(AdminRequest.SetPeerAddress request) {
-        String message =
-                "replica " + options.replicaId() + " expects replica " + request.peerId() + " at " + request.address();
-        LOG.info("{}, as {}", message, describeOrigin(request.origin()));
+        LOG.info("Move of replica {} to {} {}", request.peerId(), request.address(), describeOrigin(request.origin()));
         return control.setPeerAddress(request.peerId(), request.address())
-                .thenApply(unused -> AdminReply.ofMessage(Outcome.DONE, message));
+                .thenApply(reply -> toAdminReply(reply, Outcome.DONE));
     }
 
     private AdminReply createNotPrimaryReply() {

@@ -42,5 +42,5 @@ public interface GatewayControl {
     CompletableFuture<CommandReply> forceJoin(boolean isDryRun);
 
     /** Calls {@link com.rakestone.replication.Replica#setPeerAddress} on the replication thread. */
-    CompletableFuture<Void> setPeerAddress(int peerId, Address address);
+    CompletableFuture<CommandReply> setPeerAddress(int peerId, Address address);
 }

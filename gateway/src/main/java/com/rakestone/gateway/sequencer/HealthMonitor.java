@@ -51,6 +51,7 @@ final class HealthMonitor {
         if (timer.pollTick(nowNs)) {
             replica.setPipelineStuck(updateIdleTickCounts() > stuckTickCount);
             replica.setReachability(pipeline.reachableVenueCount, pipeline.areStrategiesReachable());
+            pipeline.appliedPosition.setConfirmedIndex(replica.getConfirmedIndex());
             if (pipeline.isLagging != replica.isLagging()) {
                 pipeline.isLagging = replica.isLagging();
             }

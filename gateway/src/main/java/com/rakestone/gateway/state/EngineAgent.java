@@ -63,6 +63,7 @@ public final class EngineAgent implements Agent, AutoCloseable {
         pipeline.engineEntries.publish();
         earlyPrefetch.pollHints();
         commitLatency.endCycle();
+        state.pollDigest(nowNs);
         pipeline.appliedPosition.publishPosition(state.getEngine().getAppliedIndex(), state.getJournalTimeNs());
         pipeline.engineTasks.runNextTask();
         return workCount + pollSnapshot();

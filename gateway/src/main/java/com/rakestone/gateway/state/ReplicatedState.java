@@ -32,6 +32,7 @@ final class ReplicatedState implements AutoCloseable {
     private final Engine engine;
     private final SnapshotSchedule snapshotSchedule;
     private final DigestListener digestListener;
+    private final DigestSchedule digestSchedule;
     private EventStore eventStore;
     private @Nullable SnapshotCapture capture;
     private @Nullable CompletableFuture<Void> eventStoreClosure;
@@ -46,6 +47,7 @@ final class ReplicatedState implements AutoCloseable {
         snapshots = storage.getSnapshots();
         clock = context.clock();
         digestListener = context.digestListener();
+        digestSchedule = new DigestSchedule(options.digestIntervalEntries(), clock.nanoTime());
         engine = new Engine(options.heap().preallocation(), new CurrentHistory(), output);
         snapshotSchedule = new SnapshotSchedule(options.snapshotIntervalEntries(), options.snapshotOffsetEntries());
         snapshots.setDerivedFileVerifier(name -> EventStoreVerifier.createChunkVerifier(name, options.eventStore()));
@@ -90,7 +92,14 @@ final class ReplicatedState implements AutoCloseable {
                 batch.getEntriesOffset(),
                 batch.getLength() - Batch.HEADER_LENGTH);
         long index = engine.getAppliedIndex();
-        if (index / options.digestIntervalEntries() != previousIndex / options.digestIntervalEntries()) {
+        if (digestSchedule.pollAfterBatch(index, journalTimeNs)) {
+            digestListener.onDigest(index, engine.getDigest());
+        }
+    }
+
+    void pollDigest(long nowNs) {
+        long index = engine.getAppliedIndex();
+        if (digestSchedule.pollIdle(index, nowNs)) {
             digestListener.onDigest(index, engine.getDigest());
         }
     }
@@ -116,7 +125,11 @@ final class ReplicatedState implements AutoCloseable {
             return 0;
         }
         snapshotSchedule.setRequested(false);
-        capture = new SnapshotCapture(writer, engine.startSnapshot(), eventStore.capture());
+        capture = new SnapshotCapture(
+                writer,
+                engine.startSnapshot(),
+                eventStore.capture(),
+                () -> pipeline.appliedPosition.getConfirmedIndex() >= index);
         return 1;
     }
 
@@ -162,6 +175,7 @@ final class ReplicatedState implements AutoCloseable {
         if (snapshot == null) {
             return EventStore.openEmpty(context);
         }
+        digestSchedule.onSnapshotLoaded();
         appliedEpoch = snapshot.position().epoch();
         journalTimeNs = snapshot.journalTimeNs();
 

@@ -4,13 +4,14 @@ import com.rakestone.engine.table.SnapshotCursor;
 import com.rakestone.eventstore.EventStoreCapture;
 import com.rakestone.storage.snapshot.SnapshotStatus;
 import com.rakestone.storage.snapshot.SnapshotWriter;
+import java.util.function.BooleanSupplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Streams one snapshot to its writer in small steps between batches: the engine's state, then the event store's. Both
- * were captured at the same index.
+ * were captured at the same index. It completes only once a peer has confirmed the state, so no snapshot is diverged.
  */
 final class SnapshotCapture implements AutoCloseable {
     /** One step delays the order path by a few microseconds. */
@@ -19,11 +20,17 @@ final class SnapshotCapture implements AutoCloseable {
     private final SnapshotWriter writer;
     private final SnapshotCursor engineCursor;
     private final EventStoreCapture eventCapture;
+    private final BooleanSupplier isStateConfirmed;
     private final UnsafeBuffer stepBuffer = new UnsafeBuffer(new byte[STEP_LENGTH]);
     private @Nullable DirectBuffer eventState;
     private int eventStateOffset;
 
-    SnapshotCapture(SnapshotWriter writer, SnapshotCursor engineCursor, EventStoreCapture eventCapture) {
+    SnapshotCapture(
+            SnapshotWriter writer,
+            SnapshotCursor engineCursor,
+            EventStoreCapture eventCapture,
+            BooleanSupplier isStateConfirmed) {
+        this.isStateConfirmed = isStateConfirmed;
         this.writer = writer;
         this.engineCursor = engineCursor;
         this.eventCapture = eventCapture;
@@ -38,7 +45,7 @@ final class SnapshotCapture implements AutoCloseable {
         if (!engineCursor.isComplete()) {
             return writeBytes(stepBuffer, 0, engineCursor.read(stepBuffer, 0, maxLength));
         }
-        return eventCapture.isWritten() ? writeEventState(maxLength) : 0;
+        return eventCapture.isWritten() && isStateConfirmed.getAsBoolean() ? writeEventState(maxLength) : 0;
     }
 
     boolean isFinished() {

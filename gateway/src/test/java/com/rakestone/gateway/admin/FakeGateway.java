@@ -114,9 +114,9 @@ final class FakeGateway implements GatewayControl, EngineOutput {
     }
 
     @Override
-    public CompletableFuture<Void> setPeerAddress(int peerId, Address address) {
+    public CompletableFuture<CommandReply> setPeerAddress(int peerId, Address address) {
         replicaCalls.add("setPeerAddress " + peerId + " " + address);
-        return CompletableFuture.completedFuture(null);
+        return CompletableFuture.completedFuture(replicaReply);
     }
 
     @Override

@@ -19,6 +19,7 @@ import java.util.List;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.CompositeAgent;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class ReplicatedStateTest {
@@ -31,6 +32,23 @@ class ReplicatedStateTest {
     private final Storage storage = Storage.open(
             StorageContext.of(disk, environment::getTimeNs), new ReplicaIdentity(1, 1, 0), StorageOptions.small());
     private final ReplicatedState state = createState();
+
+    @BeforeEach
+    void confirmEveryIndex() {
+        pipeline.appliedPosition.setConfirmedIndex(Long.MAX_VALUE);
+    }
+
+    @Test
+    void snapshotCompletesOnlyAfterPeerHasConfirmedItsState() throws Exception {
+        pipeline.appliedPosition.setConfirmedIndex(SNAPSHOT_INTERVAL_ENTRIES - 1);
+        applyEntries(SNAPSHOT_INTERVAL_ENTRIES);
+        assertThat(listSnapshotIndexes()).isEmpty();
+
+        pipeline.appliedPosition.setConfirmedIndex(SNAPSHOT_INTERVAL_ENTRIES);
+        runSnapshotAgents();
+
+        assertThat(listSnapshotIndexes()).containsExactly(10L);
+    }
 
     @Test
     void snapshotIsTakenWhenTheIntervalIsReached() throws Exception {

@@ -93,6 +93,12 @@ class StrategyScenarioTest extends ClusterScenario {
         cluster.resetConnections(primary, venue);
         group.replicas().forEach(GatewayNode::start);
         cluster.runUntilSettled();
+        group.findPrimary()
+                .orElseThrow()
+                .getReplica()
+                .transferPrimary(primary.getIdentity().replicaId(), "any replica may win the first election");
+        cluster.runUntil(() -> primary.getPrimaryEpoch() != 0);
+        cluster.runUntilSettled();
         assertThat(group.findPrimary()).contains(primary);
         assertThat(listEventTypes(order)).doesNotContain(EventType.CANCELED);
 

@@ -1,5 +1,7 @@
 package com.rakestone.storage.metadata;
 
+import com.rakestone.protocol.sbe.MetadataMembersDecoder;
+import com.rakestone.protocol.sbe.MetadataMembersEncoder;
 import com.rakestone.protocol.sbe.MetadataSlotDecoder;
 import com.rakestone.protocol.sbe.MetadataSlotEncoder;
 import com.rakestone.storage.FormatVersion;
@@ -10,6 +12,7 @@ import com.rakestone.storage.disk.DiskFile;
 import com.rakestone.storage.disk.OpenMode;
 import com.rakestone.storage.disk.StorageException;
 import java.nio.ByteBuffer;
+import java.util.stream.IntStream;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +26,8 @@ final class MetadataFile implements AutoCloseable {
     private static final int SLOT_COUNT = 2;
     private static final int SLOT_LENGTH = MetadataSlotEncoder.BLOCK_LENGTH;
 
+    private static final int MEMBERS_LENGTH = MetadataMembersEncoder.BLOCK_LENGTH;
+
     private final Disk disk;
     private final ReplicaIdentity identity;
     private final ByteBuffer sector;
@@ -35,7 +40,7 @@ final class MetadataFile implements AutoCloseable {
     MetadataFile(Disk disk, ReplicaIdentity identity) {
         this.disk = disk;
         this.identity = identity;
-        sector = disk.allocateBuffer(SLOT_LENGTH);
+        sector = disk.allocateBuffer(SLOT_LENGTH + MEMBERS_LENGTH);
         buffer = new UnsafeBuffer(sector);
     }
 
@@ -49,8 +54,9 @@ final class MetadataFile implements AutoCloseable {
             // The previous process may have crashed inside a write.
             existingFile.sync();
             for (long slotIndex = 0; slotIndex < SLOT_COUNT; slotIndex++) {
-                if (existingFile.read(slotIndex * sector.capacity(), sector.clear()) >= SLOT_LENGTH
-                        && checksum.isIntact(buffer, 0, SLOT_LENGTH)) {
+                if (existingFile.read(slotIndex * sector.capacity(), sector.clear()) >= SLOT_LENGTH + MEMBERS_LENGTH
+                        && checksum.isIntact(buffer, 0, SLOT_LENGTH)
+                        && (!hasMembers() || checksum.isIntact(buffer, SLOT_LENGTH, MEMBERS_LENGTH))) {
                     latest = decodeIfLater(latest);
                 }
             }
@@ -71,7 +77,18 @@ final class MetadataFile implements AutoCloseable {
             return latest;
         }
         nextUpdateNumber = slot.updateNumber() + 1;
-        return new ReplicaMetadata(slot.promisedEpoch(), slot.rebuilding() != 0, slot.cleanStop() != 0);
+        MetadataMembersDecoder members = new MetadataMembersDecoder()
+                .wrap(buffer, SLOT_LENGTH, MEMBERS_LENGTH, MetadataMembersDecoder.SCHEMA_VERSION);
+        return new ReplicaMetadata(
+                slot.promisedEpoch(),
+                slot.rebuilding() != 0,
+                slot.cleanStop() != 0,
+                MemberTable.create(members::values),
+                Exclusion.fromCode(members.exclusion()));
+    }
+
+    private boolean hasMembers() {
+        return IntStream.range(0, MEMBERS_LENGTH).anyMatch(index -> buffer.getByte(SLOT_LENGTH + index) != 0);
     }
 
     void write(ReplicaMetadata metadata) {
@@ -89,6 +106,13 @@ final class MetadataFile implements AutoCloseable {
                 .rebuilding((byte) (metadata.rebuilding() ? 1 : 0))
                 .cleanStop((byte) (metadata.cleanStop() ? 1 : 0));
         checksum.seal(buffer, 0, SLOT_LENGTH);
+        MetadataMembersEncoder members = new MetadataMembersEncoder()
+                .wrap(buffer, SLOT_LENGTH)
+                .exclusion(metadata.exclusion().getCode());
+        for (int index = 0; index < MemberTable.VALUE_COUNT; index++) {
+            members.values(index, metadata.members().values().get(index));
+        }
+        checksum.seal(buffer, SLOT_LENGTH, MEMBERS_LENGTH);
         file.write((nextUpdateNumber % SLOT_COUNT) * sector.capacity(), sector.clear());
         nextUpdateNumber++;
     }

@@ -12,8 +12,10 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.UUID;
+import org.agrona.CloseHelper;
 import org.agrona.concurrent.AtomicBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,18 +27,21 @@ import org.slf4j.LoggerFactory;
  * bytes  0-7    offset of the current slot, or 0 if there is none
  * bytes  8-43   format version, cluster ID, group ID, replica ID, boot ID
  * bytes 48-95   two slots: promised epoch, synced epoch, synced index
+ * bytes 96-103  revision of the member table
  * </pre>
  */
-public final class Witness {
+public final class Witness implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Witness.class);
     private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
     private static final int OWNER_OFFSET = 8;
     private static final int OWNER_LENGTH = 36;
     private static final int FIRST_SLOT_OFFSET = 48;
     private static final int SECOND_SLOT_OFFSET = 72;
-    private static final int LENGTH = 96;
+    private static final int REVISION_OFFSET = 96;
+    private static final int LENGTH = 104;
 
     private final AtomicBuffer buffer;
+    private @Nullable FileChannel lockedChannel;
 
     private Witness(ByteBuffer memory, ReplicaIdentity identity, UUID bootId) {
         buffer = new UnsafeBuffer(memory);
@@ -70,18 +75,25 @@ public final class Witness {
 
     static Witness open(Path directory, ReplicaIdentity identity, UUID bootId) {
         Path path = getPath(directory, identity);
-        return new Witness(IoCalls.call("map", path, () -> mapFile(path)), identity, bootId);
+        return IoCalls.call("map", path, () -> mapFile(path, identity, bootId));
     }
 
-    private static ByteBuffer mapFile(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(
+    /** Two processes that shared a witness would both trust their disks, so the second gets none. */
+    private static Witness mapFile(Path path, ReplicaIdentity identity, UUID bootId) throws IOException {
+        FileChannel channel = FileChannel.open(
                 path,
                 StandardOpenOption.CREATE,
                 StandardOpenOption.READ,
                 StandardOpenOption.WRITE,
-                LinkOption.NOFOLLOW_LINKS)) {
-            return channel.map(FileChannel.MapMode.READ_WRITE, 0, LENGTH);
+                LinkOption.NOFOLLOW_LINKS);
+        if (channel.tryLock() == null) {
+            channel.close();
+            LOG.warn("Another process of this replica holds {}, so this one recovers from both peers", path);
+            return inMemory(identity);
         }
+        Witness witness = new Witness(channel.map(FileChannel.MapMode.READ_WRITE, 0, LENGTH), identity, bootId);
+        witness.lockedChannel = channel;
+        return witness;
     }
 
     /** Returns a witness that lasts as long as the object. A simulated reboot calls {@link #delete()}. */
@@ -118,9 +130,24 @@ public final class Witness {
         buffer.putLongVolatile(0, slotOffset);
     }
 
+    /** Returns the {@link MemberTable#computeRevision revision} of the synced member table. */
+    public long getMembersRevision() {
+        return buffer.getLong(REVISION_OFFSET);
+    }
+
+    public void setMembersRevision(long revision) {
+        buffer.putLongVolatile(REVISION_OFFSET, revision);
+    }
+
     /** Makes the witness invalid until the next update. */
     public void delete() {
         buffer.putLongVolatile(0, 0);
+    }
+
+    /** Releases the file's lock. Its contents remain. */
+    @Override
+    public void close() {
+        CloseHelper.close(lockedChannel);
     }
 
     private int getSlotOffset() {

@@ -45,6 +45,9 @@ class WitnessTest {
     }
 
     private Witness openWitness(UUID bootId) {
-        return Witness.open(directory, StorageFixture.IDENTITY, bootId);
+        // The mapping outlives the lock.
+        try (Witness witness = Witness.open(directory, StorageFixture.IDENTITY, bootId)) {
+            return witness;
+        }
     }
 }

@@ -1,0 +1,116 @@
+package com.rakestone.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class DivergenceTest extends GroupFixture {
+    @Test
+    void divergedStandbyStopsAndIsRefusedUntilRebuilt() {
+        injectDivergence(standbyA);
+        group.runUntil(() -> !standbyA.isRunning());
+        standbyA.losePower();
+
+        assertThatThrownBy(standbyA::start)
+                .isInstanceOf(ReplicaExcludedException.class)
+                .hasMessageContaining("diverged");
+
+        standbyA.wipeDisk();
+        standbyA.start();
+        group.awaitConvergence();
+    }
+
+    @Test
+    void divergedPrimaryIsReplaced() {
+        injectDivergence(primary);
+
+        group.runUntil(() -> !primary.isRunning());
+        group.commitEntry();
+    }
+
+    @Test
+    void divergedStandbyThatReachesOnePeerIsExcluded() {
+        group.partition(standbyA, standbyB);
+        injectDivergence(standbyA);
+
+        group.runUntil(() -> !standbyA.isRunning());
+    }
+
+    @Test
+    void twoReplicasThatDisagreeAcceptNoEntryUntilTheThirdDecides() {
+        standbyB.kill();
+        injectDivergence(primary);
+        assertNoEntryIsAccepted();
+
+        for (TestNode node : List.of(primary, standbyA)) {
+            node.kill();
+            node.start();
+        }
+        assertNoEntryIsAccepted();
+        assertThat(standbyA.getStatus().isCaughtUp()).isFalse();
+        assertThat(standbyA.getStatus().detail()).contains("the third replica must decide");
+
+        standbyB.start();
+        group.runUntil(() -> !primary.isRunning());
+        group.commitEntry();
+    }
+
+    @Test
+    void threeDifferentDigestsExcludeNoReplica() {
+        standbyA.application.digestError = 1;
+        standbyB.application.digestError = 2;
+        group.commitEntry();
+
+        assertNoEntryIsAccepted();
+        assertThat(group.nodes).allMatch(TestNode::isRunning);
+    }
+
+    @Test
+    void restartedReplicaDoesNotLeadBeforeItsDigestIsCompared() {
+        group.nodes.forEach(TestNode::kill);
+        primary.start();
+        primary.application.digestError = 1;
+        standbyA.start();
+        standbyA.application.isBackPressured = true;
+
+        assertNoEntryIsAccepted();
+        assertThat(primary.isActivePrimary()).isTrue();
+        assertThat(getTakeoverCount()).isZero();
+    }
+
+    @Test
+    void disputedSnapshotIsNotCopied() {
+        standbyB.wipeDisk();
+        for (int snapshotCount = 0; snapshotCount < 3; snapshotCount++) {
+            group.runWithLoad(300);
+            List.of(primary, standbyA).forEach(node -> node.application.beginSnapshot());
+        }
+        group.runFor(500);
+        assertThat(standbyA.storage.getJournal().getFirstIndex()).isGreaterThan(1);
+        injectDivergence(standbyA);
+
+        standbyB.start();
+
+        assertNoEntryIsAccepted();
+        assertThat(standbyB.application.installCount).isZero();
+    }
+
+    private void injectDivergence(TestNode node) {
+        node.isExclusionExpected = true;
+        node.application.digestError = 1;
+        node.application.beginSnapshot();
+        group.runFor(100);
+        group.commitEntry();
+    }
+
+    private void assertNoEntryIsAccepted() {
+        for (int step = 0; step < 1000; step++) {
+            group.runStep();
+            if (step > 5 && group.getPrimary() != null) {
+                assertThat(group.appendEntry(group.getPrimary())).isEqualTo(TestGroup.REFUSED);
+            }
+        }
+    }
+}
