@@ -11,6 +11,7 @@ import com.rakestone.engine.order.StateImages;
 import com.rakestone.engine.state.Alarms;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.strategy.DisconnectTimers;
+import com.rakestone.engine.strategy.HeldRequests;
 import com.rakestone.engine.strategy.LogonHandler;
 import com.rakestone.engine.strategy.RequestEntry;
 import com.rakestone.engine.strategy.RequestHandler;
@@ -62,6 +63,7 @@ final class EntryDispatcher implements RequestProcessor {
     private final GroupTable group;
     private final Allocations allocations;
     private final WaitingRequests waitingRequests;
+    private final HeldRequests heldRequests;
 
     EntryDispatcher(Components components) {
         images = components.images();
@@ -78,6 +80,7 @@ final class EntryDispatcher implements RequestProcessor {
         group = components.state().group;
         allocations = components.allocations();
         waitingRequests = new WaitingRequests(allocations, this);
+        heldRequests = new HeldRequests(components, frame -> dispatchValidEntry(frame, 0));
     }
 
     /** Does what {@link #dispatchEntry} does for the most frequent entries. Otherwise returns false, with no effect. */
@@ -85,6 +88,7 @@ final class EntryDispatcher implements RequestProcessor {
         int type = Frame.getType(bytes, frameOffset);
         boolean isDispatched = Frame.getBodyLength(bytes, frameOffset) == decoders.getBlockLength(type)
                 && !group.isSet(GroupTable.HAS_SHARED_ACCOUNTS)
+                && !(isRequest(type) && heldRequests.hasPendingWork())
                 && tryDispatchOrderEntry(type, bytes, frameOffset + Frame.HEADER_LENGTH, false);
         if (isDispatched) {
             timers.fireDueTimers();
@@ -95,17 +99,24 @@ final class EntryDispatcher implements RequestProcessor {
     void dispatchEntry(DirectBuffer buffer, int frameOffset) {
         if (!decoders.wrapFrame(buffer, frameOffset)) {
             alarms.raiseMalformedEntry(EntryDecoders.describeHeader(buffer, frameOffset));
-        } else if (group.isSet(GroupTable.HAS_SHARED_ACCOUNTS)) {
-            dispatchWithAllocations(buffer, frameOffset);
-        } else {
-            applyValidEntry(buffer, frameOffset, false);
+        } else if (!isRequest(Frame.getType(buffer, frameOffset))
+                || !heldRequests.tryHoldRequest(buffer, frameOffset)) {
+            dispatchValidEntry(buffer, frameOffset);
         }
         timers.fireDueTimers();
     }
 
+    private void dispatchValidEntry(DirectBuffer buffer, int frameOffset) {
+        if (group.isSet(GroupTable.HAS_SHARED_ACCOUNTS)) {
+            dispatchWithAllocations(buffer, frameOffset);
+        } else {
+            applyValidEntry(buffer, frameOffset, false);
+        }
+    }
+
     /** Returns whether a tick would continue a command or a state image. */
     boolean hasPendingWork() {
-        return commands.hasPendingWork() || images.isPending();
+        return commands.hasPendingWork() || heldRequests.hasPendingWork() || images.isPending();
     }
 
     @Override
@@ -126,7 +137,7 @@ final class EntryDispatcher implements RequestProcessor {
         if (type == DisconnectEntryDecoder.TEMPLATE_ID) {
             waitingRequests.expireRequests(decoders.disconnect);
         }
-        if (type >= NewOrderEntryDecoder.TEMPLATE_ID && type <= CancelAllEntryDecoder.TEMPLATE_ID) {
+        if (isRequest(type)) {
             waitingRequests.submitRequest(buffer, frameOffset);
         } else {
             applyValidEntry(buffer, frameOffset, false);
@@ -171,6 +182,7 @@ final class EntryDispatcher implements RequestProcessor {
             case SessionBreakEntryDecoder.TEMPLATE_ID -> sessions.applyBreak(decoders.sessionBreak);
             case TickEntryDecoder.TEMPLATE_ID -> {
                 commands.continueCommands();
+                continueBulkCancels();
                 images.continueImages();
             }
             case DiskSpaceEntryDecoder.TEMPLATE_ID -> alarms.setDiskLow(decoders.diskSpace.isLow() != 0);
@@ -182,6 +194,18 @@ final class EntryDispatcher implements RequestProcessor {
             case StageBeginEntryDecoder.TEMPLATE_ID -> staging.beginCommand(decoders.stageBegin.commandId());
             case StagePrepareEntryDecoder.TEMPLATE_ID -> staging.prepareRows(decoders.stagePrepare.rowCount());
             default -> staging.stageFrame(buffer, frameOffset);
+        }
+    }
+
+    private static boolean isRequest(int type) {
+        return type >= NewOrderEntryDecoder.TEMPLATE_ID && type <= CancelAllEntryDecoder.TEMPLATE_ID;
+    }
+
+    private void continueBulkCancels() {
+        long previousCount = group.get(GroupTable.BULK_CANCEL_COUNT);
+        heldRequests.takeStep();
+        if (group.get(GroupTable.BULK_CANCEL_COUNT) < previousCount) {
+            waitingRequests.resumeRequests();
         }
     }
 }

@@ -38,6 +38,10 @@ final class RequestDependencies {
                 .strategyId();
     }
 
+    int getStrategyId() {
+        return fields.strategyId();
+    }
+
     boolean dependsOnWaitingRequest() {
         if (!isBlocked(ANY_REQUEST)) {
             return false;

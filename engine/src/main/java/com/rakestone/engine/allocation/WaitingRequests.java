@@ -8,10 +8,14 @@ import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.engine.state.WaitingRequestTable;
+import com.rakestone.engine.table.SlotTable;
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.DisconnectEntryDecoder;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -20,7 +24,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * dropped unanswered like any other of that logon, and the client resends it.
  */
 public final class WaitingRequests {
-    /** At this size the older half stops waiting. */
+    /** At this size at least a quarter of the requests stop waiting. */
     static final int MAX_WAITING_COUNT = 8192;
 
     /**
@@ -31,8 +35,6 @@ public final class WaitingRequests {
 
     /** A queue of up to this size is retried without a delay. */
     private static final int UNDELAYED_REQUEST_COUNT = 8;
-
-    private static final int NO_STRATEGY = 0;
 
     private final Allocations allocations;
     private final AllocationChecks checks;
@@ -59,7 +61,7 @@ public final class WaitingRequests {
     /** Applies a newly journaled request, or queues it. */
     public void submitRequest(DirectBuffer buffer, int frameOffset) {
         if (queue.size() >= MAX_WAITING_COUNT) {
-            retryRequests(MAX_WAITING_COUNT / 2, NO_STRATEGY);
+            shrinkQueue();
         }
         dependencies.wrapRequest(buffer, frameOffset);
         checks.beginAttempt(context.index, false);
@@ -79,7 +81,7 @@ public final class WaitingRequests {
     public void shortenWaits() {
         if (group.isSet(GroupTable.HAS_SHARED_ACCOUNTS)) {
             // Every logon has ended, so this pass empties the queue.
-            retryRequests(0, NO_STRATEGY);
+            retryRequests(0, strategyId -> false);
             group.set(GroupTable.SHORTENED_WAIT_END_NS, context.journalTimeNs + group.getMaxAllocationWaitNs() / 2);
         }
     }
@@ -87,7 +89,7 @@ public final class WaitingRequests {
     /** Answers a strategy's waiting requests before it disconnects, so that its last cancels take effect. */
     public void expireRequests(DisconnectEntryDecoder entry) {
         if (strategies.isCurrentLogon(entry.strategyId(), entry.logonNumber())) {
-            retryRequests(0, entry.strategyId());
+            retryRequests(0, strategyId -> strategyId == entry.strategyId());
         }
     }
 
@@ -95,7 +97,14 @@ public final class WaitingRequests {
     public void finishEntry() {
         if (isRetryDue()) {
             allocations.fireDueTimer();
-            retryRequests(0, NO_STRATEGY);
+            retryRequests(0, strategyId -> false);
+        }
+    }
+
+    /** Follows the last step of a bulk cancel, for which requests may be waiting. */
+    public void resumeRequests() {
+        if (queue.size() > 0) {
+            retryRequests(0, strategyId -> false);
         }
     }
 
@@ -103,8 +112,27 @@ public final class WaitingRequests {
         return allocations.getNextTimerNs() <= context.journalTimeNs;
     }
 
-    /** The first {@code expiredCount} requests, those of {@code expiredStrategyId} and the overdue ones stop waiting. */
-    private void retryRequests(int expiredCount, int expiredStrategyId) {
+    /** Expires the older half of the requests of each strategy that has at least half the mean number. */
+    private void shrinkQueue() {
+        if (!group.isVersionActive(Versions.V2)) {
+            retryRequests(MAX_WAITING_COUNT / 2, strategyId -> false);
+            return;
+        }
+        Int2IntCounterMap countsByStrategy = new Int2IntCounterMap(0);
+        for (int row = queue.getOldest(); row != SlotTable.NO_ROW; row = queue.getNext(row)) {
+            queue.getBytes(row, FRAME, frame.byteArray(), 0);
+            countsByStrategy.incrementAndGet(dependencies.wrapRequest(frame, 0));
+        }
+        int minCount = queue.size() / countsByStrategy.size() / 2;
+        Int2IntCounterMap visitsByStrategy = new Int2IntCounterMap(0);
+        retryRequests(0, strategyId -> {
+            int count = countsByStrategy.get(strategyId);
+            return count >= minCount && visitsByStrategy.getAndIncrement(strategyId) < count / 2;
+        });
+    }
+
+    /** The first {@code expiredCount} requests, those of the expired strategies and the overdue ones stop waiting. */
+    private void retryRequests(int expiredCount, IntPredicate isStrategyExpired) {
         dependencies.unblockAll();
         int requestCount = queue.size();
         for (int position = 0; position < requestCount; position++) {
@@ -116,7 +144,7 @@ public final class WaitingRequests {
             queue.removeOldest();
             int strategyId = dependencies.wrapRequest(frame, 0);
             boolean isExpired = position < expiredCount
-                    || strategyId == expiredStrategyId
+                    || isStrategyExpired.test(strategyId)
                     || context.journalTimeNs - arrivalTimeNs >= group.getMaxAllocationWaitNs();
             checks.beginAttempt(arrivalIndex, isExpired);
             if (!attemptRequest(frame, 0, isDeferred)) {
@@ -131,7 +159,8 @@ public final class WaitingRequests {
 
     /** Returns false if the request must wait. */
     private boolean attemptRequest(DirectBuffer buffer, int frameOffset, boolean isDeferred) {
-        if (queue.size() > 0 && dependencies.dependsOnWaitingRequest()) {
+        if (strategies.hasBulkCancel(dependencies.getStrategyId())
+                || (queue.size() > 0 && dependencies.dependsOnWaitingRequest())) {
             return false;
         }
         processor.applyValidEntry(buffer, frameOffset, isDeferred);

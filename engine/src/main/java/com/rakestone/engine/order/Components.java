@@ -19,6 +19,7 @@ public record Components(
         EventPublisher events,
         OrderLifecycle lifecycle,
         Kills kills,
+        BulkCancels bulkCancels,
         StateImages images,
         Allocations allocations) {
     public static Components create(Capacities preallocation, EventHistory history, EngineOutput output) {
@@ -38,6 +39,7 @@ public record Components(
                 events,
                 lifecycle,
                 new Kills(state, lifecycle),
+                new BulkCancels(state, context, lifecycle),
                 images,
                 new Allocations(state, context, exposure, alarms));
     }

@@ -13,13 +13,9 @@ import com.rakestone.protocol.Event;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
-import java.util.function.ObjIntConsumer;
 
 /** The transitions of an admitted order: queueing its venue requests, canceling it and finishing it. */
 public final class OrderLifecycle {
-
-    @SuppressWarnings("UnnecessaryLambda") // A lambda at the call would be allocated for each cancel-all.
-    private final ObjIntConsumer<Reason> cancelAction = (reason, order) -> tryCancelOrder(order, reason);
 
     private final State state;
     private final OrderTable orders;
@@ -56,10 +52,6 @@ public final class OrderLifecycle {
             queueCancel(order, 0, reason);
         }
         return isCancelable;
-    }
-
-    public void cancelStrategyOrders(int strategyId, Reason reason) {
-        state.cancelableOrders.drainOrders(strategyId, reason, cancelAction);
     }
 
     /** Makes an open order cancelable again, after the venue has rejected its cancel. */

@@ -1,10 +1,9 @@
 package com.rakestone.engine.state;
 
 import com.rakestone.protocol.sbe.HaltScope;
-import com.rakestone.protocol.sbe.Reason;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.function.ObjIntConsumer;
+import java.util.function.IntPredicate;
 
 /**
  * Finds a strategy's cancelable orders without a list, whose neighbors would cost two cache misses at each order's end.
@@ -35,21 +34,29 @@ public final class CancelableOrderIndex {
         blocksByStrategy[strategyId].set(order / Long.SIZE);
     }
 
-    /** Passes every cancelable order, and some other open ones, in row order. {@code action} must cancel them. */
-    public void drainOrders(int strategyId, Reason reason, ObjIntConsumer<Reason> action) {
+    /**
+     * Passes the cancelable orders, and some other open ones, in row order, until {@code cancelAction} has returned true
+     * {@code maxCount} times. Returns that count.
+     */
+    public int drainOrders(int strategyId, int maxCount, IntPredicate cancelAction) {
         if (!hasBlocks(strategyId)) {
-            return;
+            return 0;
         }
+        int count = 0;
         BitSet blocks = blocksByStrategy[strategyId];
         for (int block = blocks.nextSetBit(0); block >= 0; block = blocks.nextSetBit(block + 1)) {
             int firstRow = block * Long.SIZE;
             for (long bits = orderScopes.matchOrders(HaltScope.STRATEGY, strategyId, firstRow);
                     bits != 0;
                     bits &= bits - 1) {
-                action.accept(reason, firstRow + Long.numberOfTrailingZeros(bits));
+                if (count == maxCount) {
+                    return count;
+                }
+                count += cancelAction.test(firstRow + Long.numberOfTrailingZeros(bits)) ? 1 : 0;
             }
+            blocks.clear(block);
         }
-        blocks.clear();
+        return count;
     }
 
     private boolean hasBlocks(int strategyId) {

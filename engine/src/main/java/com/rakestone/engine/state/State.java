@@ -35,6 +35,7 @@ public final class State {
     public final AliasTable aliases;
     public final ReplaceChains replaceChains;
     public final RequestTable requests;
+    public final HeldRequestTable heldRequests;
     public final RateWindowTable rateWindow;
     public final Limits limits;
     public final OrderScopeIndex orderScopes;
@@ -51,6 +52,7 @@ public final class State {
         aliases = new AliasTable(HeapEstimate.countAliasRows(preallocation));
         replaceChains = new ReplaceChains(aliases, orders, strategies, group);
         requests = new RequestTable(HeapEstimate.countRequestRows(preallocation, PREALLOCATED_SESSION_COUNT), sessions);
+        heldRequests = new HeldRequestTable(strategies);
         rateWindow = new RateWindowTable(preallocation.maxOrdersPerSecond(), group, accounts);
         limits = new Limits(this, HeapEstimate.countFileRows(preallocation));
         orderScopes = new OrderScopeIndex(this, preallocation.maxOpenOrders());
@@ -79,6 +81,7 @@ public final class State {
                 .addTable("aliases", aliases)
                 .addTable("requests", requests)
                 .addTable("request_pages", requests.pages)
+                .addTable("held_requests", heldRequests)
                 .addTable("rate_window", rateWindow);
         shared.addTables(tables);
     }

@@ -78,6 +78,10 @@ public final class StrategyTable extends TopologyTable {
                 && get(strategyId, LOGON_NUMBER) == logonNumber;
     }
 
+    public boolean hasBulkCancel(int strategyId) {
+        return strategyId < getRowLimit() && isSet(strategyId, BULK_CANCEL_REASON);
+    }
+
     public boolean isSuperseded(int strategyId, long instanceId, long instanceNumber) {
         return instanceId != get(strategyId, INSTANCE_ID)
                 && (instanceNumber != 0

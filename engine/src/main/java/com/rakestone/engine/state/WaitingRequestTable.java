@@ -42,6 +42,10 @@ public final class WaitingRequestTable extends SlotTable {
         set(NO_ROW, ARRIVAL_TIME_NS, timeNs);
     }
 
+    public int getNext(int row) {
+        return getInt(row, NEXT);
+    }
+
     public int appendRow() {
         int row = allocateRow();
         set(getInt(NO_ROW, TAIL), NEXT, row);

@@ -3,8 +3,8 @@ package com.rakestone.engine.strategy;
 import static com.rakestone.engine.state.GroupTable.NEXT_TIMER_NS;
 import static com.rakestone.engine.state.StrategyTable.CANCEL_DEADLINE_NS;
 
+import com.rakestone.engine.order.BulkCancels;
 import com.rakestone.engine.order.Components;
-import com.rakestone.engine.order.OrderLifecycle;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.StrategyTable;
@@ -18,7 +18,7 @@ public final class DisconnectTimers {
     private final GroupTable group;
     private final StrategyTable strategies;
     private final EntryContext context;
-    private final OrderLifecycle lifecycle;
+    private final BulkCancels bulkCancels;
 
     /** A deadline changed in the current entry, so NEXT_TIMER_NS is stale until {@link #fireDueTimers}. */
     private boolean hasChanged;
@@ -27,7 +27,7 @@ public final class DisconnectTimers {
         group = components.state().group;
         strategies = components.state().strategies;
         context = components.context();
-        lifecycle = components.lifecycle();
+        bulkCancels = components.bulkCancels();
     }
 
     /** Must be called at the end of every entry. */
@@ -40,7 +40,7 @@ public final class DisconnectTimers {
             long deadlineNs = strategies.get(strategyId, CANCEL_DEADLINE_NS);
             if (isDue(deadlineNs)) {
                 stopTimer(strategyId);
-                lifecycle.cancelStrategyOrders(strategyId, Reason.STRATEGY_DISCONNECTED);
+                bulkCancels.startCancel(strategyId, Reason.STRATEGY_DISCONNECTED);
             } else if (deadlineNs != NO_DEADLINE && (nextDeadlineNs == NO_DEADLINE || deadlineNs < nextDeadlineNs)) {
                 nextDeadlineNs = deadlineNs;
             }

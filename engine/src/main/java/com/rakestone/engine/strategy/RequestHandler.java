@@ -3,9 +3,9 @@ package com.rakestone.engine.strategy;
 import static com.rakestone.engine.state.StrategyTable.HIGHEST_CLIENT_ORDER_ID;
 import static com.rakestone.engine.table.Hashes.combineHash;
 
+import com.rakestone.engine.order.BulkCancels;
 import com.rakestone.engine.order.Components;
 import com.rakestone.engine.order.EventPublisher;
-import com.rakestone.engine.order.OrderLifecycle;
 import com.rakestone.engine.risk.Outcome;
 import com.rakestone.engine.state.Alarms;
 import com.rakestone.engine.state.CounterTable;
@@ -26,7 +26,7 @@ public final class RequestHandler {
     private final StrategyTable strategies;
     private final EventPublisher events;
     private final Alarms alarms;
-    private final OrderLifecycle lifecycle;
+    private final BulkCancels bulkCancels;
     private final Outcome outcome = new Outcome();
     private final OrderAdmission admission;
     private final OrderAmendment amendment;
@@ -40,7 +40,7 @@ public final class RequestHandler {
         strategies = state.strategies;
         events = components.events();
         alarms = components.alarms();
-        lifecycle = components.lifecycle();
+        bulkCancels = components.bulkCancels();
         admission = new OrderAdmission(components, outcome);
         amendment = new OrderAmendment(components, admission, outcome);
     }
@@ -74,7 +74,7 @@ public final class RequestHandler {
 
     public void applyCancelAll(RequestEntry entry) {
         if (beginRequest(entry, hashType(CancelAllEntryDecoder.TEMPLATE_ID), false)) {
-            lifecycle.cancelStrategyOrders(entry.strategyId, Reason.CANCEL_ALL);
+            bulkCancels.startCancel(entry.strategyId, Reason.CANCEL_ALL);
             publishOutcome(entry.strategyId);
         }
     }

@@ -1,0 +1,69 @@
+package com.rakestone.engine.order;
+
+import static com.rakestone.engine.state.GroupTable.BULK_CANCEL_COUNT;
+import static com.rakestone.engine.state.StrategyTable.BULK_CANCEL_REASON;
+
+import com.rakestone.engine.state.EntryContext;
+import com.rakestone.engine.state.OrderTable;
+import com.rakestone.engine.state.State;
+import com.rakestone.protocol.Versions;
+import com.rakestone.protocol.sbe.Reason;
+import java.util.function.IntPredicate;
+
+/**
+ * Queues the cancels of a cancel-all or cancel-on-disconnect in bounded steps. No request of the strategy may be applied
+ * before the last step, which would cancel a new order too. See journal/bulk-commands.md.
+ */
+public final class BulkCancels {
+    /** For all strategies together, because the grace periods of many can end in one entry. */
+    private static final int MAX_CANCELS_PER_ENTRY = 4096;
+
+    private final State state;
+    private final EntryContext context;
+    private final IntPredicate cancelAction;
+
+    /** The entry to which {@link #remainingBudget} belongs. */
+    private long budgetIndex;
+
+    private int remainingBudget;
+
+    BulkCancels(State state, EntryContext context, OrderLifecycle lifecycle) {
+        this.state = state;
+        this.context = context;
+        cancelAction = order -> lifecycle.tryCancelOrder(order, getPendingReason(order));
+    }
+
+    /** Takes the first step. An unfinished bulk cancel of the strategy keeps its reason. */
+    public void startCancel(int strategyId, Reason reason) {
+        if (!isPending(strategyId)) {
+            state.strategies.set(strategyId, BULK_CANCEL_REASON, reason.value());
+            state.group.add(BULK_CANCEL_COUNT, 1);
+        }
+        continueCancel(strategyId);
+    }
+
+    public boolean isPending(int strategyId) {
+        return state.strategies.hasBulkCancel(strategyId);
+    }
+
+    /** Returns the reason with which a later step would cancel {@code order}, or NONE. */
+    public Reason getPendingReason(int order) {
+        return Reason.get(
+                (short) state.strategies.get(state.orders.getInt(order, OrderTable.STRATEGY_ID), BULK_CANCEL_REASON));
+    }
+
+    public void continueCancel(int strategyId) {
+        if (!isPending(strategyId)) {
+            return;
+        }
+        if (budgetIndex != context.index) {
+            budgetIndex = context.index;
+            remainingBudget = state.group.isVersionActive(Versions.V2) ? MAX_CANCELS_PER_ENTRY : Integer.MAX_VALUE;
+        }
+        remainingBudget -= state.cancelableOrders.drainOrders(strategyId, remainingBudget, cancelAction);
+        if (remainingBudget > 0) {
+            state.strategies.set(strategyId, BULK_CANCEL_REASON, Reason.NONE.value());
+            state.group.add(BULK_CANCEL_COUNT, -1);
+        }
+    }
+}

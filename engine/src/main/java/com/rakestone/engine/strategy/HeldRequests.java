@@ -1,0 +1,95 @@
+package com.rakestone.engine.strategy;
+
+import static com.rakestone.engine.state.GroupTable.BULK_CANCEL_STRATEGY_ID;
+
+import com.rakestone.engine.order.BulkCancels;
+import com.rakestone.engine.order.Components;
+import com.rakestone.engine.state.GroupTable;
+import com.rakestone.engine.state.HeldRequestTable;
+import com.rakestone.engine.state.StrategyTable;
+import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.sbe.CancelAllEntryDecoder;
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Continues the unfinished bulk cancels, and keeps each strategy's later requests in order behind its own. */
+public final class HeldRequests {
+    private static final int MAX_RELEASES_PER_STEP = 512;
+
+    /** More than one, so that a queue empties at any request rate. */
+    private static final int RELEASES_PER_ARRIVAL = 2;
+
+    /** Each arrival beyond this takes a step, which bounds the table. A logon has far fewer requests in flight. */
+    private static final int MAX_HELD_COUNT = 65_536;
+
+    private final GroupTable group;
+    private final StrategyTable strategies;
+    private final HeldRequestTable queues;
+    private final BulkCancels bulkCancels;
+    private final Consumer<DirectBuffer> requestProcessor;
+    private final UnsafeBuffer frame = new UnsafeBuffer(new byte[HeldRequestTable.FRAME_LENGTH]);
+
+    /** Every request starts with the fields of a cancel-all. */
+    private final CancelAllEntryDecoder fields = new CancelAllEntryDecoder();
+
+    /** {@code requestProcessor} applies the released entry at the start of its buffer. */
+    public HeldRequests(Components components, Consumer<DirectBuffer> requestProcessor) {
+        this.requestProcessor = requestProcessor;
+        group = components.state().group;
+        strategies = components.state().strategies;
+        queues = components.state().heldRequests;
+        bulkCancels = components.bulkCancels();
+    }
+
+    public boolean hasPendingWork() {
+        return group.isSet(GroupTable.BULK_CANCEL_COUNT) || queues.size() > 0;
+    }
+
+    /** Returns false, with no effect, if the caller must apply the request. */
+    public boolean tryHoldRequest(DirectBuffer buffer, int frameOffset) {
+        if (!hasPendingWork()) {
+            return false;
+        }
+        fields.wrap(buffer, frameOffset + Frame.HEADER_LENGTH, CancelAllEntryDecoder.BLOCK_LENGTH, 0);
+        int strategyId = fields.strategyId();
+        if (!strategies.isCurrentLogon(strategyId, fields.logonNumber()) || !isHeld(strategyId)) {
+            return false;
+        }
+        frame.setMemory(0, frame.capacity(), (byte) 0);
+        frame.putBytes(0, buffer, frameOffset, Frame.getFrameLength(buffer, frameOffset));
+        queues.appendRequest(strategyId, frame);
+        releaseRequests(strategyId, RELEASES_PER_ARRIVAL);
+        if (queues.size() > MAX_HELD_COUNT) {
+            takeStep();
+        }
+        return true;
+    }
+
+    /** Serves one strategy, round-robin. */
+    public void takeStep() {
+        if (!hasPendingWork()) {
+            return;
+        }
+        int strategyId = group.getInt(BULK_CANCEL_STRATEGY_ID);
+        do {
+            strategyId = (strategyId + 1) % strategies.getRowLimit();
+        } while (!isHeld(strategyId));
+        group.set(BULK_CANCEL_STRATEGY_ID, strategyId);
+        bulkCancels.continueCancel(strategyId);
+        releaseRequests(strategyId, MAX_RELEASES_PER_STEP);
+    }
+
+    private boolean isHeld(int strategyId) {
+        return bulkCancels.isPending(strategyId) || queues.hasRequests(strategyId);
+    }
+
+    private void releaseRequests(int strategyId, int maxCount) {
+        for (int count = 0;
+                count < maxCount && queues.hasRequests(strategyId) && !bulkCancels.isPending(strategyId);
+                count++) {
+            queues.removeOldestRequest(strategyId, frame.byteArray());
+            requestProcessor.accept(frame);
+        }
+    }
+}
