@@ -2,17 +2,23 @@ package com.rakestone.storage;
 
 import com.rakestone.storage.disk.StorageException;
 
-/** The version that every stored format records. */
+/** The version that every stored file records. */
 public final class FormatVersion {
-    /** It also rises when equal journal entries get other results, because a replay would then change the history. */
-    public static final int CURRENT = 2;
+    /**
+     * A build that writes version 2 skips entries that it does not know, so it must refuse the files of every later
+     * build. Further changes of the entries follow {@link com.rakestone.protocol.Versions} and do not raise this.
+     */
+    public static final int CURRENT = 3;
+
+    private static final int OLDEST = 2;
 
     private FormatVersion() {}
 
     /** Refuses an intact file of another version, which must not be mistaken for a damaged one and replaced. */
     public static void require(String fileName, int version) {
-        if (version != CURRENT) {
-            throw new StorageException("%s has formatVersion %d; expected %d".formatted(fileName, version, CURRENT));
+        if (version < OLDEST || version > CURRENT) {
+            throw new StorageException(
+                    "%s has formatVersion %d; expected %d to %d".formatted(fileName, version, OLDEST, CURRENT));
         }
     }
 }

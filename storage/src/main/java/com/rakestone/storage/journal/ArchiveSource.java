@@ -18,7 +18,7 @@ import net.jpountz.xxhash.XXHashFactory;
 import org.agrona.ExpandableArrayBuffer;
 
 /** An archive: consecutive committed batches in one standard LZ4 frame. Its name states the version and the range. */
-record ArchiveSource(Disk disk, long firstIndex, long lastIndex) implements BatchSource {
+record ArchiveSource(Disk disk, String name, long firstIndex, long lastIndex) implements BatchSource {
     private static final Pattern NAME_PATTERN = Pattern.compile("archive-(\\d{18})-(\\d{18})\\.v(\\d{1,9})\\.lz4");
 
     static String getName(long firstIndex, long lastIndex) {
@@ -31,8 +31,8 @@ record ArchiveSource(Disk disk, long firstIndex, long lastIndex) implements Batc
             Matcher matcher = NAME_PATTERN.matcher(name);
             if (matcher.matches()) {
                 FormatVersion.require(name, Integer.parseInt(matcher.group(3)));
-                archives.add(
-                        new ArchiveSource(disk, Long.parseLong(matcher.group(1)), Long.parseLong(matcher.group(2))));
+                archives.add(new ArchiveSource(
+                        disk, name, Long.parseLong(matcher.group(1)), Long.parseLong(matcher.group(2))));
             }
         }
         return archives;
@@ -50,7 +50,6 @@ record ArchiveSource(Disk disk, long firstIndex, long lastIndex) implements Batc
 
     @Override
     public boolean readBatches(long fromIndex, Predicate<Batch> handler, Consumer<String> damageHandler) {
-        String name = getName(firstIndex, lastIndex);
         ExpandableArrayBuffer buffer = new ExpandableArrayBuffer();
         Batch batch = new Batch();
         long nextIndex = firstIndex;

@@ -1,5 +1,6 @@
 package com.rakestone.storage.journal;
 
+import com.rakestone.storage.FormatVersion;
 import com.rakestone.storage.Position;
 import com.rakestone.storage.ReplicaIdentity;
 import com.rakestone.storage.StorageContext;
@@ -39,8 +40,10 @@ public final class JournalStore implements AutoCloseable {
         retention = new SegmentRetention(context, preparer, prefetcher, diskSpace, archiver);
         writer = new JournalWriter(context, ring, preparer, archiver, scan.getEnd());
         journal = new Journal(context, ring, scan, prefetcher);
-        if (scan.getEnd().damage() != null) {
-            // Intact blocks follow the damaged one, so its segment must not be written again.
+        if (scan.getEnd().damage() != null
+                || segments.getActive().getHeader().formatVersion() < FormatVersion.CURRENT) {
+            // Intact blocks follow a damaged one, so its segment must not be written again. After an upgrade, a segment
+            // of the current version makes the earlier build refuse the journal before it has any new entry.
             journal.restartAt(journal.getLastPosition(), journal.getLastJournalTimeNs(), journal.getLastIndex());
         }
         alignWithSnapshot(snapshots);

@@ -21,6 +21,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * @param epochStarts the first position of each epoch that started in the preceding segment
  */
 record SegmentHeader(
+        int formatVersion,
         long clusterId,
         int groupId,
         Position previous,
@@ -33,11 +34,18 @@ record SegmentHeader(
 
     static SegmentHeader create(ReplicaIdentity identity, Position previous, long journalTimeNs, long keptIndex) {
         return new SegmentHeader(
-                identity.clusterId(), identity.groupId(), previous, journalTimeNs, keptIndex, 0, List.of());
+                FormatVersion.CURRENT,
+                identity.clusterId(),
+                identity.groupId(),
+                previous,
+                journalTimeNs,
+                keptIndex,
+                0,
+                List.of());
     }
 
     SegmentHeader withPreviousSegment(long length, List<Position> starts) {
-        return new SegmentHeader(clusterId, groupId, previous, journalTimeNs, keptIndex, length, starts);
+        return new SegmentHeader(formatVersion, clusterId, groupId, previous, journalTimeNs, keptIndex, length, starts);
     }
 
     /** Returns a buffer of exactly the encoded length. */
@@ -45,7 +53,7 @@ record SegmentHeader(
         ExpandableArrayBuffer buffer = new ExpandableArrayBuffer();
         SegmentHeaderEncoder encoder = new SegmentHeaderEncoder()
                 .wrap(buffer, 0)
-                .formatVersion(FormatVersion.CURRENT)
+                .formatVersion(formatVersion)
                 .groupId(groupId)
                 .clusterId(clusterId)
                 .previousEpoch(previous.epoch())
@@ -69,6 +77,7 @@ record SegmentHeader(
             starts.add(new Position(start.epoch(), start.firstIndex()));
         }
         return new SegmentHeader(
+                decoder.formatVersion(),
                 decoder.clusterId(),
                 decoder.groupId(),
                 new Position(decoder.previousEpoch(), decoder.previousIndex()),
