@@ -1,8 +1,20 @@
-# The durations assume a scrape and evaluation interval of 5 s. A replica that is replaying the journal reports past
-# alarms and halts, so those rules read only replicas that are caught up.
+# The durations assume a scrape and evaluation interval of 5 s.
 groups:
   - name: rakestone
     rules:
+      # The replicas that have their group's current state. Every rule about that state takes the maximum over these,
+      # so that a replica that is rebuilding or replaying neither raises nor silences an alert.
+      - record: rakestone:current
+        expr: max by (job, instance) (rakestone_caught_up == 1 or rakestone_session_trading == 1)
+
+      - alert: RakestoneNotScraped
+        expr: absent(up{job="rakestone"})
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The job rakestone has no target, so no other alert can fire."
+          runbook: docs/runbooks.md#rakestonenotscraped
+
       - alert: RakestoneGatewayDown
         expr: up{job="rakestone"} == 0
         for: 15s
@@ -18,6 +30,16 @@ groups:
         annotations:
           summary: "Group {{ $labels.group }} has no primary."
           runbook: docs/runbooks.md#rakestonenoprimary
+
+      - alert: RakestoneStateUnknown
+        expr: |
+          max by (job, group) (rakestone_caught_up)
+          unless on (job, group) (rakestone_caught_up and on (job, instance) rakestone:current)
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "No replica of group {{ $labels.group }} has its current state, so its halts, alarms and limit use are unknown."
+          runbook: docs/runbooks.md#rakestonestateunknown
 
       - alert: RakestonePeerUnreachable
         expr: min by (job, group, peer) (rakestone_peer_reachable) == 0
@@ -35,6 +57,14 @@ groups:
           summary: "Replica {{ $labels.replica }} of group {{ $labels.group }} is recovering or lagging."
           runbook: docs/runbooks.md#rakestonereplicanotcaughtup
 
+      - alert: RakestoneReplicaLag
+        expr: max by (job, group, replica) (quantile_over_time(0.5, rakestone_lag_seconds[1m])) > 0.25
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "Replica {{ $labels.replica }} of group {{ $labels.group }} is over 250 ms behind for half of the time."
+          runbook: docs/runbooks.md#rakestonereplicalag
+
       - alert: RakestoneFrequentTakeovers
         expr: max by (job, group) (changes(rakestone_epoch[10m])) > 3
         labels: { severity: warning }
@@ -51,7 +81,7 @@ groups:
 
       - alert: RakestoneVenueBreak
         expr: |
-          max by (job, group) (rakestone_alarms{kind="VENUE_BREAK"} and on (job, instance) rakestone_caught_up == 1) > 0
+          max by (job, group) (rakestone_alarms{kind="VENUE_BREAK"} and on (job, instance) rakestone:current) > 0
         labels: { severity: critical }
         annotations:
           summary: "A venue contradicts the journal of group {{ $labels.group }}, which denies new orders."
@@ -59,7 +89,7 @@ groups:
 
       - alert: RakestoneOverLimit
         expr: |
-          max by (job, group) (rakestone_alarms{kind="OVER_LIMIT"} and on (job, instance) rakestone_caught_up == 1) > 0
+          max by (job, group) (rakestone_alarms{kind="OVER_LIMIT"} and on (job, instance) rakestone:current) > 0
         labels: { severity: critical }
         annotations:
           summary: "An account of group {{ $labels.group }} is over a limit."
@@ -67,7 +97,7 @@ groups:
 
       - alert: RakestoneMalformedEntry
         expr: |
-          max by (job, group) (rakestone_alarms{kind="MALFORMED_ENTRY"} and on (job, instance) rakestone_caught_up == 1) > 0
+          max by (job, group) (rakestone_alarms{kind="MALFORMED_ENTRY"} and on (job, instance) rakestone:current) > 0
         labels: { severity: critical }
         annotations:
           summary: "Group {{ $labels.group }} ignored a malformed journal entry."
@@ -75,7 +105,7 @@ groups:
 
       - alert: RakestonePreviousDayExecution
         expr: |
-          max by (job, group) (rakestone_alarms{kind="PREVIOUS_DAY_EXECUTION"} and on (job, instance) rakestone_caught_up == 1) > 0
+          max by (job, group) (rakestone_alarms{kind="PREVIOUS_DAY_EXECUTION"} and on (job, instance) rakestone:current) > 0
         labels: { severity: warning }
         annotations:
           summary: "Group {{ $labels.group }} booked a fill or bust of an earlier day."
@@ -83,11 +113,22 @@ groups:
 
       - alert: RakestoneLowDiskSpaceDenials
         expr: |
-          max by (job, group) (rakestone_alarms{kind="LOW_DISK_SPACE"} and on (job, instance) rakestone_caught_up == 1) > 0
+          max by (job, group) (rakestone_alarms{kind="LOW_DISK_SPACE"} and on (job, instance) rakestone:current) > 0
         labels: { severity: critical }
         annotations:
           summary: "Group {{ $labels.group }} denies new orders because disk space is low."
           runbook: docs/runbooks.md#rakestonelowdiskspacedenials
+
+      - alert: RakestoneOtherAlarm
+        expr: |
+          max by (job, group, kind) (
+            rakestone_alarms{kind!~"VENUE_BREAK|OVER_LIMIT|MALFORMED_ENTRY|PREVIOUS_DAY_EXECUTION|LOW_DISK_SPACE|SESSION_DOWN"}
+            and on (job, instance) rakestone:current
+          ) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "Group {{ $labels.group }} has the alarm {{ $labels.kind }}."
+          runbook: docs/runbooks.md#rakestoneotheralarm
 
       - alert: RakestoneDiskFilling
         expr: |
@@ -104,7 +145,7 @@ groups:
         expr: |
           max by (job, group, session, venue) (rakestone_session_trading) == 0
           and on (job, group) rakestone_role{role="PRIMARY"} == 1
-          unless on (job, group) rakestone_day_state{state="CLOSED"} == 1
+          unless on (job, group) (rakestone_day_state{state="CLOSED"} == 1 and on (job, instance) rakestone:current)
         for: 10s
         labels: { severity: critical }
         annotations:
@@ -112,7 +153,10 @@ groups:
           runbook: docs/runbooks.md#rakestonesessiondown
 
       - alert: RakestoneVenueBacklog
-        expr: min by (job, group, session, venue) (rakestone_session_unanswered_requests) > 10000
+        expr: |
+          max by (job, group, session, venue) (
+            rakestone_session_unanswered_requests and on (job, instance) rakestone:current
+          ) > 10000
         for: 15s
         labels: { severity: warning }
         annotations:
@@ -120,7 +164,10 @@ groups:
           runbook: docs/runbooks.md#rakestonevenuebacklog
 
       - alert: RakestoneCapacityDenials
-        expr: min by (job, group) (increase(rakestone_denied_requests_total{reason="CAPACITY"}[1m])) > 0
+        expr: |
+          max by (job, group) (
+            increase(rakestone_denied_requests_total{reason="CAPACITY"}[1m]) and on (job, instance) rakestone:current
+          ) > 0
         labels: { severity: critical }
         annotations:
           summary: "Group {{ $labels.group }} denies orders because a capacity is reached."
@@ -136,7 +183,10 @@ groups:
           runbook: docs/runbooks.md#rakestonehighcommitlatency
 
       - alert: RakestoneNotionalNearLimit
-        expr: min by (job, group) (rakestone_limit_use_max_ratio{limit="gross_notional"}) > 0.9
+        expr: |
+          max by (job, group) (
+            rakestone_limit_use_max_ratio{limit="gross_notional"} and on (job, instance) rakestone:current
+          ) > 0.9
         for: 1m
         labels: { severity: warning }
         annotations:
@@ -146,7 +196,9 @@ groups:
       - alert: RakestoneFirmNotionalNearLimit
         expr: >
           max by (job) (sum by (job, pseudonym) (
-            max by (job, group, pseudonym) (rakestone_shared_limit_use_ratio{limit="gross_notional"})
+            max by (job, group, pseudonym) (
+              rakestone_shared_limit_use_ratio{limit="gross_notional"} and on (job, instance) rakestone:current
+            )
           )) > 0.9
         for: 1m
         labels: { severity: warning }
@@ -154,8 +206,35 @@ groups:
           summary: "Over all its groups, an account uses over 90% of its gross notional limit."
           runbook: docs/runbooks.md#rakestonefirmnotionalnearlimit
 
+      # Another group can offset the position of a shared account, so only the next rule applies to those.
+      - alert: RakestonePositionNearLimit
+        expr: |
+          max by (job, group) (
+            rakestone_limit_use_max_ratio{limit=~"long_position|short_position"} and on (job, instance) rakestone:current
+          ) > 0.9
+          unless on (job, group) rakestone_shared_limit_use_ratio
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "An account of group {{ $labels.group }} uses over 90% of a position limit."
+          runbook: docs/runbooks.md#rakestonepositionnearlimit
+
+      - alert: RakestoneFirmPositionNearLimit
+        expr: |
+          max by (job) (sum by (job, limit, pseudonym) (
+            max by (job, group, limit, pseudonym) (
+              rakestone_shared_limit_use_ratio{limit=~"long_position|short_position"}
+              and on (job, instance) rakestone:current
+            )
+          )) > 0.9
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "Over all its groups, an account uses over 90% of a position limit."
+          runbook: docs/runbooks.md#rakestonefirmpositionnearlimit
+
       - alert: RakestoneLimitCutPending
-        expr: min by (job, group) (rakestone_allocation_pending_cuts) > 0
+        expr: max by (job, group) (rakestone_allocation_pending_cuts and on (job, instance) rakestone:current) > 0
         for: 10s
         labels: { severity: critical }
         annotations:
@@ -163,7 +242,7 @@ groups:
           runbook: docs/runbooks.md#rakestonelimitcutpending
 
       - alert: RakestoneHaltInForce
-        expr: max by (job, group, scope) (rakestone_halts and on (job, instance) rakestone_caught_up == 1) > 0
+        expr: max by (job, group, scope) (rakestone_halts and on (job, instance) rakestone:current) > 0
         labels: { severity: info }
         annotations:
           summary: "Group {{ $labels.group }} has a halt or kill of scope {{ $labels.scope }}."

@@ -9,7 +9,10 @@ tests:
       - series: up{job="rakestone", instance="a"}
         values: 1 0 1x8 0x20
     promql_expr_test:
-      - { eval_time: 10s, exp_samples: [], expr: &firing 'count by (alertname) (ALERTS{alertstate="firing"})' }
+      - eval_time: 10s
+        # Most tests have no `up` series.
+        expr: &firing count by (alertname) (ALERTS{alertstate="firing", alertname!="RakestoneNotScraped"})
+        exp_samples: []
       - eval_time: 90s
         expr: *firing
         exp_samples: [{ labels: '{alertname="RakestoneGatewayDown"}', value: 1 }]
@@ -43,6 +46,8 @@ tests:
   - name: a restart is shorter than a rebuild
     interval: 5s
     input_series:
+      - series: rakestone_caught_up{instance="b", group="1", replica="1"}
+        values: 1x60
       - series: rakestone_caught_up{instance="a", group="1", replica="0"}
         values: 1 0x30
     promql_expr_test:
@@ -167,6 +172,8 @@ tests:
   - name: a session may be down while the day is closed
     interval: 5s
     input_series:
+      - series: rakestone_caught_up{instance="a", group="1", replica="0"}
+        values: 1x60
       - series: rakestone_session_trading{instance="a", group="1", replica="0", session="1", venue="ALPHA"}
         values: 0x30
       - series: rakestone_role{instance="a", group="1", replica="0", role="PRIMARY"}
@@ -197,6 +204,8 @@ tests:
   - name: a burst is not a backlog
     interval: 5s
     input_series:
+      - series: rakestone_caught_up{instance="a", group="1", replica="0"}
+        values: 1x60
       - series: rakestone_session_unanswered_requests{instance="a", group="1", replica="0", session="1", venue="ALPHA"}
         values: 50000 10x9 50000x20
     promql_expr_test:
@@ -208,6 +217,8 @@ tests:
   - name: only capacity denials fire
     interval: 5s
     input_series:
+      - series: rakestone_caught_up{instance="a", group="1", replica="0"}
+        values: 1x60
       - series: rakestone_denied_requests_total{instance="a", group="1", replica="0", reason="CAPACITY"}
         values: 0x10 1x10
       - series: rakestone_denied_requests_total{instance="a", group="1", replica="0", reason="RATE_LIMIT"}
@@ -236,6 +247,8 @@ tests:
   - name: a fully used order rate does not fire the notional alert
     interval: 5s
     input_series:
+      - series: rakestone_caught_up{instance="a", group="1", replica="0"}
+        values: 1x60
       - series: rakestone_limit_use_max_ratio{instance="a", group="1", replica="0", limit="gross_notional"}
         values: 0.9x20 0.95x20
       - series: rakestone_limit_use_max_ratio{instance="a", group="1", replica="0", limit="order_rate"}
@@ -249,13 +262,19 @@ tests:
   - name: the use of a shared limit is summed over groups, but not over replicas or accounts
     interval: 5s
     input_series:
-      - series: rakestone_shared_limit_use_ratio{group="1", replica="0", pseudonym="a1", limit="gross_notional"}
+      - series: rakestone_caught_up{instance="a", group="1", replica="0"}
+        values: 1x60
+      - series: rakestone_caught_up{instance="b", group="1", replica="1"}
+        values: 1x60
+      - series: rakestone_caught_up{instance="c", group="2", replica="0"}
+        values: 1x60
+      - series: rakestone_shared_limit_use_ratio{instance="a", group="1", replica="0", pseudonym="a1", limit="gross_notional"}
         values: 0.5x40
-      - series: rakestone_shared_limit_use_ratio{group="1", replica="1", pseudonym="a1", limit="gross_notional"}
+      - series: rakestone_shared_limit_use_ratio{instance="b", group="1", replica="1", pseudonym="a1", limit="gross_notional"}
         values: 0.5x40
-      - series: rakestone_shared_limit_use_ratio{group="2", replica="0", pseudonym="a1", limit="gross_notional"}
+      - series: rakestone_shared_limit_use_ratio{instance="c", group="2", replica="0", pseudonym="a1", limit="gross_notional"}
         values: 0.3x20 0.45x20
-      - series: rakestone_shared_limit_use_ratio{group="2", replica="0", pseudonym="b2", limit="gross_notional"}
+      - series: rakestone_shared_limit_use_ratio{instance="c", group="2", replica="0", pseudonym="b2", limit="gross_notional"}
         values: 0.6x40
     promql_expr_test:
       - { eval_time: 90s, exp_samples: [], expr: *firing }
@@ -279,6 +298,8 @@ tests:
   - name: a limit cut fires only if it stays pending
     interval: 5s
     input_series:
+      - series: rakestone_caught_up{instance="a", group="1", replica="0"}
+        values: 1x60
       - series: rakestone_allocation_pending_cuts{instance="a", group="1", replica="0"}
         values: 1 0x9 1x20
     promql_expr_test:
@@ -286,3 +307,128 @@ tests:
       - eval_time: 90s
         expr: *firing
         exp_samples: [{ labels: '{alertname="RakestoneLimitCutPending"}', value: 1 }]
+
+  - name: a rebuilding replica silences no alert
+    interval: 5s
+    input_series:
+      - series: rakestone_caught_up{instance="a", group="1", replica="0"}
+        values: 1x60
+      - series: rakestone_caught_up{instance="b", group="1", replica="1"}
+        values: 0x60
+      - series: rakestone_role{instance="a", group="1", replica="0", role="PRIMARY"}
+        values: 1x60
+      - series: rakestone_role{instance="b", group="1", replica="1", role="PRIMARY"}
+        values: 0x60
+      - series: rakestone_day_state{instance="a", group="1", replica="0", state="CLOSED"}
+        values: 0x60
+      - series: rakestone_day_state{instance="b", group="1", replica="1", state="CLOSED"}
+        values: 1x60
+      - series: rakestone_session_trading{instance="a", group="1", replica="0", session="1", venue="ALPHA"}
+        values: 0x60
+      - series: rakestone_session_trading{instance="b", group="1", replica="1", session="1", venue="ALPHA"}
+        values: 0x60
+      - series: rakestone_session_unanswered_requests{instance="a", group="1", replica="0", session="1", venue="ALPHA"}
+        values: 50000x60
+      - series: rakestone_session_unanswered_requests{instance="b", group="1", replica="1", session="1", venue="ALPHA"}
+        values: 0x60
+      - series: rakestone_denied_requests_total{instance="a", group="1", replica="0", reason="CAPACITY"}
+        values: 0+100x60
+      - series: rakestone_denied_requests_total{instance="b", group="1", replica="1", reason="CAPACITY"}
+        values: 0x60
+      - series: rakestone_allocation_pending_cuts{instance="a", group="1", replica="0"}
+        values: 1x60
+      - series: rakestone_allocation_pending_cuts{instance="b", group="1", replica="1"}
+        values: 0x60
+      - series: rakestone_limit_use_max_ratio{instance="a", group="1", replica="0", limit="gross_notional"}
+        values: 1x60
+      - series: rakestone_limit_use_max_ratio{instance="b", group="1", replica="1", limit="gross_notional"}
+        values: 0x60
+      - series: rakestone_limit_use_max_ratio{instance="a", group="1", replica="0", limit="short_position"}
+        values: 1x60
+      - series: rakestone_limit_use_max_ratio{instance="b", group="1", replica="1", limit="short_position"}
+        values: 0x60
+    promql_expr_test:
+      - { eval_time: 0s, exp_samples: [], expr: *firing }
+      - eval_time: 2m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="RakestoneReplicaNotCaughtUp"}', value: 1 }
+          - { labels: '{alertname="RakestoneSessionDown"}', value: 1 }
+          - { labels: '{alertname="RakestoneVenueBacklog"}', value: 1 }
+          - { labels: '{alertname="RakestoneCapacityDenials"}', value: 1 }
+          - { labels: '{alertname="RakestoneLimitCutPending"}', value: 1 }
+          - { labels: '{alertname="RakestoneNotionalNearLimit"}', value: 1 }
+          - { labels: '{alertname="RakestonePositionNearLimit"}', value: 1 }
+
+  - name: a lagging primary that trades still raises alarms
+    interval: 5s
+    input_series:
+      - series: rakestone_caught_up{instance="a", group="1", replica="0"}
+        values: 0x60
+      - series: rakestone_session_trading{instance="a", group="1", replica="0", session="1", venue="ALPHA"}
+        values: 1x60
+      - series: rakestone_alarms{instance="a", group="1", replica="0", kind="NEW_KIND"}
+        values: 0x5 1x10
+    promql_expr_test:
+      - { eval_time: 20s, exp_samples: [], expr: *firing }
+      - eval_time: 40s
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="RakestoneOtherAlarm"}', value: 1 }
+
+  - name: a group without a current replica is not healthy
+    interval: 5s
+    input_series:
+      - series: rakestone_caught_up{instance="a", group="1", replica="0"}
+        values: 1 0x30
+      - series: rakestone_role{instance="a", group="1", replica="0", role="PRIMARY"}
+        values: 1x30
+    promql_expr_test:
+      - { eval_time: 10s, exp_samples: [], expr: *firing }
+      - eval_time: 30s
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="RakestoneStateUnknown"}', value: 1 }
+
+  - name: a lag fires only if it is frequent
+    interval: 5s
+    input_series:
+      - series: rakestone_lag_seconds{instance="a", group="1", replica="0"}
+        values: 0x10 5 0x20 0.3x40
+    promql_expr_test:
+      - { eval_time: 150s, exp_samples: [], expr: *firing }
+      - eval_time: 5m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="RakestoneReplicaLag"}', value: 1 }
+
+  - name: a shared position fires only when no other group offsets it
+    interval: 5s
+    input_series:
+      - series: rakestone_caught_up{instance="a", group="1", replica="0"}
+        values: 1x60
+      - series: rakestone_caught_up{instance="c", group="2", replica="0"}
+        values: 1x60
+      - series: rakestone_limit_use_max_ratio{instance="a", group="1", replica="0", limit="long_position"}
+        values: 0.95x60
+      - series: rakestone_shared_limit_use_ratio{instance="a", group="1", replica="0", pseudonym="a1", limit="long_position"}
+        values: 0.95x60
+      - series: rakestone_shared_limit_use_ratio{instance="c", group="2", replica="0", pseudonym="a1", limit="long_position"}
+        values: -0.5x20 0.05x30
+    promql_expr_test:
+      - { eval_time: 90s, exp_samples: [], expr: *firing }
+      - eval_time: 3m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="RakestoneFirmPositionNearLimit"}', value: 1 }
+
+  - name: a job without targets fires
+    interval: 5s
+    input_series:
+      - series: up{job="rakestone", instance="a"}
+        values: 1x20 stale
+    promql_expr_test:
+      - { eval_time: 90s, exp_samples: [], expr: &all_firing 'count by (alertname) (ALERTS{alertstate="firing"})' }
+      - eval_time: 3m
+        expr: *all_firing
+        exp_samples: [{ labels: '{alertname="RakestoneNotScraped"}', value: 1 }]

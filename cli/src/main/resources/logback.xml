@@ -13,6 +13,7 @@
     <neverBlock>true</neverBlock>
     <appender-ref ref="STDERR"/>
   </appender>
+  <logger name="org.eclipse.jetty" level="WARN"/>
   <root level="${RAKESTONE_LOG_LEVEL:-INFO}">
     <appender-ref ref="${rakestone.log.appender:-STDERR}"/>
   </root>

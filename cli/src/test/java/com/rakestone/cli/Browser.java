@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.File;
+import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -13,6 +14,7 @@ import org.openqa.selenium.Keys;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.interactions.Actions;
 
 /** A headless Chromium or Chrome from the PATH. Nothing is downloaded. */
 final class Browser implements AutoCloseable {
@@ -51,6 +53,27 @@ final class Browser implements AutoCloseable {
 
     void submitText(String selector, String text) {
         driver.findElement(By.cssSelector(selector)).sendKeys(text, Keys.ENTER);
+    }
+
+    void enterTextAndDoubleClick(String inputSelector, String text, String buttonSelector) {
+        driver.findElement(By.cssSelector(inputSelector)).sendKeys(text);
+        new Actions(driver)
+                .doubleClick(driver.findElement(By.cssSelector(buttonSelector)))
+                .perform();
+    }
+
+    /** Makes every request of this browser to one of {@code origins} fail. */
+    void blockOrigins(String... origins) {
+        driver.executeCdpCommand("Network.enable", Map.of());
+        driver.executeCdpCommand(
+                "Network.setBlockedURLs",
+                Map.of("urls", Stream.of(origins).map(origin -> origin + "/*").toList()));
+    }
+
+    void setViewportWidth(int widthPx) {
+        driver.executeCdpCommand(
+                "Emulation.setDeviceMetricsOverride",
+                Map.of("width", widthPx, "height", 800, "deviceScaleFactor", 1, "mobile", false));
     }
 
     /** Waits until the rendered text of the first element that matches {@code selector} contains {@code regex}. */

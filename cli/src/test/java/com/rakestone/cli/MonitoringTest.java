@@ -16,6 +16,7 @@ import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
+import tools.jackson.databind.JsonNode;
 
 /** The HTTP endpoints and the live page of two groups. Odd strategies are in group 1. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -34,7 +35,8 @@ class MonitoringTest extends ClusterTestBase {
     @BeforeAll
     void createAccountData() {
         submitRestingOrder(1, 1).expectDone();
-        run("limits set --account ACCOUNT1 --max-gross-notional 475").expectDone();
+        run("limits set --account ACCOUNT1 --max-gross-notional 475 --max-long-position 10")
+                .expectDone();
         run("halt --account ACCOUNT3 --author ACCOUNT3-desk --reason", MARKUP).expectDone();
         run("transfer-primary --group 1 --reason ACCOUNT3").expectDone();
         submitRestingOrder(3, 1).expectRefusal("HALTED");
@@ -43,6 +45,7 @@ class MonitoringTest extends ClusterTestBase {
                         () -> sendGet(getPrimaryUrl() + "/metrics").body(),
                         body -> body.contains("HALTED")
                                 && body.contains("last_takeover")
+                                && body.contains("limit_use_max_ratio")
                                 && !findMatches("rakestone_session_trading\\S+ 1", body)
                                         .isEmpty());
     }
@@ -60,6 +63,8 @@ class MonitoringTest extends ClusterTestBase {
                         "rakestone_halts{group='1',scope='ACCOUNT'} 1.0",
                         "rakestone_alarms{group='1',kind='OVER_LIMIT'} 1.0",
                         "rakestone_limit_use_max_ratio{group='1',limit='gross_notional'} 2.0",
+                        "rakestone_limit_use_max_ratio{group='1',limit='long_position'} 1.0",
+                        "rakestone_lag_seconds{group='1'}",
                         "rakestone_session_trading{group='1',session='1',venue='ALPHA'} 1.0",
                         "rakestone_last_takeover_step_seconds{group='1',step='election'}")
                 .containsPattern("rakestone_commit_latency_seconds_count\\{group='1'} [1-9]");
@@ -82,7 +87,8 @@ class MonitoringTest extends ClusterTestBase {
         String viewKey = readKey("view");
         assertThat(sendGet(url, "Authorization", "Bearer " + viewKey).body()).contains("ACCOUNT1", "ACCOUNT3-desk");
 
-        for (String path : List.of("/", "/metrics", "/livez", "/readyz", "/api/cluster", "/api/replica")) {
+        for (String path :
+                List.of("/", "/metrics", "/livez", "/readyz", "/api/cluster", "/api/replica", "/api/status")) {
             HttpResponse<String> response = sendGet(getPrimaryUrl() + path);
             assertThat(response.statusCode()).as(path).isEqualTo(200);
             assertThat(response.body()).as(path).doesNotContainPattern("ACCOUNT\\d|onerror|working_notional");
@@ -109,6 +115,19 @@ class MonitoringTest extends ClusterTestBase {
     }
 
     @Test
+    void everyReplicaServesItsMetricsAndTheStateThatStatusPrints() {
+        for (String url : List.of(getUrl(0), getUrl(1), getUrl(2))) {
+            await().atMost(TIMEOUT).untilAsserted(() -> {
+                HttpResponse<String> page = sendGet(url + "/api/status", "Authorization", "Bearer " + readKey("view"));
+                JsonNode expected = run("status --json").getJson("/groups/0");
+                assertThat(page.body())
+                        .contains("\"state\":" + expected.get("state") + ",\"reasons\":" + expected.get("reasons"));
+                assertThat(sendGet(url + "/metrics").body()).contains("rakestone_open_orders");
+            });
+        }
+    }
+
+    @Test
     @Order(Order.DEFAULT + 1)
     void pageOutlivesThePrimaryThatServedIt() {
         try (Browser browser = new Browser()) {
@@ -118,6 +137,9 @@ class MonitoringTest extends ClusterTestBase {
             browser.awaitText(".group-1 .halts", "HALT\\s+ACCOUNT");
             assertThat(browser.evaluateScript("document.body.innerHTML")).doesNotContainPattern("ACCOUNT\\d");
             unlockPage(browser);
+            checkPageIsUpdatedInPlace(browser);
+            checkPageFitsNarrowScreen(browser);
+            checkPageWithBlockedGateways(browser);
 
             cluster.getGateway(1, primaryId).getChild().kill();
             browser.awaitText(".group-1 .replicas", "UNREACHABLE.*PRIMARY|PRIMARY.*UNREACHABLE");
@@ -140,7 +162,7 @@ class MonitoringTest extends ClusterTestBase {
 
     @Test
     @Order(Order.DEFAULT + 2)
-    void replicaWithoutQuorumIsLiveButNotReady() {
+    void replicaWithoutQuorumIsLiveButNotReadyAndShowsNoState() {
         int primaryId = awaitPrimaryId();
         cluster.getGateway(1, (primaryId + 1) % 3).getChild().kill();
         cluster.getGateway(1, (primaryId + 2) % 3).getChild().kill();
@@ -148,13 +170,63 @@ class MonitoringTest extends ClusterTestBase {
         await().atMost(TIMEOUT)
                 .until(() -> sendGet(getUrl(primaryId) + "/readyz").statusCode() == 503);
         assertThat(sendGet(getUrl(primaryId) + "/livez").statusCode()).isEqualTo(200);
+        await().atMost(TIMEOUT)
+                .untilAsserted(
+                        () -> assertThat(sendGet(getUrl(primaryId) + "/metrics").body())
+                                .contains("rakestone_caught_up")
+                                .doesNotContainPattern(
+                                        "rakestone_(open_orders|halts|alarms|day_state|limit_use|lag|peer_lag|acked)"));
+        assertThat(run("status --json").getJson("/groups/0/replicas/" + (primaryId + 1) % 3 + "/journal"))
+                .allMatch(JsonNode::isNull);
+        try (Browser browser = new Browser()) {
+            browser.openPage(getUrl(primaryId));
+            browser.awaitText("#summary", "Group 1\\s+NOT_TRADING\\s+no primary: two of three replicas are needed");
+            browser.awaitText(".group-1 .halts", "Unknown");
+            browser.awaitText(".group-1 .open-orders strong", "^–$");
+            browser.awaitText(".group-1 .acked-rate strong", "^–$");
+        }
+    }
+
+    private static void checkPageIsUpdatedInPlace(Browser browser) {
+        String timeExpression = "document.querySelector('.last-data').innerText";
+        browser.evaluateScript("document.querySelector('.replicas a').focus()");
+        browser.evaluateScript("getSelection().selectAllChildren(document.querySelector('.group-1 .halts .text'))");
+        String previousTime = browser.evaluateScript(timeExpression);
+
+        await().atMost(TIMEOUT)
+                .until(() -> !browser.evaluateScript(timeExpression).equals(previousTime));
+
+        assertThat(browser.evaluateScript("document.activeElement.tagName")).isEqualTo("A");
+        assertThat(browser.evaluateScript("getSelection()")).isEqualTo(MARKUP);
+    }
+
+    private static void checkPageFitsNarrowScreen(Browser browser) {
+        browser.setViewportWidth(390);
+
+        assertThat(
+                        browser.evaluateScript(
+                                "[...document.querySelectorAll('html, .panel')]"
+                                        + ".filter(node => node.scrollWidth > node.clientWidth).map(node => node.tagName + node.className)"))
+                .isEmpty();
+    }
+
+    private void checkPageWithBlockedGateways(Browser browser) {
+        browser.blockOrigins("http://*");
+        browser.awaitText("#summary", "NO DATA\\s+Last data \\d");
+        assertThat(browser.evaluateScript("document.getElementById('groups').innerText"))
+                .isEmpty();
+
+        browser.blockOrigins(getPrimaryUrl());
+        browser.awaitText("#summary", "Group 1\\s+DEGRADED\\s+ACCOUNT ACCOUNT3 halted");
+        browser.awaitText(".group-1 .replicas", "PRIMARY");
+        browser.blockOrigins();
     }
 
     private void unlockPage(Browser browser) {
         browser.submitText("#key-input", readKey("operate"));
         browser.awaitText("#key-message", "Expected the contents of a view key file");
-        browser.submitText("#key-input", readKey("view"));
-        browser.awaitText(".group-1 .limits", "ACCOUNT1 OVER\\s+950\\s+0\\s+475\\s+200.0%");
+        browser.enterTextAndDoubleClick("#key-input", readKey("view"), "#key-button");
+        browser.awaitText(".group-1 .limits", "ACCOUNT1 OVER\\s+950\\s+0\\s+475\\s+200.0%\\s+100.0% SYM2");
         browser.awaitText(".group-2 .limits", "ACCOUNT2");
         browser.awaitText(".group-1 .halts", "ACCOUNT3-desk\\s+" + Pattern.quote(MARKUP));
         assertThat(browser.evaluateScript("document.images.length")).isEqualTo("0");

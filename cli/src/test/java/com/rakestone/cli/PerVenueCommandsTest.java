@@ -68,6 +68,7 @@ class PerVenueCommandsTest extends ClusterTestBase {
             browser.openPage(getUrl(1));
             browser.awaitText(".group-2 .limits", "Enter the view key");
             browser.submitText("#key-input", readKey("view"));
+            browser.awaitText(".group-1 .limits", "100.0% SYM2");
             browser.awaitText(".group-2 .limits", "ACCOUNT1\\s.*95.0%.*summed over 2 of 2 groups");
         }
     }

@@ -63,6 +63,7 @@ public final class Gateway implements AutoCloseable {
     private final CommitLatencyRecorder commitLatency;
     private final StatusCollector statusCollector;
     private final PipelineControl control;
+    private final AdminAgent adminAgent;
 
     private Gateway(
             GatewayIdentity identity,
@@ -93,7 +94,8 @@ public final class Gateway implements AutoCloseable {
                 venueSessions,
                 storage,
                 options.state().heap());
-        control = createAdminStage();
+        control = new PipelineControl(pipeline, replica, statusCollector);
+        adminAgent = createAdminStage();
         createStrategyStages();
         if (identity.configuration().groups().size() > 1) {
             createAllocationLinks();
@@ -157,7 +159,8 @@ public final class Gateway implements AutoCloseable {
                 identity.configuration(),
                 identity.groupId(),
                 identity.replicaId(),
-                () -> statusCollector.collectSample(commitLatency),
+                () -> statusCollector.collectSample(commitLatency, adminAgent::findBootstrapFailure),
+                statusCollector::collectExposures,
                 authorizer::isViewKey,
                 identity.secret()::derivePseudonym,
                 sampleTimeout);
@@ -211,8 +214,7 @@ public final class Gateway implements AutoCloseable {
         return created;
     }
 
-    private PipelineControl createAdminStage() {
-        PipelineControl created = new PipelineControl(pipeline, replica, statusCollector);
+    private AdminAgent createAdminStage() {
         AdminOptions adminOptions = new AdminOptions(
                 identity.configuration(),
                 identity.groupId(),
@@ -220,10 +222,10 @@ public final class Gateway implements AutoCloseable {
                 identity.secret(),
                 environment.initialData(),
                 options.state().heap());
-        AdminAgent agent = new AdminAgent(getTransport(Stage.ADMIN), adminOptions, created);
+        AdminAgent agent = new AdminAgent(getTransport(Stage.ADMIN), adminOptions, control);
         resources.push(agent::onClose);
         addAgent(Stage.ADMIN, agent);
-        return created;
+        return agent;
     }
 
     private void createStrategyStages() {

@@ -20,7 +20,6 @@ import java.util.function.Function;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.EpochNanoClock;
 import org.agrona.concurrent.SystemEpochNanoClock;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,15 +33,16 @@ public final class GatewayProcess implements AutoCloseable {
 
     private final Gateway gateway;
     private final GatewayThreads threads;
+    private final MonitoringServer monitoring;
 
     /** Completes with the exception that stopped a stage, or empty after {@link #close}. */
     private final CompletableFuture<Optional<Throwable>> termination = new CompletableFuture<>();
 
-    private @Nullable MonitoringServer monitoring;
     private boolean isClosed;
 
-    private GatewayProcess(Gateway gateway, GatewayThreads threads) {
+    private GatewayProcess(Gateway gateway, GatewayThreads threads, MonitoringServer monitoring) {
         this.gateway = gateway;
+        this.monitoring = monitoring;
         this.threads = threads;
     }
 
@@ -60,15 +60,17 @@ public final class GatewayProcess implements AutoCloseable {
         GatewayThreads threads =
                 new GatewayThreads(identity.getTuning(), identity.getReplica().dataDirectory());
         Gateway gateway = null;
+        MonitoringServer monitoring = null;
         try {
             gateway = Gateway.open(identity, GatewayOptions.create(identity), openEnvironment(identity, threads));
-            GatewayProcess process = new GatewayProcess(gateway, threads);
+            monitoring = MonitoringServer.bindPort(gateway.createMonitoringOptions(LIVENESS_TIMEOUT));
+            GatewayProcess process = new GatewayProcess(gateway, threads, monitoring);
             threads.start(gateway.getAgents(), gateway.getPipeline(), process::onStageFailure);
             // Last, so that loading its classes does not delay a restarted replica's recovery.
-            process.monitoring = MonitoringServer.start(gateway.createMonitoringOptions(LIVENESS_TIMEOUT));
+            monitoring.startServing();
             return process;
         } catch (RuntimeException failure) {
-            CloseHelper.closeAll(failure::addSuppressed, threads, gateway);
+            CloseHelper.closeAll(failure::addSuppressed, threads, gateway, monitoring);
             throw failure;
         }
     }

@@ -6,8 +6,10 @@ import com.rakestone.admin.status.ReplicationStatus;
 import com.rakestone.admin.status.SessionStatus;
 import com.rakestone.admin.status.TakeoverReport;
 import com.rakestone.engine.Engine;
+import com.rakestone.engine.admin.ExposureScan;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.EngineSummary;
+import com.rakestone.engine.api.ExposureReport;
 import com.rakestone.gateway.monitoring.CommitLatencyRecorder;
 import com.rakestone.gateway.monitoring.Sample;
 import com.rakestone.gateway.pipeline.Pipeline;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a replica's status on request, from parts that each stage reads on its own thread. */
@@ -45,16 +48,36 @@ record StatusCollector(
     }
 
     /** A stage runs one task per duty cycle, so orders are processed between the parts of a sample. */
-    CompletableFuture<Sample> collectSample(CommitLatencyRecorder commitLatency) {
+    CompletableFuture<Sample> collectSample(
+            CommitLatencyRecorder commitLatency, Supplier<Optional<String>> bootstrapFailure) {
         return collectStatus()
                 .thenApplyAsync(
                         status -> new Sample(
-                                status,
-                                engine.getExposures(),
+                                bootstrapFailure.get().map(status::withAlarm).orElse(status),
+                                ProcessHandle.current().pid(),
+                                TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
                                 commitLatency.copyHistogram(),
                                 storage.getFreeDiskBytes(),
                                 storage.isDiskSpaceLow()),
                         pipeline.engineTasks);
+    }
+
+    /** Each step of the scan is a task of its own. */
+    CompletableFuture<ExposureReport> collectExposures() {
+        CompletableFuture<ExposureReport> report = new CompletableFuture<>();
+        pipeline.engineTasks.execute(() -> runScanStep(engine.startExposureScan(), report));
+        return report;
+    }
+
+    private void runScanStep(ExposureScan scan, CompletableFuture<ExposureReport> report) {
+        try {
+            scan.runStep()
+                    .ifPresentOrElse(
+                            report::complete, () -> pipeline.engineTasks.execute(() -> runScanStep(scan, report)));
+        } catch (RuntimeException failure) {
+            // The scan changes no state, so its failure must not stop the replica.
+            report.completeExceptionally(failure);
+        }
     }
 
     private EngineStatus readEngineStatus() {

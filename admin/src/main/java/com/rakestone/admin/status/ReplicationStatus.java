@@ -15,10 +15,6 @@ public record ReplicationStatus(
     public static final ReplicationStatus UNKNOWN =
             new ReplicationStatus(false, Optional.empty(), List.of(), List.of());
 
-    public ReplicationStatus(boolean isCaughtUp, List<Peer> peers, List<TakeoverReport> takeovers) {
-        this(isCaughtUp, Optional.empty(), peers, takeovers);
-    }
-
     /**
      * Another replica, as of its last heartbeat.
      *

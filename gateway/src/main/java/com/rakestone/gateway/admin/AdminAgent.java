@@ -12,6 +12,7 @@ import com.rakestone.transport.Acceptor;
 import com.rakestone.transport.Connection;
 import com.rakestone.transport.Principal;
 import com.rakestone.transport.TransportContext;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.agrona.concurrent.Agent;
@@ -46,6 +47,11 @@ public final class AdminAgent implements Agent {
     }
 
     /** Decodes and encodes a kill command without submitting it, so that the first real one loads no classes. */
+    /** Returns why the group is not initialized. Any thread may call it. */
+    public Optional<String> findBootstrapFailure() {
+        return bootstrap.findFailure();
+    }
+
     @Override
     public void onStart() {
         Command kill = new Command.Kill(HaltTarget.FIRM);

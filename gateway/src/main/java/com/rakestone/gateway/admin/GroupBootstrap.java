@@ -30,7 +30,7 @@ final class GroupBootstrap {
     private final CommandSubmitter submitter;
     private final Queue<Command> remainingCommands = new ArrayDeque<>();
     private @Nullable CompletableFuture<AdminReply> pendingReply;
-    private @Nullable String failure;
+    private volatile @Nullable String failure;
     private long failureTimeNs;
 
     GroupBootstrap(TransportContext context, AdminOptions options, GatewayControl control, CommandSubmitter submitter) {

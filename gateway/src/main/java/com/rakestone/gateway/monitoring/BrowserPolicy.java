@@ -1,10 +1,9 @@
 package com.rakestone.gateway.monitoring;
 
-import com.sun.net.httpserver.Headers;
-import com.sun.net.httpserver.HttpExchange;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.eclipse.jetty.http.HttpFields;
 
 /** Lets a page that any replica served read this replica, and keeps other sites and injected markup from doing so. */
 final class BrowserPolicy {
@@ -21,16 +20,15 @@ final class BrowserPolicy {
                 .collect(Collectors.toUnmodifiableSet());
     }
 
-    void addHeaders(HttpExchange exchange) {
-        Headers headers = exchange.getResponseHeaders();
-        headers.set("Content-Security-Policy", CONTENT_SECURITY_POLICY);
-        headers.set("X-Content-Type-Options", "nosniff");
-        headers.set("Cache-Control", "no-store");
-        String origin = exchange.getRequestHeaders().getFirst("Origin");
+    void addHeaders(HttpFields requestHeaders, HttpFields.Mutable headers) {
+        headers.put("Content-Security-Policy", CONTENT_SECURITY_POLICY);
+        headers.put("X-Content-Type-Options", "nosniff");
+        headers.put("Cache-Control", "no-store");
+        String origin = requestHeaders.get("Origin");
         if (origin != null && replicaOrigins.contains(origin)) {
-            headers.set("Access-Control-Allow-Origin", origin);
-            headers.set("Access-Control-Allow-Headers", "Authorization");
-            headers.set("Access-Control-Max-Age", "600");
+            headers.put("Access-Control-Allow-Origin", origin);
+            headers.put("Access-Control-Allow-Headers", "Authorization");
+            headers.put("Access-Control-Max-Age", "600");
         }
     }
 }

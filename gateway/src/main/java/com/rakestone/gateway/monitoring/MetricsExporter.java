@@ -12,7 +12,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
-import java.nio.charset.StandardCharsets;
 import java.util.stream.Stream;
 
 /** Writes a sample and the JVM's own metrics in the Prometheus text format. Thread-safe. */
@@ -33,10 +32,11 @@ final class MetricsExporter {
         ProcessMetrics.builder().register(jvmRegistry);
     }
 
-    Response exportMetrics(Sample sample) {
+    Response exportMetrics(ReplicaView view) {
         MetricSet metrics = new MetricSet(commonLabels);
-        ReplicationMetrics.addMetrics(metrics, sample);
-        TradingMetrics.addMetrics(metrics, sample, options.groupId(), options.pseudonymizer());
+        ReplicationMetrics.addMetrics(metrics, view.sample());
+        TradingMetrics.addMetrics(metrics, view.getStatus(), options.groupId());
+        LimitMetrics.addMetrics(metrics, view, options.pseudonymizer());
         MetricSnapshots snapshots =
                 new MetricSnapshots(Stream.concat(metrics.buildSnapshots(), jvmRegistry.scrape().stream())
                         .toList());
@@ -46,7 +46,6 @@ final class MetricsExporter {
         } catch (IOException cause) {
             throw new UncheckedIOException("cannot format the metrics", cause);
         }
-        return new Response(
-                HttpURLConnection.HTTP_OK, writer.getContentType(), output.toString(StandardCharsets.UTF_8));
+        return new Response(HttpURLConnection.HTTP_OK, writer.getContentType(), output.toByteArray());
     }
 }

@@ -2,6 +2,7 @@ package com.rakestone.gateway.monitoring;
 
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.ReplicaConfiguration;
+import com.rakestone.engine.api.ExposureReport;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +22,7 @@ public record MonitoringOptions(
         int groupId,
         int replicaId,
         Supplier<CompletableFuture<Sample>> sampleCollector,
+        Supplier<CompletableFuture<ExposureReport>> exposureCollector,
         Predicate<String> isViewKey,
         UnaryOperator<String> pseudonymizer,
         Duration sampleTimeout) {

@@ -1,49 +1,93 @@
 package com.rakestone.gateway.monitoring;
 
-import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import java.nio.channels.ServerSocketChannel;
+import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.agrona.CloseHelper;
+import org.eclipse.jetty.server.HttpConfiguration;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.util.component.LifeCycle;
+import org.eclipse.jetty.util.thread.QueuedThreadPool;
+import org.jspecify.annotations.Nullable;
 
-/** Serves a replica's HTTP address on threads of its own, so that no stage formats a response or waits for a client. */
+/** Serves a replica's HTTP address on threads of its own. No thread waits for a client, and no stage formats a response. */
 public final class MonitoringServer implements AutoCloseable {
+    static final int MAX_CONNECTION_COUNT = 256;
+
+    private static final long MAX_UNSENT_BYTES = 16 << 20;
+    private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(20);
     private static final int THREAD_COUNT = 4;
-    /** The connection of a further request is closed. */
-    private static final int MAX_QUEUED_REQUESTS = 64;
+    private static final int ACCEPT_BACKLOG = 1024;
 
-    private final HttpServer server;
-    private final ThreadPoolExecutor executor = new ThreadPoolExecutor(
-            THREAD_COUNT,
-            THREAD_COUNT,
-            0,
-            TimeUnit.SECONDS,
-            new ArrayBlockingQueue<>(MAX_QUEUED_REQUESTS),
-            task -> new Thread(task, "http"));
+    /** Bounds the kernel memory of a client that does not read. */
+    private static final int SEND_BUFFER_BYTES = 128 * 1024;
 
-    private MonitoringServer(HttpServer server, RequestRouter router) {
-        this.server = server;
-        server.createContext("/", router);
-        server.setExecutor(executor);
-        server.start();
+    private final MonitoringOptions options;
+    private final ServerSocketChannel channel;
+    private final ExecutorService formatter =
+            Executors.newSingleThreadExecutor(task -> new Thread(task, "http-formatter"));
+    private @Nullable Server server;
+
+    private MonitoringServer(MonitoringOptions options, ServerSocketChannel channel) {
+        this.options = options;
+        this.channel = channel;
     }
 
-    public static MonitoringServer start(MonitoringOptions options) {
-        RequestRouter router = new RequestRouter(options);
+    /** Only binds the port, so that a replica that cannot listen fails before it joins its group. */
+    public static MonitoringServer bindPort(MonitoringOptions options) {
         InetSocketAddress address = options.resolveBindAddress();
+        ServerSocketChannel channel = null;
         try {
-            return new MonitoringServer(HttpServer.create(address, 0), router);
+            channel = ServerSocketChannel.open();
+            channel.socket().bind(address, ACCEPT_BACKLOG);
+            return new MonitoringServer(options, channel);
         } catch (IOException cause) {
+            CloseHelper.quietClose(channel);
             throw new UncheckedIOException(
                     "cannot listen on http_address " + address + ": " + cause.getMessage(), cause);
         }
     }
 
+    public void startServing() {
+        // A fixed pool, because a thread that a stage started would inherit that stage's CPU affinity.
+        QueuedThreadPool threads = new QueuedThreadPool(THREAD_COUNT, THREAD_COUNT);
+        threads.setName("http");
+        threads.setReservedThreads(0);
+        ConnectionLimiter limiter = new ConnectionLimiter(MAX_CONNECTION_COUNT, MAX_UNSENT_BYTES);
+        server = new Server(threads);
+        server.addConnector(createConnector(server, limiter));
+        server.setHandler(new HttpHandler(
+                new RequestRouter(options, threads, formatter),
+                new BrowserPolicy(ClusterView.fromConfiguration(options.configuration())),
+                limiter));
+        LifeCycle.start(server);
+    }
+
     @Override
     public void close() {
-        server.stop(0);
-        executor.shutdownNow();
+        CloseHelper.closeAll(() -> LifeCycle.stop(server), channel, formatter::shutdownNow);
+    }
+
+    private ServerConnector createConnector(Server owner, ConnectionLimiter limiter) {
+        HttpConfiguration configuration = new HttpConfiguration();
+        configuration.setSendServerVersion(false);
+        // The header cache would be the largest allocation of each connection.
+        configuration.setHeaderCacheSize(0);
+        ServerConnector connector = new ServerConnector(owner, 0, 1, new HttpConnectionFactory(configuration));
+        connector.setIdleTimeout(IDLE_TIMEOUT.toMillis());
+        connector.setAcceptedSendBufferSize(SEND_BUFFER_BYTES);
+        connector.addBean(limiter);
+        try {
+            connector.open(channel);
+        } catch (IOException cause) {
+            throw new UncheckedIOException("cannot serve http_address " + options.resolveBindAddress(), cause);
+        }
+        return connector;
     }
 }

@@ -11,6 +11,8 @@ import java.util.concurrent.TimeUnit;
 
 /** The metrics of one replica's role, journal, disk, peers and takeovers. */
 final class ReplicationMetrics {
+    private static final double MILLISECONDS_PER_SECOND = 1e3;
+
     private ReplicationMetrics() {}
 
     static void addMetrics(MetricSet metrics, Sample sample) {
@@ -18,8 +20,10 @@ final class ReplicationMetrics {
         metrics.addGauge("role", "1 for the replica's role.").addStates("role", status.role());
         metrics.addGauge("epoch", "The highest epoch that the replica has promised.")
                 .addValue(status.epoch());
-        metrics.addGauge("caught_up", "1 if the replica leads or follows a primary, with few entries left to apply.")
+        metrics.addGauge("caught_up", "1 if the replica leads or follows a primary, with a lag within the limit.")
                 .addFlag(status.replication().isCaughtUp());
+        Family lag = metrics.addGauge("lag_seconds", "How far the state machine is behind the committed entries.");
+        status.replication().lagMs().ifPresent(lagMs -> lag.addValue(lagMs / MILLISECONDS_PER_SECOND));
         metrics.addHistogram(
                 "commit_latency_seconds",
                 "On a primary, from the sealing of a journal entry's batch until it is applied and its venue requests are written.",
@@ -47,9 +51,14 @@ final class ReplicationMetrics {
         Family mismatch = metrics.addGauge("peer_digest_mismatch", "1 if the peer's state digest differs.");
         for (ReplicationStatus.Peer peer : peers) {
             String[] labels = {"peer", Integer.toString(peer.replicaId())};
-            reachable.addFlag(peer.role() != ReplicaStatus.Role.UNREACHABLE, labels);
-            lag.addValue(peer.lagEntries(), labels);
-            mismatch.addFlag(peer.hasDigestMismatch(), labels);
+            boolean isReachable = peer.role() != ReplicaStatus.Role.UNREACHABLE;
+            reachable.addFlag(isReachable, labels);
+            if (peer.lagMs().isPresent()) {
+                lag.addValue(peer.lagEntries(), labels);
+            }
+            if (isReachable || peer.hasDigestMismatch()) {
+                mismatch.addFlag(peer.hasDigestMismatch(), labels);
+            }
         }
     }
 

@@ -1,103 +1,103 @@
 package com.rakestone.gateway.monitoring;
 
-import static java.net.HttpURLConnection.HTTP_BAD_METHOD;
-import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
-import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.rakestone.admin.AdminJson;
 import com.rakestone.admin.status.ReplicaStatus;
-import com.rakestone.gateway.monitoring.SampleCache.TimedSample;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpHandler;
-import java.io.IOException;
-import java.util.function.Function;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
-/** Answers the HTTP requests of one replica. No request changes anything. Thread-safe. */
-final class RequestRouter implements HttpHandler {
-    private static final Logger LOG = LoggerFactory.getLogger(RequestRouter.class);
+/** Answers the GET requests of one replica without blocking. No request changes anything. Thread-safe. */
+final class RequestRouter {
     private static final String BEARER_PREFIX = "Bearer ";
 
+    /** Bounds the formatting work, whatever the request rate. */
+    private static final Duration MAX_RESPONSE_AGE = Duration.ofMillis(200);
+
     private final MonitoringOptions options;
-    private final SampleCache samples;
+    private final Executor formatter;
+    private final Sampler sampler;
     private final ClusterView cluster;
-    private final BrowserPolicy browserPolicy;
+    private final ClusterPoller poller;
     private final MetricsExporter metricsExporter;
+    private final ResultCache<Response> replicaResponses;
+    private final ResultCache<Response> clusterResponses;
 
-    RequestRouter(MonitoringOptions options) {
+    /** {@code formatter} builds the large responses, so that a probe on {@code executor} never waits for one. */
+    RequestRouter(MonitoringOptions options, Executor executor, Executor formatter) {
         this.options = options;
-        samples = new SampleCache(options.sampleCollector(), System::nanoTime, options.sampleTimeout());
+        this.formatter = formatter;
+        sampler = new Sampler(options, executor);
         cluster = ClusterView.fromConfiguration(options.configuration());
-        browserPolicy = new BrowserPolicy(cluster);
+        poller = new ClusterPoller(options, cluster, formatter);
         metricsExporter = new MetricsExporter(options);
+        Duration responseTimeout = options.sampleTimeout().multipliedBy(3);
+        replicaResponses = new ResultCache<>(System::nanoTime, MAX_RESPONSE_AGE, responseTimeout);
+        clusterResponses = new ResultCache<>(System::nanoTime, MAX_RESPONSE_AGE, responseTimeout);
+        // The stages load the classes of a sample and a scan before they carry orders.
+        var unused = sampler.requestSample()
+                .thenCompose(sample -> options.exposureCollector().get());
     }
 
-    @Override
-    public void handle(HttpExchange exchange) throws IOException {
-        try (exchange) {
-            browserPolicy.addHeaders(exchange);
-            answerRequest(exchange).sendTo(exchange);
-        }
-    }
-
-    private Response answerRequest(HttpExchange exchange) {
-        exchange.getResponseHeaders().set("Allow", "GET, HEAD, OPTIONS");
-        try {
-            return switch (exchange.getRequestMethod()) {
-                case "GET", "HEAD" -> routeRequest(exchange);
-                case "OPTIONS" -> Response.ofText(HTTP_OK, "");
-                default -> Response.ofText(HTTP_BAD_METHOD, "every endpoint is read-only");
-            };
-        } catch (RuntimeException failure) {
-            LOG.error("The HTTP request for {} failed", exchange.getRequestURI().getRawPath(), failure);
-            return Response.ofText(HTTP_INTERNAL_ERROR, "the request failed; see the gateway's log");
-        }
-    }
-
-    private Response routeRequest(HttpExchange exchange) {
-        String path = exchange.getRequestURI().getPath();
+    /** {@code authorization} is empty if the request has no such header. */
+    CompletableFuture<Response> routeRequest(String path, String authorization) {
         return switch (path) {
-            case "/metrics" -> answerFromSample(timed -> metricsExporter.exportMetrics(timed.sample()));
-            case "/livez" -> answerFromSample(timed -> Response.ofText(HTTP_OK, "live"));
-            case "/readyz" ->
-                answerFromSample(timed -> describeReadiness(timed.sample().status()));
-            case "/api/cluster" -> Response.ofJson(cluster);
-            case "/api/replica" -> describeReplica(exchange);
+            case "/livez" -> sampler.requestSample().thenApply(sample -> Response.ofText(HTTP_OK, "live"));
+            case "/readyz" -> sampler.requestSample().thenApply(sample -> describeReadiness(sample.status()));
+            case "/metrics" ->
+                replicaResponses.getResult(
+                        path,
+                        () -> sampler.requestView(true).thenApplyAsync(metricsExporter::exportMetrics, formatter));
+            case "/api/replica" ->
+                isAuthorized(authorization) ? describeReplica(authorization) : completedFuture(Response.UNAUTHORIZED);
+            case "/api/status" ->
+                isAuthorized(authorization) ? describeCluster(authorization) : completedFuture(Response.UNAUTHORIZED);
+            default -> completedFuture(getStaticResponse(path));
+        };
+    }
+
+    private Response getStaticResponse(String path) {
+        return switch (path) {
+            case "/api/cluster" -> Response.ofJson(AdminJson.MAPPER, cluster);
             case "/" -> Response.ofResource("index.html", "text/html");
             case "/page.css" -> Response.ofResource("page.css", "text/css");
-            case "/main.js", "/model.js", "/panels.js", "/chart.js", "/elements.js" ->
+            case "/main.js", "/poller.js", "/history.js", "/summary.js", "/panels.js", "/chart.js", "/elements.js" ->
                 Response.ofResource(path.substring(1), "text/javascript");
             default -> Response.ofText(HTTP_NOT_FOUND, "unknown path; expected /, /metrics, /livez or /readyz");
         };
     }
 
-    private Response describeReplica(HttpExchange exchange) {
-        String authorization = exchange.getRequestHeaders().getFirst("Authorization");
-        boolean hasViewKey = authorization != null
-                && authorization.startsWith(BEARER_PREFIX)
-                && options.isViewKey().test(authorization.substring(BEARER_PREFIX.length()));
-        if (authorization != null && !hasViewKey) {
-            exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
-            return Response.ofText(HTTP_UNAUTHORIZED, "the bearer token is not a current view key of this cluster");
-        }
-        return answerFromSample(timed -> Response.ofJson(ReplicaView.fromSample(timed, options.groupId(), hasViewKey)));
+    private boolean isAuthorized(String authorization) {
+        return authorization.isEmpty()
+                || (authorization.startsWith(BEARER_PREFIX)
+                        && options.isViewKey().test(authorization.substring(BEARER_PREFIX.length())));
+    }
+
+    private CompletableFuture<Response> describeReplica(String authorization) {
+        boolean hasViewKey = !authorization.isEmpty();
+        return replicaResponses.getResult(
+                hasViewKey ? "restricted" : "public",
+                () -> sampler.requestView(hasViewKey).thenApplyAsync(view -> formatView(view, hasViewKey), formatter));
+    }
+
+    private CompletableFuture<Response> describeCluster(String authorization) {
+        return clusterResponses.getResult(
+                authorization,
+                () -> completedFuture(authorization)
+                        .thenComposeAsync(header -> poller.pollReplicas(header, describeReplica(header)), formatter));
+    }
+
+    private static Response formatView(ReplicaView view, boolean hasViewKey) {
+        return Response.ofJson(hasViewKey ? AdminJson.MAPPER : PublicJson.MAPPER, view.trimAccounts());
     }
 
     private static Response describeReadiness(ReplicaStatus status) {
         return status.replication().isCaughtUp()
                 ? Response.ofText(HTTP_OK, "ready: " + status.role())
                 : Response.ofText(HTTP_UNAVAILABLE, "not caught up with a primary: " + status.role());
-    }
-
-    private Response answerFromSample(Function<TimedSample, Response> responder) {
-        return samples.awaitSample()
-                .map(responder)
-                .orElseGet(() -> Response.ofText(
-                        HTTP_UNAVAILABLE,
-                        "the engine or sequencer stage did not answer within "
-                                + options.sampleTimeout().toMillis() + " ms"));
     }
 }

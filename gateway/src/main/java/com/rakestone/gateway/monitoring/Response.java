@@ -1,44 +1,34 @@
 package com.rakestone.gateway.monitoring;
 
-import com.rakestone.admin.AdminJson;
-import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
+import tools.jackson.databind.json.JsonMapper;
 
-/** One HTTP response. */
-record Response(int statusCode, String contentType, String body) {
+/** One HTTP response. Several connections can share it, so {@code body} is never modified. */
+@SuppressWarnings("ArrayRecordComponent")
+record Response(int statusCode, String contentType, byte[] body) {
+    static final String JSON_TYPE = "application/json";
+    static final Response UNAUTHORIZED =
+            ofText(HttpURLConnection.HTTP_UNAUTHORIZED, "the bearer token is not a current view key of this cluster");
+
     static Response ofText(int statusCode, String line) {
-        return new Response(statusCode, "text/plain; charset=utf-8", line + "\n");
+        return new Response(statusCode, "text/plain; charset=utf-8", (line + "\n").getBytes(StandardCharsets.UTF_8));
     }
 
-    static Response ofJson(Object value) {
-        return new Response(HttpURLConnection.HTTP_OK, "application/json", AdminJson.MAPPER.writeValueAsString(value));
+    static Response ofJson(JsonMapper mapper, Object value) {
+        return new Response(HttpURLConnection.HTTP_OK, JSON_TYPE, mapper.writeValueAsBytes(value));
     }
 
     /** Returns the resource {@code name} of this package. */
     static Response ofResource(String name, String mediaType) {
         try (InputStream input = Objects.requireNonNull(Response.class.getResourceAsStream(name), name)) {
-            return new Response(
-                    HttpURLConnection.HTTP_OK,
-                    mediaType + "; charset=utf-8",
-                    new String(input.readAllBytes(), StandardCharsets.UTF_8));
+            return new Response(HttpURLConnection.HTTP_OK, mediaType + "; charset=utf-8", input.readAllBytes());
         } catch (IOException cause) {
             throw new UncheckedIOException("cannot read the resource " + name, cause);
         }
-    }
-
-    void sendTo(HttpExchange exchange) throws IOException {
-        exchange.getResponseHeaders().set("Content-Type", contentType);
-        if (exchange.getRequestMethod().equals("HEAD")) {
-            exchange.sendResponseHeaders(statusCode, -1);
-            return;
-        }
-        byte[] bytes = body.getBytes(StandardCharsets.UTF_8);
-        exchange.sendResponseHeaders(statusCode, bytes.length);
-        exchange.getResponseBody().write(bytes);
     }
 }

@@ -1,5 +1,7 @@
 package com.rakestone.gateway.monitoring;
 
+import com.rakestone.admin.status.GroupStatus;
+import com.rakestone.admin.status.ReplicaStatus;
 import com.rakestone.admin.status.SessionStatus;
 import com.rakestone.admin.status.TradingState;
 import com.rakestone.engine.api.Alarm;
@@ -12,29 +14,28 @@ import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.UnaryOperator;
 
 /** The metrics of orders, venue sessions and risk controls. A scrape needs no key, so none names an account. */
 final class TradingMetrics {
     private TradingMetrics() {}
 
-    static void addMetrics(MetricSet metrics, Sample sample, int groupId, UnaryOperator<String> pseudonymizer) {
-        EngineSummary engine = sample.getEngine();
+    static void addMetrics(MetricSet metrics, ReplicaStatus status, int groupId) {
         metrics.addGauge("trading", "1 on a primary that admits new orders.")
-                .addFlag(sample.evaluateGroup(groupId).state() != TradingState.NOT_TRADING);
+                .addFlag(GroupStatus.evaluate(groupId, List.of(status)).state() != TradingState.NOT_TRADING);
+        addConnections(metrics, status.sessions());
+        status.findCurrentEngine().ifPresent(engine -> addGroupState(metrics, engine));
+    }
+
+    /** A replica that does not know the group's current state has none of these series. */
+    private static void addGroupState(MetricSet metrics, EngineSummary engine) {
         metrics.addGauge("trading_day", "The trading day as YYYYMMDD.").addValue(engine.tradingDay());
         metrics.addGauge("day_state", "1 for the state of the trading day.").addStates("state", engine.dayState());
         metrics.addGauge("open_orders", "Orders that are working or await a venue's answer.")
                 .addValue(engine.openOrderCount());
         addCounters(metrics, engine.counters());
-        addConnections(metrics, sample.status().sessions());
         addSessions(metrics, engine.sessions());
         addControls(metrics, engine);
         addAllocations(metrics, engine.allocations());
-        List<LimitUse> uses =
-                sample.exposures().stream().map(LimitUse::fromExposure).toList();
-        addLimitUse(metrics, uses);
-        addSharedLimitUse(metrics, sample.hasSharedAccounts() ? uses : List.of(), pseudonymizer);
     }
 
     private static void addCounters(MetricSet metrics, EngineSummary.Counters counters) {
@@ -102,23 +103,6 @@ final class TradingMetrics {
             String[] labels = {"peer_group", Integer.toString(peer.groupId())};
             sent.addValue(peer.sentCount(), labels);
             unconfirmed.addValue(peer.unconfirmedCount(), labels);
-        }
-    }
-
-    private static void addLimitUse(MetricSet metrics, List<LimitUse> uses) {
-        Family ratio = metrics.addGauge(
-                "limit_use_max_ratio", "The highest use of a limit among the accounts; 1 at the limit.");
-        ratio.addValue(uses.stream().mapToDouble(LimitUse::notionalRatio).max().orElse(0), "limit", "gross_notional");
-        ratio.addValue(uses.stream().mapToDouble(LimitUse::rateRatio).max().orElse(0), "limit", "order_rate");
-    }
-
-    /** Only a sum over the groups gives the firm-wide use, so each account needs a series of its own. */
-    private static void addSharedLimitUse(MetricSet metrics, List<LimitUse> uses, UnaryOperator<String> pseudonymizer) {
-        Family ratio = metrics.addGauge("shared_limit_use_ratio", "This group's use of an account's firm-wide limit.");
-        for (LimitUse use : uses) {
-            String pseudonym = pseudonymizer.apply(use.exposure().account());
-            ratio.addValue(use.notionalRatio(), "limit", "gross_notional", "pseudonym", pseudonym);
-            ratio.addValue(use.rateRatio(), "limit", "order_rate", "pseudonym", pseudonym);
         }
     }
 

@@ -1,57 +1,67 @@
-// Polls every replica of every group directly, so the page does not depend on the replica that served it.
+// Draws the view that a gateway derives. The page itself decides no state.
 
-import { createBadge } from "./elements.js";
-import { Group } from "./model.js";
+import { createNote, updateChildren } from "./elements.js";
+import { GroupHistory } from "./history.js";
 import { renderGroup } from "./panels.js";
+import { Poller } from "./poller.js";
+import { NO_DATA_STATE, renderNoData, renderSummary } from "./summary.js";
 
-const POLL_INTERVAL_MS = 1000;
-const REQUEST_TIMEOUT_MS = 2000;
-const RENDER_DELAY_MS = 100;
-const HTTP_UNAUTHORIZED = 401;
+const RENDER_INTERVAL_MS = 1000;
 const VIEW_KEY_PATTERN = /^[\w-]+:\w+:ADMIN_VIEW:[\w:]+$/;
 
-const keyInput = document.getElementById("key-input");
-const groups = new Map();
-/** Held in memory only: never in the URL or the browser's storage. */
-let viewKey = "";
-let isRenderScheduled = false;
+const getElement = (id) => document.getElementById(id);
+const cluster = await (await fetch("api/cluster")).json();
+const histories = new Map(cluster.replicas.map((replica) => [replica.group_id, new GroupHistory()]));
+const origins = new Set([location.origin, ...cluster.replicas.map((replica) => replica.origin)]);
+const poller = new Poller([...origins], {
+  onView: showView,
+  onFailure: renderPage,
+  onKeyRefusal: () => setViewKey("", "The key is invalid or revoked."),
+});
+let view = null;
 
-const awaitDelay = (delayMs) => new Promise((resolve) => setTimeout(resolve, delayMs));
-
-function renderPage() {
-  const allGroups = [...groups.values()];
-  const states = new Set(allGroups.map((group) => group.getState()));
-  const state = states.size === 1 ? [...states][0] : "DEGRADED";
-  document.title = `${state} · Rakestone`;
-  document.getElementById("cluster-state").replaceChildren(createBadge(state));
-  const articles = allGroups.map((group) => renderGroup(group, allGroups, performance.now()));
-  document.getElementById("groups").replaceChildren(...articles);
+function showView(newView) {
+  view = newView;
+  view.groups.forEach((group) => histories.get(group.group_id).addView(group, performance.now()));
+  renderPage();
 }
 
-/** Renders once for the replies of one round of polls. */
-async function scheduleRender() {
-  if (!isRenderScheduled) {
-    isRenderScheduled = true;
-    await awaitDelay(RENDER_DELAY_MS);
-    isRenderScheduled = false;
-    renderPage();
+function renderPage() {
+  if (poller.isStale()) {
+    updatePage(NO_DATA_STATE, renderNoData(poller.latest?.date), []);
+  } else if (view) {
+    const context = { cluster, hasViewKey: poller.viewKey !== "", nowMs: poller.latest.timeMs };
+    const articles = view.groups.map((group) => renderGroup(group, histories.get(group.group_id), context));
+    updatePage(view.state, renderSummary(view, poller.latest.date), articles);
+  } else {
+    updatePage("Loading", createNote("Loading…"), []);
   }
 }
 
+function updatePage(state, summary, articles) {
+  document.title = `${state} · Rakestone`;
+  updateChildren(getElement("summary"), [summary]);
+  updateChildren(getElement("groups"), articles);
+}
+
+/** Lock is a separate button, so the second click of a double click on Unlock does nothing. */
 function setViewKey(key, message) {
-  viewKey = key;
-  keyInput.value = "";
-  keyInput.hidden = key !== "";
-  document.getElementById("key-button").textContent = key ? "Lock" : "Unlock";
-  document.getElementById("key-message").textContent = message;
-  groups.forEach((group) => group.removeRestrictedData());
+  if (poller.viewKey && !key) {
+    view = null;
+    histories.forEach((history) => history.removeRestrictedData());
+  }
+  poller.viewKey = key;
+  Object.assign(getElement("key-input"), { value: "", hidden: key !== "" });
+  Object.assign(getElement("key-button"), { textContent: key ? "Unlocked" : "Unlock", disabled: key !== "" });
+  getElement("lock-button").hidden = key === "";
+  getElement("key-message").textContent = message;
   renderPage();
 }
 
 function submitKeyForm(event) {
   event.preventDefault();
-  const key = keyInput.value.trim();
-  if (viewKey || VIEW_KEY_PATTERN.test(key)) {
+  const key = getElement("key-input").value.trim();
+  if (VIEW_KEY_PATTERN.test(key)) {
     setViewKey(key, "");
   } else {
     // A key that can change anything must not be sent over HTTP.
@@ -59,41 +69,9 @@ function submitKeyForm(event) {
   }
 }
 
-/** Returns null if the replica does not answer. */
-async function fetchView(origin) {
-  const sentKey = viewKey;
-  try {
-    const response = await fetch(`${origin}/api/replica`, {
-      headers: sentKey ? { Authorization: `Bearer ${sentKey}` } : {},
-      signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
-    });
-    if (response.status === HTTP_UNAUTHORIZED && sentKey === viewKey) {
-      setViewKey("", "The key is invalid or revoked.");
-    }
-    const view = response.ok ? await response.json() : null;
-    return sentKey === viewKey ? view : await fetchView(origin);
-  } catch {
-    return null;
-  }
-}
-
-/** Each replica has its own loop, so a frozen one delays no other. */
-async function pollReplica(group, replica) {
-  for (;;) {
-    group.updateReplica(replica, await fetchView(replica.origin), performance.now());
-    scheduleRender();
-    await awaitDelay(POLL_INTERVAL_MS - (performance.now() % POLL_INTERVAL_MS));
-  }
-}
-
-const cluster = await (await fetch("api/cluster")).json();
-document.getElementById("cluster-description").textContent =
+getElement("cluster-description").textContent =
   `${cluster.layout.replace("_", "-")} layout · ${cluster.durability} durability`.toLowerCase();
-document.getElementById("key-form").addEventListener("submit", submitKeyForm);
-for (const { group_id: groupId, replica_id: id, origin } of cluster.replicas) {
-  const group = groups.get(groupId) ?? new Group(groupId);
-  const replica = { id, origin, view: null };
-  groups.set(groupId, group);
-  group.replicas.push(replica);
-  pollReplica(group, replica);
-}
+getElement("key-form").addEventListener("submit", submitKeyForm);
+getElement("lock-button").addEventListener("click", () => setViewKey("", ""));
+poller.startPolling();
+setInterval(renderPage, RENDER_INTERVAL_MS);

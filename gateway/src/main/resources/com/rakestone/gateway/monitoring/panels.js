@@ -1,10 +1,11 @@
-// Renders one group.
+// Renders one group. A null value in its view is unknown.
 
 import { createChart } from "./chart.js";
 import {
   NO_VALUE,
   createBadge,
   createElement,
+  createLink,
   createNote,
   createPanel,
   createTable,
@@ -12,20 +13,28 @@ import {
   formatDuration,
   formatGibibytes,
   formatInteger,
+  formatPercent,
+  formatTime,
 } from "./elements.js";
-import { computeFirmLimitUses } from "./model.js";
 
 const NOTIONAL_SCALE = 10_000;
 const WARNING_RATIO = 0.8;
 const MAX_REASON_COUNT = 8;
+const UNKNOWN_STATE_TEXT = "Unknown: no replica that answers has the group's current state.";
+const LIMIT_HEADINGS = {
+  GROSS_NOTIONAL: "Gross notional",
+  LONG_POSITION: "Long position",
+  SHORT_POSITION: "Short position",
+  ORDER_RATE: "Order rate",
+};
 
-function createFigures(group) {
-  const point = (group.findPrimaryView() && group.points.at(-1)) ?? {};
+function createFigures(trading, history) {
+  const point = history.points.at(-1) ?? {};
   const figures = [
     ["acked-rate", "Acked / s", point.ackedRate, formatInteger],
     ["denied-rate", "Denied / s", point.deniedRate, formatInteger],
     ["fill-rate", "Fills / s", point.fillRate, formatInteger],
-    ["open-orders", "Open orders", group.findLatestView()?.engine.open_order_count, formatInteger],
+    ["open-orders", "Open orders", trading?.open_order_count, formatInteger],
     ["median", "Commit p50", point.medianUs, formatDuration],
     ["p99", "Commit p99", point.p99Us, formatDuration],
   ];
@@ -35,103 +44,89 @@ function createFigures(group) {
   });
 }
 
-function createReplicaTable(group) {
-  const peers = group.findPrimaryView()?.replication.peers ?? [];
-  const rows = group.replicas.map(({ id, origin, view }) => {
-    const link = Object.assign(createElement("a", "", new URL(origin).host), { href: origin });
-    if (!view) {
-      return [id, link, createBadge("UNREACHABLE")];
-    }
-    const peer = peers.find((candidate) => candidate.replica_id === id && candidate.role !== "UNREACHABLE");
-    return [
-      id,
-      link,
-      createElement("div", "", createBadge(view.role), createElement("div", "text", view.restricted?.detail ?? "")),
-      view.epoch,
-      formatInteger(view.journal.applied_index),
-      peer && formatInteger(peer.lag_entries),
-      formatGibibytes(view.free_disk_bytes),
+function createReplicaTable(group, cluster) {
+  const rows = group.replicas.map(({ replica_id: id, role, details }) => {
+    const { origin } = cluster.replicas.find((other) => other.group_id === group.group_id && other.replica_id === id);
+    const roleCell = createElement("div", "", createBadge(role), createElement("div", "text", details?.detail ?? ""));
+    const detailCells = details && [
+      details.epoch,
+      formatInteger(details.applied_index),
+      details.lag_ms === null ? NO_VALUE : `${formatInteger(details.lag_ms)} ms`,
+      createElement("span", "", `${formatGibibytes(details.free_disk_bytes)} `, details.is_disk_space_low ? createBadge("LOW") : ""),
     ];
+    return [id, createLink(origin, new URL(origin).host), roleCell, ...(detailCells ?? [])];
   });
   return createTable(["ID", "Address", "Role", "#Epoch", "#Applied index", "#Lag", "#Free disk"], rows);
 }
 
 function createSessionTable(group) {
-  const rows = (group.findLatestView()?.engine.sessions ?? []).map((session) => {
-    const findConnection = (view) => view?.connections.find((other) => other.session_id === session.session_id);
-    const connectedCount = group.replicas.filter(({ view }) => findConnection(view)?.is_connected).length;
-    const connectionState = findConnection(group.findPrimaryView())?.is_trading ? "UP" : "DOWN";
-    return [
-      session.session_id,
-      session.venue,
-      createBadge(session.has_break ? "BREAK" : connectionState),
-      `${connectedCount} of ${group.replicas.length}`,
-      formatInteger(session.unanswered_count),
-      formatInteger(session.last_report_sequence),
-    ];
-  });
-  return createTable(["ID", "Venue", "State", "#Replicas connected", "#Unanswered", "#Reports"], rows);
+  if (!group.trading) {
+    return createNote(UNKNOWN_STATE_TEXT);
+  }
+  const rows = group.trading.sessions.map((session) => [
+    session.session_id,
+    session.venue,
+    createBadge(session.state),
+    `${session.connected_count} of ${group.replicas.length}`,
+    formatInteger(session.unanswered_count),
+    formatInteger(session.report_count),
+  ]);
+  return createTable(["ID", "Venue", "State", "#Connected", "#Unanswered", "#Reports"], rows);
 }
 
-function createMeter(ratio) {
+function createMeter({ ratio, symbol }) {
   const severity = ratio >= 1 ? "critical" : ratio >= WARNING_RATIO ? "warning" : "accent";
   const bar = Object.assign(createElement("progress", severity), { value: ratio });
-  return createElement("span", "meter", bar, `${(100 * ratio).toFixed(1)}%`);
+  return createElement("span", "meter", bar, `${formatPercent(ratio)} ${symbol}`);
 }
 
-function createLimitTable(view, allGroups) {
-  const restricted = view?.restricted;
-  if (!restricted) {
-    return [createNote(view ? "Enter the view key to see accounts." : NO_VALUE)];
+function describeLimits(limits) {
+  const knownCount = limits.group_count - limits.unknown_group_ids.length;
+  const scope = limits.group_count > 1 ? `, summed over ${knownCount} of ${limits.group_count} groups` : "";
+  const error = limits.max_position_error;
+  const accuracy = error > 0 ? ` Omitted positions can change a position's use by up to ${formatPercent(error)}.` : "";
+  return `The ${limits.rows.length} of ${limits.account_count} accounts that are closest to a limit${scope}.${accuracy}`;
+}
+
+function createLimitTable({ trading, limits }, hasViewKey) {
+  if (!hasViewKey) {
+    return [createNote("Enter the view key to see accounts.")];
+  }
+  if (!limits) {
+    return [createNote(trading ? "Unknown: the positions have not been read yet." : UNKNOWN_STATE_TEXT)];
   }
   const formatNotional = (amount) => (amount < 0 ? NO_VALUE : formatCompact(amount / NOTIONAL_SCALE));
-  const isShared = view.engine.allocations.peers.length > 0;
-  const groupCount = allGroups.filter((group) => group.findLatestView()?.restricted).length;
-  const scope = isShared ? `, summed over ${groupCount} of ${allGroups.length} groups` : "";
-  const uses = isShared ? computeFirmLimitUses(allGroups) : restricted.limit_uses;
-  const rows = uses.map(({ exposure, notional_ratio, rate_ratio }) => [
-    createElement("span", "", exposure.account, " ", exposure.is_over_limit ? createBadge("OVER") : ""),
-    formatNotional(exposure.working_notional),
-    formatNotional(exposure.filled_notional),
-    formatNotional(exposure.max_gross_notional),
-    createMeter(notional_ratio),
-    createMeter(rate_ratio),
+  const rows = limits.rows.map((row) => [
+    createElement("span", "", row.account, " ", row.is_over_limit ? createBadge("OVER") : ""),
+    ...[row.working_notional, row.filled_notional, row.max_gross_notional].map(formatNotional),
+    ...Object.keys(LIMIT_HEADINGS).map((kind) => createMeter(row.uses.find((use) => use.kind === kind))),
   ]);
   return [
-    createTable(["Account", "#Working", "#Filled", "#Limit", "Gross notional", "Order rate"], rows),
-    createNote(`The ${rows.length} of ${restricted.account_count} accounts that are closest to a limit${scope}.`),
+    ...limits.unknown_group_ids.map((id) => createElement("p", "critical", `Incomplete: the use of group ${id} is unknown.`)),
+    createTable(["Account", "#Working", "#Filled", "#Limit", ...Object.values(LIMIT_HEADINGS)], rows),
+    createNote(describeLimits(limits)),
   ];
 }
 
-function createHaltTable(view) {
-  if (!view?.engine.halts.length) {
-    return createNote(view ? "No halt is in force." : NO_VALUE);
+function createHaltTable(trading, hasViewKey) {
+  if (!trading?.halts.length) {
+    return createNote(trading ? "No halt is in force." : UNKNOWN_STATE_TEXT);
   }
-  const createTypeBadge = (halt) => createBadge(halt.is_kill ? "KILL" : "HALT");
-  if (!view.restricted) {
-    const publicRows = view.engine.halts.map((halt) => [createTypeBadge(halt), halt.scope]);
-    return createTable(["Type", "Scope"], publicRows);
-  }
-  const rows = view.restricted.halts.map((halt) => {
-    const { scope, id, name } = halt.target;
-    const venue = scope === "VENUE" && view.engine.sessions.find((session) => session.venue_id === id)?.venue;
-    const { author, reason } = halt.attribution;
-    return [
-      createTypeBadge(halt),
-      scope,
-      venue || name || id || NO_VALUE,
-      author,
-      createElement("div", "text", reason),
-    ];
-  });
-  return createTable(["Type", "Scope", "Target", "Author", "Reason"], rows);
+  const rows = trading.halts.map((halt) => [
+    createBadge(halt.is_kill ? "KILL" : "HALT"),
+    halt.scope,
+    halt.target || NO_VALUE,
+    halt.author,
+    createElement("div", "text", halt.reason || NO_VALUE),
+  ]);
+  return createTable(["Type", "Scope", ...(hasViewKey ? ["Target", "Author", "Reason"] : [])], rows);
 }
 
 function createTakeoverTable(takeovers) {
   const rows = takeovers.map((takeover) => {
     const stepsUs = [takeover.detection_us, takeover.election_us, takeover.epoch_start_us, takeover.reconciliation_us];
     return [
-      new Date(takeover.wall_clock_time_ns / 1e6).toISOString().slice(0, 19).replace("T", " "),
+      formatTime(new Date(takeover.wall_clock_time_ns / 1e6)),
       takeover.epoch,
       takeover.replicaId,
       ...stepsUs.map(formatDuration),
@@ -145,12 +140,10 @@ function createTakeoverTable(takeovers) {
   return createTable(["Time (UTC)", "#Epoch", "#Replica", ...stepHeadings, "#In doubt", "#Resent", "Reason"], rows);
 }
 
-function createHeading(group) {
-  const engine = group.findLatestView()?.engine;
-  const day = String(engine?.trading_day).replace(/(\d{4})(\d\d)(\d\d)/, "$1-$2-$3");
-  const description = engine?.trading_day ? `Trading day ${day}, ${engine.day_state.toLowerCase()}` : "";
-  const badge = createBadge(group.getState());
-  return createElement("h2", "", `Group ${group.id}`, badge, createElement("span", "muted", description));
+function createHeading({ group_id: id, state, trading }) {
+  const day = String(trading?.trading_day).replace(/(\d{4})(\d\d)(\d\d)/, "$1-$2-$3");
+  const description = trading?.trading_day ? `Trading day ${day}, ${trading.day_state.toLowerCase()}` : "";
+  return createElement("h2", "", `Group ${id}`, createBadge(state), createElement("span", "muted", description));
 }
 
 function createReasonList(reasons) {
@@ -159,22 +152,23 @@ function createReasonList(reasons) {
   return createElement("ul", "reasons", ...lines.map((line) => createElement("li", "", line)));
 }
 
-export function renderGroup(group, allGroups, nowMs) {
-  const view = group.findLatestView();
+export function renderGroup(group, history, { cluster, hasViewKey, nowMs }) {
   const rateLabels = { ackedRate: "acked", deniedRate: "denied", fillRate: "fills" };
   const latencyLabels = { medianUs: "p50", p99Us: "p99" };
-  return createElement(
+  const id = `group-${group.group_id}`;
+  const article = createElement(
     "article",
-    `group group-${group.id}`,
+    `group ${id}`,
     createHeading(group),
-    createReasonList(group.listReasons()),
-    ...createFigures(group),
-    createPanel("rates", "Rate per second", ...createChart(group.points, rateLabels, formatCompact, nowMs)),
-    createPanel("latency", "Commit latency", ...createChart(group.points, latencyLabels, formatDuration, nowMs)),
-    createPanel("replicas", "Replicas", createReplicaTable(group)),
+    createReasonList(group.reasons),
+    ...createFigures(group.trading, history),
+    createPanel("rates", "Rate per second", ...createChart(history.points, rateLabels, formatCompact, nowMs)),
+    createPanel("latency", "Commit latency", ...createChart(history.points, latencyLabels, formatDuration, nowMs)),
+    createPanel("replicas", "Replicas", createReplicaTable(group, cluster)),
     createPanel("sessions", "Venue sessions", createSessionTable(group)),
-    createPanel("limits", "Limit use", ...createLimitTable(view, allGroups)),
-    createPanel("halts", "Halts", createHaltTable(view)),
-    createPanel("takeovers", "Recent takeovers", createTakeoverTable(group.takeovers)),
+    createPanel("limits", "Limit use", ...createLimitTable(group, hasViewKey)),
+    createPanel("halts", "Halts", createHaltTable(group.trading, hasViewKey)),
+    createPanel("takeovers", "Recent takeovers", createTakeoverTable(history.takeovers)),
   );
+  return Object.assign(article, { id });
 }

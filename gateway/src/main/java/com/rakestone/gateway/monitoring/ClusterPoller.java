@@ -1,0 +1,105 @@
+package com.rakestone.gateway.monitoring;
+
+import static java.net.HttpURLConnection.HTTP_OK;
+import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
+
+import com.rakestone.admin.AdminJson;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.ObjectReader;
+
+/** Builds the {@link PageView} from {@code /api/replica} of every replica of every group. Thread-safe. */
+record ClusterPoller(MonitoringOptions options, ClusterView cluster, Executor formatter) {
+    private static final Logger LOG = LoggerFactory.getLogger(ClusterPoller.class);
+
+    /** A frozen replica delays the page by this long. */
+    private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+    private static final Response NO_ANSWER = Response.ofText(HTTP_UNAVAILABLE, "");
+
+    /** Initialized at first use, since a gateway whose page nobody opens needs neither. */
+    private static final class LazyInstances {
+        static final HttpClient CLIENT = HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .proxy(HttpClient.Builder.NO_PROXY)
+                .build();
+
+        /** A replica of a later build can report more fields. */
+        static final ObjectReader VIEW_READER = AdminJson.MAPPER
+                .readerFor(ReplicaView.class)
+                .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+    }
+
+    /**
+     * Returns the page's view, or a replica's refusal of the view key.
+     *
+     * @param authorization the caller's Authorization header, which each replica checks itself; empty if there is none
+     * @param localResponse this replica's {@code /api/replica}
+     */
+    CompletableFuture<Response> pollReplicas(String authorization, CompletableFuture<Response> localResponse) {
+        Map<ClusterView.Replica, CompletableFuture<Response>> responses = new LinkedHashMap<>();
+        for (ClusterView.Replica replica : cluster.replicas()) {
+            boolean isLocal = replica.groupId() == options.groupId() && replica.replicaId() == options.replicaId();
+            CompletableFuture<Response> response = isLocal ? localResponse : fetchView(replica, authorization);
+            responses.put(
+                    replica,
+                    response.exceptionally(failure -> NO_ANSWER)
+                            .completeOnTimeout(NO_ANSWER, TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
+        }
+        return CompletableFuture.allOf(responses.values().toArray(CompletableFuture<?>[]::new))
+                .thenApplyAsync(completed -> mergeResponses(responses), formatter);
+    }
+
+    private CompletableFuture<Response> fetchView(ClusterView.Replica replica, String authorization) {
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(replica.origin() + "/api/replica"))
+                .timeout(TIMEOUT);
+        if (!authorization.isEmpty()) {
+            request.header("Authorization", authorization);
+        }
+        return LazyInstances.CLIENT
+                .sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray())
+                .thenApply(response -> new Response(response.statusCode(), Response.JSON_TYPE, response.body()));
+    }
+
+    private Response mergeResponses(Map<ClusterView.Replica, CompletableFuture<Response>> responses) {
+        if (responses.values().stream().anyMatch(response -> response.join().statusCode() == HTTP_UNAUTHORIZED)) {
+            return Response.UNAUTHORIZED;
+        }
+        List<GroupSamples> groups = options.configuration().groups().stream()
+                .map(group -> GroupSamples.fromViews(
+                        group.id(),
+                        responses.entrySet().stream()
+                                .filter(entry -> entry.getKey().groupId() == group.id())
+                                .map(entry -> parseView(
+                                        entry.getKey(), entry.getValue().join()))
+                                .toList()))
+                .toList();
+        return Response.ofJson(AdminJson.MAPPER, PageView.fromSamples(options.configuration(), groups));
+    }
+
+    private static Optional<ReplicaView> parseView(ClusterView.Replica replica, Response response) {
+        try {
+            return response.statusCode() == HTTP_OK
+                    ? Optional.of(LazyInstances.VIEW_READER.readValue(response.body()))
+                    : Optional.empty();
+        } catch (JacksonException failure) {
+            LOG.warn("The response of {} is not a replica's view: {}", replica.origin(), failure.getOriginalMessage());
+            return Optional.empty();
+        }
+    }
+}

@@ -1,0 +1,50 @@
+package com.rakestone.gateway.monitoring;
+
+import com.rakestone.engine.api.ResultData.AccountExposure;
+import com.rakestone.gateway.monitoring.MetricSet.Family;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/** The metrics of limit use. A scrape needs no key, so none names an account or a symbol. */
+final class LimitMetrics {
+    /** Series for smaller positions would appear and disappear with every order. */
+    private static final double MIN_SHARED_POSITION_RATIO = 0.01;
+
+    private LimitMetrics() {}
+
+    static void addMetrics(MetricSet metrics, ReplicaView view, UnaryOperator<String> pseudonymizer) {
+        view.exposures().ifPresent(report -> {
+            addHighestUses(metrics, report.accounts());
+            addSharedUses(metrics, view.hasSharedAccounts() ? report.accounts() : List.of(), pseudonymizer);
+        });
+    }
+
+    private static void addHighestUses(MetricSet metrics, List<AccountExposure> accounts) {
+        Family ratios = metrics.addGauge(
+                "limit_use_max_ratio", "The highest use of a limit among the accounts; 1 at the limit.");
+        for (LimitUse.Kind kind : LimitUse.Kind.values()) {
+            double ratio = accounts.stream()
+                    .mapToDouble(account -> LimitUse.getHighest(account, kind).ratio())
+                    .max()
+                    .orElse(0);
+            ratios.addValue(ratio, "limit", kind.getLabel());
+        }
+    }
+
+    /** Only a sum over the groups gives the firm-wide use, so each account and position needs a series of its own. */
+    private static void addSharedUses(
+            MetricSet metrics, List<AccountExposure> accounts, UnaryOperator<String> pseudonymizer) {
+        Family ratios = metrics.addGauge("shared_limit_use_ratio", "This group's use of an account's firm-wide limit.");
+        for (AccountExposure account : accounts) {
+            LimitUse.streamUses(account).filter(LimitMetrics::hasSharedSeries).forEach(use -> {
+                String name = use.symbol().isEmpty() ? account.account() : account.account() + "\n" + use.symbol();
+                ratios.addValue(use.ratio(), "limit", use.kind().getLabel(), "pseudonym", pseudonymizer.apply(name));
+            });
+        }
+    }
+
+    /** The ratios of a position limit of 0 cannot be summed, and exceeding it raises OVER_LIMIT. */
+    private static boolean hasSharedSeries(LimitUse use) {
+        return use.symbol().isEmpty() || (use.limit() > 0 && Math.abs(use.ratio()) >= MIN_SHARED_POSITION_RATIO);
+    }
+}
