@@ -9,6 +9,7 @@ import com.rakestone.engine.api.AllocationSummary;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.EngineOutput;
 import com.rakestone.engine.api.EngineSummary;
+import com.rakestone.engine.api.ImageSource;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.VenueQueue;
@@ -135,6 +136,10 @@ public final class Engine {
         }
         long disconnectTimerNs = state.group.get(GroupTable.NEXT_TIMER_NS);
         return Math.min(disconnectTimerNs == 0 ? Long.MAX_VALUE : disconnectTimerNs, allocations.getNextTimerNs());
+    }
+
+    public ImageSource getImageSource() {
+        return images;
     }
 
     public AllocationOutbox getAllocationOutbox() {

@@ -7,7 +7,6 @@ import com.rakestone.engine.allocation.Allocations;
 import com.rakestone.engine.allocation.RequestProcessor;
 import com.rakestone.engine.allocation.WaitingRequests;
 import com.rakestone.engine.order.Components;
-import com.rakestone.engine.order.StateImages;
 import com.rakestone.engine.state.Alarms;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.strategy.DisconnectTimers;
@@ -50,7 +49,7 @@ final class EntryDispatcher implements RequestProcessor {
     private final RequestEntry request = new RequestEntry();
     private final OrderReport orderReport = new OrderReport();
     private final Staging staging;
-    private final StateImages images;
+
     private final Alarms alarms;
     private final DisconnectTimers timers;
     private final RequestHandler requests;
@@ -66,7 +65,7 @@ final class EntryDispatcher implements RequestProcessor {
     private final HeldRequests heldRequests;
 
     EntryDispatcher(Components components) {
-        images = components.images();
+
         alarms = components.alarms();
         timers = new DisconnectTimers(components);
         requests = new RequestHandler(components);
@@ -114,9 +113,9 @@ final class EntryDispatcher implements RequestProcessor {
         }
     }
 
-    /** Returns whether a tick would continue a command or a state image. */
+    /** Returns whether a tick would continue a command or a bulk cancel. */
     boolean hasPendingWork() {
-        return commands.hasPendingWork() || heldRequests.hasPendingWork() || images.isPending();
+        return commands.hasPendingWork() || heldRequests.hasPendingWork();
     }
 
     @Override
@@ -183,7 +182,6 @@ final class EntryDispatcher implements RequestProcessor {
             case TickEntryDecoder.TEMPLATE_ID -> {
                 commands.continueCommands();
                 continueBulkCancels();
-                images.continueImages();
             }
             case DiskSpaceEntryDecoder.TEMPLATE_ID -> alarms.setDiskLow(decoders.diskSpace.isLow() != 0);
             case VersionEntryDecoder.TEMPLATE_ID -> versions.activateVersion(decoders.version.version());

@@ -14,15 +14,11 @@ import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.LimitType;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
-import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.reference.SymbolLimits;
-import com.rakestone.protocol.sbe.ImageEndDecoder;
-import com.rakestone.protocol.sbe.ImageOrderDecoder;
-import com.rakestone.protocol.sbe.LogonEntryEncoder;
 import com.rakestone.protocol.sbe.Reason;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -32,7 +28,6 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -201,6 +196,7 @@ class BulkCommandTest {
         openSells();
         fixture.getVenue(1).cancelUnsolicited(sell(100, 10, 20), Reason.VENUE_UNSOLICITED);
         fixture.cancelAll(1, ORDER_COUNT + 1);
+        fixture.finishPendingWork();
         assertAcked(fixture.submitOrder(sell(ORDER_COUNT + 2, 10, 20)));
         assertAcked(fixture.submitOrder(sell(ORDER_COUNT + 3, 10, 20)));
         snapshot = Snapshots.takeSnapshot(fixture.engine);
@@ -217,35 +213,6 @@ class BulkCommandTest {
         assertAcked(fixture.submitOrder(sell(ORDER_COUNT + 1, 10, 20).withVenue(2)));
         fixture.applyCommand(new Command.Kill(HaltTarget.ofAccount("MAIN")));
         EventAssertions.assertEvents(fixture.getVenue(2).reconcileSession(0), "CANCELED 20001 KILL_SWITCH");
-    }
-
-    @Test
-    void imageShowsOrdersAsTheyWereAtItsLogon() {
-        openSells();
-        fixture.replaceOrder(sell(ORDER_COUNT + 1, 12, 21), ORDER_COUNT - 2);
-        LogonEntryEncoder logon = fixture.prepareLogon(1);
-        logon.flags().observer(true).stateImage(true);
-        fixture.applyEntry(logon);
-        assertThat(fixture.output.imageFrames).hasSizeLessThan(ORDER_COUNT - 3);
-
-        FakeVenue venue = fixture.getVenue(1);
-        venue.confirmRequests();
-        venue.fillOrder(sell(ORDER_COUNT - 1, 10, 20), 4, 20);
-        venue.cancelUnsolicited(sell(ORDER_COUNT, 10, 20), Reason.VENUE_UNSOLICITED);
-        fixture.openOrder(sell(ORDER_COUNT + 2, 10, 20));
-        fixture.finishPendingWork();
-
-        List<UnsafeBuffer> frames = fixture.output.imageFrames;
-        assertThat(Frame.getType(frames.remove(frames.size() - 1), 0)).isEqualTo(ImageEndDecoder.TEMPLATE_ID);
-        List<ImageOrderDecoder> orders = frames.stream()
-                .map(frame -> new ImageOrderDecoder().wrap(frame, Frame.HEADER_LENGTH, 0, 0))
-                .toList();
-        assertThat(orders).allMatch(order -> order.quantity() == 10 && order.filledQuantity() == 0);
-        assertThat(orders.stream()
-                        .mapToLong(ImageOrderDecoder::clientOrderId)
-                        .sorted()
-                        .toArray())
-                .isEqualTo(LongStream.rangeClosed(1, ORDER_COUNT).toArray());
     }
 
     /** Applies every entry of {@code command} but the last, which it returns. */

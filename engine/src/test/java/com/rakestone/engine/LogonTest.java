@@ -104,7 +104,9 @@ class LogonTest {
         venue.fillOrder(order, 4, 21);
         LogonEntryEncoder logon = fixture.prepareLogon(1);
         logon.flags().stateImage(true);
+        fixture.engine.getImageSource().setEnabled(true);
         fixture.applyEntry(logon);
+        assertThat(fixture.engine.getImageSource().continueImage(1)).isFalse();
         assertThat(fixture.output.logons).endsWith(new AcceptedLogon(1, 1, 2, 1, 5, 7, EngineFixture.FIRST_DAY));
         List<UnsafeBuffer> frames = fixture.output.imageFrames;
         assertThat(frames)

@@ -15,13 +15,13 @@ public interface EngineOutput {
      */
     void onEvent(int strategyId, Event event);
 
-    /** If the logon requested a state image, its first frames follow at once, and the rest during later entries. */
+    /** If the logon requested a state image, {@link ImageSource} produces it. */
     void onLogonAccepted(AcceptedLogon logon);
 
     /** One complete ImageOrder, ImagePosition or ImageEnd frame, header included. The buffer is reused. */
     void onImageFrame(long connectionToken, DirectBuffer buffer, int frameOffset, int frameLength);
 
-    /** Refuses or ends a logon. Observers are not tracked, so an accepted observer never gets this call. */
+    /** Refuses or ends a logon. An accepted observer gets this call only if its state image is aborted. */
     void onLogout(long connectionToken, int strategyId, LogoutReason reason, String detail);
 
     /** The connection with this epoch and logon number may send the requests above {@code lastRequestNumber}. */

@@ -26,9 +26,10 @@ public record Components(
         State state = new State(preallocation);
         EntryContext context = new EntryContext();
         Alarms alarms = new Alarms(state, context, output);
-        Exposure exposure = new Exposure(state, alarms);
-        EventPublisher events = new EventPublisher(state, context, history, output);
         StateImages images = new StateImages(state, output);
+        Exposure exposure = new Exposure(state, alarms, images::preservePosition);
+        EventPublisher events = new EventPublisher(state, context, history, output);
+
         OrderLifecycle lifecycle = new OrderLifecycle(state, exposure, events, images);
         return new Components(
                 state,

@@ -10,7 +10,6 @@ import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.ImageEndEncoder;
 import com.rakestone.protocol.sbe.ImageOrderEncoder;
 import com.rakestone.protocol.sbe.ImagePositionEncoder;
-import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Emits a strategy's open orders and its accounts' positions as wire frames. */
@@ -24,14 +23,6 @@ final class StateImageWriter {
     StateImageWriter(State state, EngineOutput output) {
         this.state = state;
         this.output = output;
-    }
-
-    void writePositions(int strategyId, long connectionToken) {
-        IntStream.range(0, state.accounts.size())
-                .filter(accountId -> state.permissions.isPermitted(strategyId, accountId))
-                .flatMap(state.positions::streamPositions)
-                .filter(position -> state.positions.isSet(position, PositionTable.NET_QUANTITY))
-                .forEach(position -> writePosition(position, connectionToken));
     }
 
     void writeEnd(long connectionToken) {
@@ -56,7 +47,7 @@ final class StateImageWriter {
         emitFrame(connectionToken, ImageOrderEncoder.TEMPLATE_ID, ImageOrderEncoder.BLOCK_LENGTH);
     }
 
-    private void writePosition(int position, long connectionToken) {
+    void writePosition(int position, long connectionToken) {
         positionEncoder.position(state.positions.get(position, PositionTable.NET_QUANTITY));
         state.putNames(position, frame.byteArray(), HEADER_LENGTH + ImagePositionEncoder.accountEncodingOffset());
         emitFrame(connectionToken, ImagePositionEncoder.TEMPLATE_ID, ImagePositionEncoder.BLOCK_LENGTH);

@@ -1,87 +1,99 @@
 package com.rakestone.engine.order;
 
 import com.rakestone.engine.api.EngineOutput;
+import com.rakestone.engine.api.ImageSource;
 import com.rakestone.engine.state.State;
-import com.rakestone.engine.state.StrategyTable;
-import com.rakestone.protocol.sbe.HaltScope;
+import com.rakestone.protocol.sbe.LogoutReason;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 
 /**
- * Emits state images in bounded steps. An order is emitted early if it is about to change, so an image still shows the
- * state at its logon. An unfinished image is output in progress and not replicated state: it ends with its epoch.
+ * The unfinished state images. An order or position is emitted early if it is about to change, so an image still shows
+ * the state at its logon. See journal/state-images.md.
  */
-public final class StateImages {
-    private static final int MAX_ORDERS_PER_STEP = 4096;
+public final class StateImages implements ImageSource {
+    /** An image holds at most one bit for each order row and position row. */
+    private static final int MAX_IMAGE_COUNT = 256;
+
+    /** From this count, only trading logons start an image. */
+    private static final int MAX_IMAGE_COUNT_FOR_OBSERVERS = MAX_IMAGE_COUNT / 2;
 
     private final State state;
+    private final EngineOutput output;
     private final StateImageWriter writer;
-    private final List<Image> unfinishedImages = new ArrayList<>();
-
-    private record Image(int strategyId, long connectionToken, BitSet remainingOrders) {}
+    private final List<ImageCursor> images = new ArrayList<>();
+    private boolean isEnabled;
 
     StateImages(State state, EngineOutput output) {
         this.state = state;
+        this.output = output;
         writer = new StateImageWriter(state, output);
     }
 
-    /** The gateway requests one image of a strategy at a time, so the connection of an earlier one is gone. */
-    public void startImage(int strategyId, long connectionToken) {
-        unfinishedImages.removeIf(image -> image.strategyId() == strategyId);
-        BitSet orders = state.strategies.isSet(strategyId, StrategyTable.OPEN_ORDER_COUNT)
-                ? state.orderScopes.findOpenOrders(HaltScope.STRATEGY, strategyId)
-                : new BitSet();
-        Image image = new Image(strategyId, connectionToken, orders);
-        writeOrders(image);
-        writer.writePositions(strategyId, connectionToken);
-        finishStep(image);
+    @Override
+    public void setEnabled(boolean isEnabled) {
+        this.isEnabled = isEnabled;
+        discardImages();
     }
 
-    public boolean isPending() {
-        return !unfinishedImages.isEmpty();
+    public void startImage(int strategyId, long connectionToken, boolean isObserver) {
+        if (images.size() >= (isObserver ? MAX_IMAGE_COUNT_FOR_OBSERVERS : MAX_IMAGE_COUNT)) {
+            requestNewLogon(connectionToken, strategyId, images.size() + " state images are in progress");
+        } else if (isEnabled) {
+            images.add(new ImageCursor(state, writer, strategyId, connectionToken));
+        }
     }
 
-    public void continueImages() {
-        if (isPending()) {
-            Image image = unfinishedImages.remove(0);
-            writeOrders(image);
-            finishStep(image);
+    @Override
+    public boolean continueImage(long connectionToken) {
+        for (int index = 0; index < images.size(); index++) {
+            if (images.get(index).connectionToken == connectionToken
+                    && images.get(index).writePart()) {
+                return true;
+            }
+        }
+        discardImage(connectionToken);
+        return false;
+    }
+
+    @Override
+    public void discardImage(long connectionToken) {
+        images.removeIf(image -> image.connectionToken == connectionToken);
+    }
+
+    public void discardImages() {
+        images.clear();
+    }
+
+    /** Must accompany a change of permissions, and a change of positions that {@link #preservePosition} does not see. */
+    public void abortImages(String detail) {
+        images.forEach(image -> requestNewLogon(image.connectionToken, image.strategyId, detail));
+        discardImages();
+    }
+
+    /** Must follow the admission of a new order. */
+    public void excludeOrder(int order) {
+        for (int index = 0; index < images.size(); index++) {
+            images.get(index).excludeOrder(order);
         }
     }
 
     /** Must precede the end of an open order, and every change of a field that an image has. */
     public void preserveOrder(int order) {
-        for (int index = 0; index < unfinishedImages.size(); index++) {
-            Image image = unfinishedImages.get(index);
-            if (image.remainingOrders().get(order)) {
-                writeOrder(image, order);
-            }
+        for (int index = 0; index < images.size(); index++) {
+            images.get(index).preserveOrder(order);
         }
     }
 
-    public void discardImages() {
-        unfinishedImages.clear();
-    }
-
-    private void writeOrders(Image image) {
-        int order = image.remainingOrders().nextSetBit(0);
-        for (int count = 0; count < MAX_ORDERS_PER_STEP && order >= 0; count++) {
-            writeOrder(image, order);
-            order = image.remainingOrders().nextSetBit(order);
+    /** Must precede a change of the position's net quantity. */
+    public void preservePosition(int position) {
+        for (int index = 0; index < images.size(); index++) {
+            images.get(index).preservePosition(position);
         }
     }
 
-    private void writeOrder(Image image, int order) {
-        image.remainingOrders().clear(order);
-        writer.writeOrder(order, image.connectionToken());
-    }
-
-    private void finishStep(Image image) {
-        if (image.remainingOrders().isEmpty()) {
-            writer.writeEnd(image.connectionToken());
-        } else {
-            unfinishedImages.add(image);
-        }
+    /** A client logs on again only after NOT_PRIMARY. The gateway journals the end of this logon. */
+    private void requestNewLogon(long connectionToken, int strategyId, String detail) {
+        output.onLogout(connectionToken, strategyId, LogoutReason.NOT_PRIMARY, detail);
     }
 }

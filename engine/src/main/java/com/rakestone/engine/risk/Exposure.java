@@ -14,6 +14,7 @@ import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.PendingAliases;
 import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.State;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /** Keeps the working and filled totals of accounts and positions equal to the sums over orders and executions. */
@@ -24,8 +25,11 @@ public final class Exposure {
     private final PendingAliases pendingAliases;
     private final Limits limits;
     private final Alarms alarms;
+    private final IntConsumer beforeExecution;
 
-    public Exposure(State state, Alarms alarms) {
+    /** {@code beforeExecution} gets each position that a fill or bust is about to change. */
+    public Exposure(State state, Alarms alarms, IntConsumer beforeExecution) {
+        this.beforeExecution = beforeExecution;
         accounts = state.accounts;
         positions = state.positions;
         orders = state.orders;
@@ -83,6 +87,7 @@ public final class Exposure {
 
     /** Books a fill, or with negated amounts a bust. */
     public void bookExecution(int position, long netQuantityChange, long filledNotionalChange) {
+        beforeExecution.accept(position);
         int accountId = positions.getInt(position, PositionTable.ACCOUNT_ID);
         long filledNotional = addSaturated(accounts.get(accountId, FILLED_NOTIONAL), filledNotionalChange);
         accounts.set(accountId, FILLED_NOTIONAL, Math.max(0, filledNotional));

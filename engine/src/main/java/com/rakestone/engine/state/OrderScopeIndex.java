@@ -70,7 +70,7 @@ public final class OrderScopeIndex {
     }
 
     /** Returns a bit for each of 64 rows. The JIT compiles a method with such a short loop early in its first scan. */
-    long matchOrders(HaltScope scope, int targetId, int firstRow) {
+    public long matchOrders(HaltScope scope, int targetId, int firstRow) {
         long mask = toTag(scope, ID_MASK);
         long expectedTag = toTag(scope, targetId);
         boolean isExact = hasExactTags();

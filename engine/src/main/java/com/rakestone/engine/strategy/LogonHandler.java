@@ -179,7 +179,7 @@ public final class LogonHandler {
                 strategies.get(strategyId, StrategyTable.HIGHEST_CLIENT_ORDER_ID),
                 state.group.getTradingDay()));
         if (entry.flags().stateImage()) {
-            images.startImage(strategyId, entry.connectionToken());
+            images.startImage(strategyId, entry.connectionToken(), entry.flags().observer());
         }
     }
 

@@ -4,6 +4,7 @@ import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.order.Components;
 import com.rakestone.engine.order.OrderLifecycle;
+import com.rakestone.engine.order.StateImages;
 import com.rakestone.engine.risk.AdmissionChecks;
 import com.rakestone.engine.risk.Candidate;
 import com.rakestone.engine.risk.Exposure;
@@ -29,6 +30,7 @@ final class OrderAdmission {
     private final EntryContext context;
     private final Exposure exposure;
     private final OrderLifecycle lifecycle;
+    private final StateImages images;
     private final Outcome outcome;
     private final AdmissionChecks admissionChecks;
     private final LimitChecks limitChecks;
@@ -41,6 +43,7 @@ final class OrderAdmission {
         context = components.context();
         exposure = components.exposure();
         lifecycle = components.lifecycle();
+        images = components.images();
         admissionChecks = new AdmissionChecks(state, outcome);
         limitChecks = new LimitChecks(state, exposure, components.allocations().getLimitChecks(), outcome);
     }
@@ -132,6 +135,7 @@ final class OrderAdmission {
                 .set(OrderTable.POSITION, position)
                 .set(OrderTable.ACCOUNT_ID, candidate.accountId);
         state.indexOpenOrder(order, entry.venueId, candidate.symbolId);
+        images.excludeOrder(order);
         state.strategies.add(candidate.strategyId, StrategyTable.OPEN_ORDER_COUNT, 1);
         state.group.add(GroupTable.OPEN_ORDER_COUNT, 1);
         return order;

@@ -14,6 +14,9 @@ import org.agrona.MutableDirectBuffer;
 public final class Notification {
     public static final int HEADER_LENGTH = Long.BYTES;
 
+    /** The type of an empty frame that follows each part of a state image but the last. No strategy receives it. */
+    public static final int IMAGE_PART_END = 110;
+
     private static final int LOGON_NUMBER_SHIFT = 48;
 
     private Notification() {}

@@ -79,8 +79,8 @@ public final class Pipeline {
         Runnable engineWakeup = wakeups.getWakeup(Stage.ENGINE, 0);
         int batchQueueCapacity = BitUtil.findNextPositivePowerOfTwo(BATCHES_PER_QUEUE * maxBatchLength);
         strategyChannels = IntStream.range(0, strategyStageCount)
-                .mapToObj(index ->
-                        new StrategyChannel(queueCapacity, wakeups.getWakeup(Stage.STRATEGY, index), sequencerWakeup))
+                .mapToObj(index -> new StrategyChannel(
+                        queueCapacity, wakeups.getWakeup(Stage.STRATEGY, index), sequencerWakeup, engineWakeup))
                 .toList();
         engineEntries = new ChunkQueue(queueCapacity, sequencerWakeup);
         adminEntries = new ChunkQueue(batchQueueCapacity, sequencerWakeup);

@@ -7,8 +7,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A FIFO queue of records for one thread. It grows and shrinks by whole blocks, so that a state image of millions of
- * orders takes only its own size in heap, and only until it is sent. One block is kept for reuse.
+ * A FIFO queue of records for one thread. It grows and shrinks by whole blocks, so that a burst takes only its own
+ * size in heap, and only until it is consumed. One block is kept for reuse.
  */
 public final class RecordBacklog {
     /** Receives records. */
@@ -33,6 +33,10 @@ public final class RecordBacklog {
 
     public boolean isEmpty() {
         return blocks.isEmpty();
+    }
+
+    public long getAllocatedBytes() {
+        return (long) blocks.size() * blockCapacity;
     }
 
     public void appendRecord(DirectBuffer buffer, int offset, int length) {

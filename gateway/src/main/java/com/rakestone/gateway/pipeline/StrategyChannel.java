@@ -19,6 +19,9 @@ public final class StrategyChannel {
     /** {@link Notification} records, from the engine stage. */
     public final ChunkQueue notifications;
 
+    /** To the engine stage: a logon token requests the next part of its state image, and a negated one discards the image. */
+    public final ChunkQueue imageRequests;
+
     public final QueuedPipe<Arrival> arrivals = new OneToOneConcurrentArrayQueue<>(MAX_ARRIVAL_COUNT);
     public final ProgressFlag progress = new ProgressFlag();
     public final Runnable wakeup;
@@ -29,9 +32,10 @@ public final class StrategyChannel {
     /** Whether a strategy was heard in the last 50 to 75 ms. */
     public volatile boolean hasRecentFrame;
 
-    StrategyChannel(int queueCapacity, Runnable wakeup, Runnable sequencerWakeup) {
+    StrategyChannel(int queueCapacity, Runnable wakeup, Runnable sequencerWakeup, Runnable engineWakeup) {
         this.wakeup = wakeup;
         entries = new ChunkQueue(queueCapacity, sequencerWakeup);
         notifications = new ChunkQueue(queueCapacity, wakeup);
+        imageRequests = new ChunkQueue(queueCapacity, engineWakeup);
     }
 }

@@ -21,6 +21,7 @@ public final class EngineAgent implements Agent, AutoCloseable {
     private final BatchWindow window;
     private final EarlyPrefetch earlyPrefetch;
     private final CycleBudget budget;
+    private final ImageProducer imageProducer;
     private long servingEpoch;
 
     /** Loads the latest snapshot, if there is one. */
@@ -39,6 +40,7 @@ public final class EngineAgent implements Agent, AutoCloseable {
         state = new ReplicatedState(context, options, outputRouter);
         earlyPrefetch =
                 new EarlyPrefetch(pipeline.uncommittedEntries, state.getEngine().getPrefetcher());
+        imageProducer = new ImageProducer(pipeline.strategyChannels, getEngine().getImageSource(), outputRouter);
         localInputs = new LocalInputs(state, context.storage(), pipeline.engineEntries, clock.nanoTime());
     }
 
@@ -59,6 +61,7 @@ public final class EngineAgent implements Agent, AutoCloseable {
         workCount += venueSessions.poll(state.getEngine(), nowNs);
         if (servingEpoch != 0) {
             localInputs.poll(nowNs);
+            workCount += imageProducer.pollRequests();
         }
         pipeline.engineEntries.publish();
         earlyPrefetch.pollHints();
@@ -129,6 +132,7 @@ public final class EngineAgent implements Agent, AutoCloseable {
             servingEpoch = epoch;
             pipeline.servingEpoch = epoch;
             earlyPrefetch.discardHints();
+            getEngine().getImageSource().setEnabled(epoch != 0);
             pipeline.engineEntries.setEpoch(epoch);
             outputRouter.setServingEpoch(epoch);
             venueSessions.setTakeover(activeTakeover, clock.nanoTime());

@@ -7,11 +7,11 @@ import org.agrona.DirectBuffer;
 
 /**
  * The sending side of a strategy connection. Frames that cannot be read again from the event history wait in a backlog
- * while the send buffer is full. The session reads nothing while there is a backlog, which bounds it by one state image
- * and the answers to the requests in flight.
+ * while the send buffer is full. The session reads nothing while there is a backlog, and requests no further part of
+ * its state image. {@link StrategyAgent} bounds the sum of the backlogs.
  */
 final class FrameOutbox {
-    private static final int BACKLOG_BLOCK_CAPACITY = 64 * 1024;
+    private static final int BACKLOG_BLOCK_CAPACITY = 8 * 1024;
 
     private final Connection connection;
     private final RecordBacklog backlog = new RecordBacklog(BACKLOG_BLOCK_CAPACITY);
@@ -26,6 +26,10 @@ final class FrameOutbox {
 
     boolean hasBacklog() {
         return !backlog.isEmpty();
+    }
+
+    long getBacklogBytes() {
+        return backlog.getAllocatedBytes();
     }
 
     boolean isImagePending() {
@@ -57,7 +61,7 @@ final class FrameOutbox {
     /** Sends one frame now or later. */
     void sendFrame(DirectBuffer buffer, int frameOffset) {
         int length = Frame.getFrameLength(buffer, frameOffset);
-        if (connection.isOpen() && !offerFrames(buffer, frameOffset, length)) {
+        if (connection.isOpen() && (hasBacklog() || !connection.offerFrames(buffer, frameOffset, length))) {
             backlog.appendRecord(buffer, frameOffset, length);
         }
     }
@@ -67,7 +71,11 @@ final class FrameOutbox {
     }
 
     void drainBacklog() {
-        backlog.consumeRecords(backlogSender);
+        long previousBytes;
+        do {
+            previousBytes = getBacklogBytes();
+            backlog.consumeRecords(backlogSender);
+        } while (getBacklogBytes() < previousBytes);
     }
 
     /** Also releases the backlog's memory. */

@@ -5,7 +5,6 @@ import com.rakestone.gateway.pipeline.Notification;
 import com.rakestone.gateway.pipeline.Pipeline;
 import com.rakestone.gateway.pipeline.StrategyChannel;
 import com.rakestone.protocol.sbe.RoleAnnouncementEncoder;
-import org.agrona.collections.IntHashSet;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +17,7 @@ final class StageState {
     final InFlightLimit inFlightLimit;
     final RoleAnnouncementEncoder announcementEncoder = new RoleAnnouncementEncoder();
 
-    /** The strategies that hold an {@link ImagePermit}. */
-    final IntHashSet imageStrategyIds = new IntHashSet();
+    final ObserverPermits observerPermits = new ObserverPermits();
 
     /** The epoch in which logons are accepted, or 0. */
     long servingEpoch;

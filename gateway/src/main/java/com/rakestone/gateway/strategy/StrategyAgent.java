@@ -10,6 +10,8 @@ import com.rakestone.protocol.sbe.RefusalReason;
 import com.rakestone.transport.IntervalTimer;
 import com.rakestone.transport.TransportContext;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +25,17 @@ public final class StrategyAgent implements Agent, AutoCloseable {
     private static final long TICK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(25);
     private static final int MAX_CONNECTIONS_PER_STRATEGY = 16;
     private static final int CHUNK_LIMIT = 16;
+
+    /** Besides its observers, each strategy can open this many connections, however many the others have. */
+    private static final int RESERVED_CONNECTIONS_PER_STRATEGY = 2;
+
+    /** From this count on, a stage adopts only reserved connections. */
+    private static final int MAX_CONNECTIONS_PER_STAGE = 1024;
+
+    /** A backlog grows without flow control by the orders and positions that change during its state image. */
+    static final long MAX_BACKLOG_BYTES_PER_STAGE = 16 << 20;
+
+    private static final long BACKLOG_CHECK_INTERVAL_BYTES = 1 << 20;
     private static final long SOCKET_WRITE_DURATION_NS = TimeUnit.MICROSECONDS.toNanos(15);
 
     private final StageState stage;
@@ -36,6 +49,7 @@ public final class StrategyAgent implements Agent, AutoCloseable {
     private int nextReceiveIndex;
     private int nextSendIndex;
     private long lastSendTimeNs;
+    private long uncheckedNotificationBytes;
 
     /** {@code maxInFlightRequests} bounds each strategy's unanswered requests, so that a flood cannot fill the pipeline. */
     public StrategyAgent(
@@ -65,7 +79,9 @@ public final class StrategyAgent implements Agent, AutoCloseable {
         if (timer.pollTick(nowNs)) {
             onTick();
         }
-        return workCount + sendToSessions();
+        workCount += sendToSessions();
+        channel.imageRequests.publish();
+        return workCount;
     }
 
     @Override
@@ -87,12 +103,15 @@ public final class StrategyAgent implements Agent, AutoCloseable {
         removeClosedSessions();
         List<StrategySession> ownSessions =
                 sessionsByStrategy.computeIfAbsent(arrival.principal().id(), strategyId -> new ArrayList<>());
-        if (ownSessions.size() == MAX_CONNECTIONS_PER_STRATEGY) {
+        int connectionLimit = sessions.size() < MAX_CONNECTIONS_PER_STAGE
+                ? MAX_CONNECTIONS_PER_STRATEGY
+                : RESERVED_CONNECTIONS_PER_STRATEGY
+                        + stage.observerPermits.getCount(arrival.principal().id());
+        if (ownSessions.size() >= connectionLimit && !tryEvictSession(ownSessions)) {
             arrival.connection()
                     .refuse(
                             RefusalReason.NOT_AUTHORIZED,
-                            arrival.principal() + " is at its limit of " + MAX_CONNECTIONS_PER_STRATEGY
-                                    + " connections");
+                            arrival.principal() + " is at its limit of " + connectionLimit + " connections");
             return 1;
         }
         arrival.connection().attach(transport.poller());
@@ -101,6 +120,32 @@ public final class StrategyAgent implements Agent, AutoCloseable {
         ownSessions.add(session);
         sessions.add(session);
         return 1;
+    }
+
+    /** A working client logs on to a primary at once, so a connection without a logon yields to a new one. */
+    private boolean tryEvictSession(List<StrategySession> candidates) {
+        for (StrategySession session : candidates) {
+            if (stage.servingEpoch != 0 && !session.hasRequestedLogon()) {
+                session.disconnectClient("the strategy is at its connection limit, and this one has no logon");
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Disconnects the sessions with the largest backlogs until the sum is within its limit. */
+    private void enforceBacklogLimit() {
+        long totalBytes = 0;
+        for (int index = 0; index < sessions.size(); index++) {
+            totalBytes += sessions.get(index).getBacklogBytes();
+        }
+        while (totalBytes > MAX_BACKLOG_BYTES_PER_STAGE) {
+            StrategySession largest =
+                    Collections.max(sessions, Comparator.comparingLong(StrategySession::getBacklogBytes));
+            totalBytes -= largest.getBacklogBytes();
+            largest.disconnectClient("the strategy has not read a backlog of " + largest.getBacklogBytes() + " bytes");
+        }
+        uncheckedNotificationBytes = 0;
     }
 
     /** Resumes where the previous pass met a full queue, so that no session starves under overload. */
@@ -146,6 +191,10 @@ public final class StrategyAgent implements Agent, AutoCloseable {
                         .onNotification(token, Notification.getLogonNumber(buffer, offset), buffer, frameOffset);
             }
             offset = frameOffset + Frame.getFrameLength(buffer, frameOffset);
+        }
+        uncheckedNotificationBytes += endOffset - startOffset;
+        if (uncheckedNotificationBytes >= BACKLOG_CHECK_INTERVAL_BYTES) {
+            enforceBacklogLimit();
         }
         return endOffset;
     }

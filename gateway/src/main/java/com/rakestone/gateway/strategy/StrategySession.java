@@ -31,7 +31,7 @@ final class StrategySession implements FrameHandler, AutoCloseable {
     private final Principal principal;
     private final Connection connection;
     private final FrameOutbox outbox;
-    private final ImagePermit imagePermit;
+    private final ImageTransfer image;
     private final SilenceTimer silenceTimer = new SilenceTimer();
 
     /** Set from a Logon until it ends. */
@@ -41,6 +41,7 @@ final class StrategySession implements FrameHandler, AutoCloseable {
     private OptionalLong resumeSequence = OptionalLong.empty();
 
     private @Nullable StrategyLogon logon;
+    private boolean hasObserverPermit;
     private boolean isAnnouncementDue = true;
     private boolean hasSentSinceTick;
     private int receivedCount;
@@ -50,7 +51,7 @@ final class StrategySession implements FrameHandler, AutoCloseable {
         this.principal = principal;
         this.connection = connection;
         outbox = new FrameOutbox(connection);
-        imagePermit = new ImagePermit(stage.imageStrategyIds, principal.id());
+        image = new ImageTransfer(stage.channel.imageRequests, outbox);
     }
 
     int getStrategyId() {
@@ -60,6 +61,19 @@ final class StrategySession implements FrameHandler, AutoCloseable {
     /** A closed session is kept until its logon has an answer, so that an accepted one gets its Disconnect entry. */
     boolean isFinished() {
         return !connection.isOpen() && (logonToken == NO_TOKEN || logon != null);
+    }
+
+    boolean hasRequestedLogon() {
+        return logonToken != NO_TOKEN;
+    }
+
+    long getBacklogBytes() {
+        return outbox.getBacklogBytes();
+    }
+
+    void disconnectClient(String reason) {
+        outbox.discardBacklog();
+        connection.close(reason);
     }
 
     boolean isResponsive() {
@@ -84,8 +98,8 @@ final class StrategySession implements FrameHandler, AutoCloseable {
             announceRole();
         }
         outbox.drainBacklog();
-        if (imagePermit.isHeld() && !outbox.isImagePending() && !outbox.hasBacklog()) {
-            imagePermit.release();
+        if (connection.isOpen()) {
+            image.requestDuePart();
         }
         int byteCount = logon == null ? connection.flush() : logon.sendEvents(nowNs);
         hasSentSinceTick |= byteCount > 0;
@@ -111,7 +125,7 @@ final class StrategySession implements FrameHandler, AutoCloseable {
         if (RequestJournal.isRequest(type, length)) {
             isConsumed = offerRequest(type, buffer, offset);
         } else if (type == LogonDecoder.TEMPLATE_ID && length >= LogonDecoder.BLOCK_LENGTH) {
-            isConsumed = offerLogon(new LogonDecoder().wrap(buffer, offset, length, 0));
+            handleLogon(new LogonDecoder().wrap(buffer, offset, length, 0));
         } else {
             connection.refuseFrame(type, length);
         }
@@ -141,6 +155,8 @@ final class StrategySession implements FrameHandler, AutoCloseable {
         hasSentSinceTick = false;
         if (silenceTimer.countTick()) {
             connection.close("the strategy sends no heartbeat");
+        } else if (image.countTick()) {
+            disconnectClient("the strategy does not read its state image");
         }
     }
 
@@ -151,7 +167,6 @@ final class StrategySession implements FrameHandler, AutoCloseable {
             return;
         }
         outbox.discardBacklog();
-        outbox.setImagePending(false);
         sendLogout(stage.servingEpoch, LogoutReason.KEY_REVOKED, "the key of " + principal + " was revoked");
         connection.flush();
         connection.close("the key was revoked");
@@ -172,7 +187,7 @@ final class StrategySession implements FrameHandler, AutoCloseable {
     @Override
     public void close() {
         connection.close();
-        imagePermit.release();
+
         if (logon != null) {
             logon.journalDisconnect();
         }
@@ -192,38 +207,48 @@ final class StrategySession implements FrameHandler, AutoCloseable {
         return logon.offerRequest(type, buffer, offset);
     }
 
-    /** Returns false if the logon must wait for the strategy's {@link ImagePermit}. */
-    private boolean offerLogon(LogonDecoder request) {
-        if (request.flags().stateImage() && !imagePermit.tryAcquire()) {
-            return false;
-        }
+    private void handleLogon(LogonDecoder request) {
         if (request.epoch() != stage.servingEpoch || stage.servingEpoch == 0) {
             sendLogout(request.epoch(), LogoutReason.NOT_PRIMARY, "this replica does not lead that epoch");
         } else if (logonToken != NO_TOKEN) {
             connection.refuse(RefusalReason.MALFORMED_FRAME, "a second Logon in epoch " + request.epoch());
+        } else if (request.flags().observer() && !stage.observerPermits.tryAcquirePermit(getStrategyId())) {
+            sendLogout(
+                    request.epoch(), LogoutReason.PROTOCOL_ERROR, stage.observerPermits.describeUsage(getStrategyId()));
         } else {
+            hasObserverPermit = request.flags().observer();
             logonToken = stage.createLogonToken(getStrategyId());
-            outbox.setImagePending(request.flags().stateImage());
+            if (request.flags().stateImage()) {
+                image.beginImage(logonToken);
+            }
             resumeSequence = outbox.isImagePending() ? OptionalLong.empty() : OptionalLong.of(request.lastSequence());
             stage.journal.appendLogon(request, principal, logonToken);
         }
-        return true;
     }
 
     /** Handles LogonAccepted, a part of a state image, or Logout. */
     private void onLogonFrame(int logonNumber, DirectBuffer buffer, int frameOffset) {
-        outbox.sendFrame(buffer, frameOffset);
         int type = Frame.getType(buffer, frameOffset);
+        if (type == Notification.IMAGE_PART_END) {
+            image.onPartAvailable();
+            return;
+        }
+        outbox.sendFrame(buffer, frameOffset);
         if (type == LogonAcceptedDecoder.TEMPLATE_ID) {
             LogonAcceptedDecoder accepted = new LogonAcceptedDecoder()
                     .wrap(buffer, frameOffset + Frame.HEADER_LENGTH, LogonAcceptedDecoder.BLOCK_LENGTH, 0);
+            image.onPartAvailable();
             LogonScope scope = new LogonScope(getStrategyId(), accepted.tradingDay(), logonNumber);
             logon = new StrategyLogon(stage, scope, outbox, resumeSequence.orElse(accepted.lastSequence()), accepted);
             // The stage may already have seen a change that was committed after this logon.
             checkAccess(stage.pipeline.referenceData);
         } else if (type == ImageEndDecoder.TEMPLATE_ID) {
-            outbox.setImagePending(false);
+            image.endImage();
         } else if (type == LogoutDecoder.TEMPLATE_ID) {
+            if (logon != null && outbox.isImagePending()) {
+                // An aborted image does not end the logon in the state machine.
+                logon.journalDisconnect();
+            }
             clearLogon();
         }
     }
@@ -246,7 +271,11 @@ final class StrategySession implements FrameHandler, AutoCloseable {
     }
 
     private void clearLogon() {
-        outbox.setImagePending(false);
+        if (hasObserverPermit) {
+            hasObserverPermit = false;
+            stage.observerPermits.releasePermit(getStrategyId());
+        }
+        image.endImage();
         logonToken = NO_TOKEN;
         logon = null;
     }

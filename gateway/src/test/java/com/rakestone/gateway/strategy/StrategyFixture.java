@@ -58,6 +58,7 @@ final class StrategyFixture {
     final List<LogoutReason> logoutReasons = new ArrayList<>();
     Connection client;
     boolean isSequencerStalled;
+    boolean isClientReading = true;
     boolean isObserver;
 
     /** A frozen client neither reads nor writes. */
@@ -114,6 +115,7 @@ final class StrategyFixture {
                 .lastSequence(resumeSequence)
                 .flags()
                 .clear()
+                .observer(isObserver)
                 .stateImage(requestsImage);
         runCycles(5);
     }
@@ -139,11 +141,24 @@ final class StrategyFixture {
     }
 
     void publishImageEnd(long token) {
+        publishFrame(token, ImageEndEncoder.TEMPLATE_ID, 0);
+    }
+
+    /** The body has arbitrary content. */
+    void publishFrame(long token, int type, int bodyLength) {
         Frame.putHeader(
                 channel.notifications.getBuffer(),
-                claimNotification(token, Frame.HEADER_LENGTH),
-                ImageEndEncoder.TEMPLATE_ID,
-                0);
+                claimNotification(token, Frame.HEADER_LENGTH + bodyLength),
+                type,
+                bodyLength);
+    }
+
+    /** Runs the stage until no notification overflows its queue, without advancing the time. */
+    void deliverNotifications() {
+        while (!channel.notifications.hasCapacity()) {
+            channel.notifications.publish();
+            stage.doWork();
+        }
     }
 
     void sendRequests(int requestCount) {
@@ -193,7 +208,9 @@ final class StrategyFixture {
             if (!isClientFrozen) {
                 client.claim(StrategyHeartbeatEncoder.TEMPLATE_ID, StrategyHeartbeatEncoder.BLOCK_LENGTH);
                 client.flush();
-                client.poll(this::onClientFrame);
+                if (isClientReading) {
+                    client.poll(this::onClientFrame);
+                }
             }
         });
     }

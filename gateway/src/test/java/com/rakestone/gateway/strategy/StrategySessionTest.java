@@ -8,7 +8,6 @@ import com.rakestone.protocol.sbe.CancelOrderDecoder;
 import com.rakestone.protocol.sbe.DisconnectEntryDecoder;
 import com.rakestone.protocol.sbe.LogonAcceptedDecoder;
 import com.rakestone.protocol.sbe.LogonDecoder;
-import com.rakestone.protocol.sbe.LogonEntryEncoder;
 import com.rakestone.protocol.sbe.NewOrderDecoder;
 import com.rakestone.protocol.sbe.ReplaceOrderDecoder;
 import com.rakestone.protocol.sbe.TickEntryEncoder;
@@ -128,22 +127,6 @@ class StrategySessionTest {
     }
 
     @Test
-    void secondImageLogonWaitsUntilTheFirstImageIsSent() {
-        fixture.connectClient();
-        long token = fixture.logOn(0, true);
-
-        assertImageLogonWaitsFor(() -> fixture.publishImageEnd(token));
-    }
-
-    @Test
-    void secondImageLogonWaitsUntilTheFirstConnectionCloses() {
-        fixture.connectClient();
-        fixture.logOn(0, true);
-
-        assertImageLogonWaitsFor(fixture.client::close);
-    }
-
-    @Test
     void eventsWaitForTheEndOfTheStateImage() {
         fixture.connectClient();
         long token = fixture.logOn(0, true);
@@ -155,17 +138,5 @@ class StrategySessionTest {
         fixture.publishOutcomes(1);
         fixture.runCycles(5);
         assertThat(fixture.receivedSequences).containsExactly(1L, 2L, 3L);
-    }
-
-    private void assertImageLogonWaitsFor(Runnable action) {
-        fixture.connectClient();
-        fixture.sendLogon(0, true);
-        fixture.runCycles(100);
-        assertThat(fixture.countEntries(LogonEntryEncoder.TEMPLATE_ID)).isZero();
-
-        action.run();
-        fixture.runCycles(100);
-
-        assertThat(fixture.countEntries(LogonEntryEncoder.TEMPLATE_ID)).isEqualTo(1);
     }
 }

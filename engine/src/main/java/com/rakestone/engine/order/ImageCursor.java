@@ -1,0 +1,112 @@
+package com.rakestone.engine.order;
+
+import static com.rakestone.engine.table.SlotTable.NO_ROW;
+
+import com.rakestone.engine.state.AccountTable;
+import com.rakestone.engine.state.OrderTable;
+import com.rakestone.engine.state.PositionTable;
+import com.rakestone.engine.state.State;
+import com.rakestone.engine.state.StrategyTable;
+import com.rakestone.protocol.sbe.HaltScope;
+import java.util.BitSet;
+
+/** One unfinished state image: a scan of the order rows, and then of the positions of each permitted account. */
+final class ImageCursor {
+    /** Work is counted in frames, positions, accounts and blocks of 64 order rows. */
+    private static final int MAX_WORK_PER_PART = 512;
+
+    final long connectionToken;
+    final int strategyId;
+
+    private final State state;
+    private final StateImageWriter writer;
+
+    /** The rows that must not be emitted again, or that got their order after the logon. */
+    private final BitSet skippedOrders = new BitSet();
+
+    private final BitSet skippedPositions = new BitSet();
+    private long remainingOrderCount;
+    private int nextOrder;
+    private int nextAccountId;
+    private int nextPosition = NO_ROW;
+
+    ImageCursor(State state, StateImageWriter writer, int strategyId, long connectionToken) {
+        this.state = state;
+        this.writer = writer;
+        this.strategyId = strategyId;
+        this.connectionToken = connectionToken;
+        remainingOrderCount = state.strategies.get(strategyId, StrategyTable.OPEN_ORDER_COUNT);
+    }
+
+    /** Returns whether another part remains. */
+    boolean writePart() {
+        for (int work = 0; work < MAX_WORK_PER_PART; work++) {
+            if (remainingOrderCount > 0 && nextOrder < state.orders.getRowLimit()) {
+                work += writeOrderBlock();
+            } else if (nextPosition != NO_ROW) {
+                writePosition(nextPosition);
+                nextPosition = state.positions.getInt(nextPosition, PositionTable.NEXT_POSITION);
+            } else if (nextAccountId < state.accounts.size()) {
+                if (state.permissions.isPermitted(strategyId, nextAccountId)) {
+                    nextPosition = state.accounts.getInt(nextAccountId, AccountTable.FIRST_POSITION);
+                }
+                nextAccountId++;
+            } else {
+                writer.writeEnd(connectionToken);
+                return false;
+            }
+        }
+        return true;
+    }
+
+    void excludeOrder(int order) {
+        if (isOrderDue(order)) {
+            skippedOrders.set(order);
+        }
+    }
+
+    void preserveOrder(int order) {
+        if (isOrderDue(order)) {
+            skippedOrders.set(order);
+            writeOrder(order);
+        }
+    }
+
+    void preservePosition(int position) {
+        if (state.permissions.isPermitted(strategyId, state.positions.getInt(position, PositionTable.ACCOUNT_ID))) {
+            writePosition(position);
+        }
+    }
+
+    private boolean isOrderDue(int order) {
+        return state.orders.getInt(order, OrderTable.STRATEGY_ID) == strategyId
+                && remainingOrderCount > 0
+                && order >= nextOrder
+                && !skippedOrders.get(order);
+    }
+
+    /** Returns the number of the strategy's orders in the block. */
+    private int writeOrderBlock() {
+        long matches = state.orderScopes.matchOrders(HaltScope.STRATEGY, strategyId, nextOrder);
+        for (long bits = matches; bits != 0; bits &= bits - 1) {
+            int order = nextOrder + Long.numberOfTrailingZeros(bits);
+            if (!skippedOrders.get(order)) {
+                writeOrder(order);
+            }
+        }
+        nextOrder += Long.SIZE;
+        return Long.bitCount(matches);
+    }
+
+    private void writeOrder(int order) {
+        writer.writeOrder(order, connectionToken);
+        remainingOrderCount--;
+    }
+
+    private void writePosition(int position) {
+        if (!skippedPositions.get(position) && state.positions.isSet(position, PositionTable.NET_QUANTITY)) {
+            writer.writePosition(position, connectionToken);
+        }
+        skippedPositions.set(position);
+    }
+}
