@@ -1,0 +1,108 @@
+package com.rakestone.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rakestone.admin.AdminJson;
+import com.rakestone.admin.status.ClusterStatus;
+import com.rakestone.config.TextFiles;
+import com.rakestone.supervisor.ClusterDirectory;
+import com.rakestone.supervisor.LocalCluster;
+import com.rakestone.supervisor.LoopbackPorts;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Starts this build on the directories that a release left, which tools/check-upgrade wrote with that release's answers
+ * to commands. Their keys were generated for these files and protect nothing.
+ */
+class GoldenClusterTest {
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"v1/shared-stopped", "v1/shared-killed"})
+    void clusterOfReleaseGivesRecordedAnswers(String name) throws IOException {
+        extractFiles(name);
+        relocateNodes();
+        JsonNode answers = AdminJson.MAPPER.readTree(directory.resolve("answers.json"));
+        assertAnswers(answers.get("offline"));
+
+        LocalCluster cluster = LocalCluster.open(directory);
+        try {
+            cluster.getNodes().forEach(node -> {
+                node.addJvmOptions(ClusterTestBase.NODE_JVM_OPTIONS);
+                node.start();
+            });
+            ClusterStatus status = cluster.awaitStatus(ClusterStatus::isEveryNodeUp, ClusterTestBase.TIMEOUT);
+            JsonNode primary =
+                    AdminJson.MAPPER.valueToTree(status.findPrimary(1).orElseThrow());
+
+            assertFields(primary.at("/engine/halts"), answers.at("/halts/0"), "halts");
+            assertAnswers(answers.get("online"));
+            runCommand("day close").expectDone();
+            runCommand("reconcile").expectDone();
+        } finally {
+            cluster.delete();
+        }
+    }
+
+    private void assertAnswers(JsonNode answersByCommand) {
+        answersByCommand.forEachEntry((command, expected) -> {
+            CommandRun run = runCommand(command + " --json");
+            assertThat(run.output()).as("output of %s", run).isNotEmpty();
+            String objects = run.output().replace("}\n{", "},{");
+            assertFields(AdminJson.MAPPER.readTree("[" + objects + "]"), expected, command + " ");
+        });
+    }
+
+    private CommandRun runCommand(String command) {
+        return CommandRun.execute(
+                command.replace("{directory}", directory.toString()),
+                "--config=" + ClusterDirectory.getConfigurationFile(directory));
+    }
+
+    /** An object of {@code actual} may have additional keys. */
+    private static void assertFields(JsonNode actual, JsonNode expected, String path) {
+        if (expected.isObject()) {
+            expected.forEachEntry((key, value) -> assertFields(actual.path(key), value, path + "/" + key));
+        } else if (expected.isArray() && actual.isArray() && actual.size() == expected.size()) {
+            IntStream.range(0, expected.size())
+                    .forEach(index -> assertFields(actual.get(index), expected.get(index), path + "/" + index));
+        } else {
+            assertThat(actual.toString()).as(path).isEqualTo(expected.toString());
+        }
+    }
+
+    private void extractFiles(String name) throws IOException {
+        try (ZipInputStream input = new ZipInputStream(getClass().getResourceAsStream("/golden/" + name + ".zip"))) {
+            for (ZipEntry entry = input.getNextEntry(); entry != null; entry = input.getNextEntry()) {
+                Path path = directory.resolve(entry.getName());
+                if (entry.isDirectory()) {
+                    Files.createDirectories(path);
+                } else {
+                    Files.copy(input, path);
+                    Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rw-------"));
+                }
+            }
+        }
+    }
+
+    /** Concurrent builds on one host must share neither the ports nor the witnesses of this cluster ID. */
+    private void relocateNodes() {
+        Path file = ClusterDirectory.getConfigurationFile(directory);
+        String text = Pattern.compile("127\\.0\\.0\\.1:\\d+")
+                .matcher(TextFiles.read(file))
+                .replaceAll(address -> LoopbackPorts.allocateAddress().toString());
+        TextFiles.write(file, text.replace("[gateway]", "[gateway]\nwitness_directory = '" + directory + "'"));
+    }
+}
