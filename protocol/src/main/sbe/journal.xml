@@ -45,6 +45,16 @@
       <validValue name="MOVE_REPLICA" description="Only records the request">25</validValue>
       <validValue name="QUERY_ALLOCATIONS">40</validValue>
       <validValue name="QUERY_SYMBOL_ALLOCATIONS">41</validValue>
+      <validValue name="REOPEN_DAY">80</validValue>
+      <validValue name="OPEN_CONFIRMED_DAY">81</validValue>
+      <validValue name="LOAD_CLOSING_POSITIONS">82</validValue>
+      <validValue name="QUERY_BOOKED_POSITIONS">83</validValue>
+      <validValue name="QUERY_GROUP_STATE">84</validValue>
+      <validValue name="QUERY_TOPOLOGY_CHANGE">85</validValue>
+      <validValue name="BEGIN_ACCOUNT_IMPORT">86</validValue>
+      <validValue name="END_ACCOUNT_EXPORT">87</validValue>
+      <validValue name="REGISTER_GROUP">88</validValue>
+      <validValue name="UNREGISTER_GROUP">89</validValue>
       <validValue name="RESYNC_SESSIONS">70</validValue>
       <validValue name="DETACH_SESSIONS">71</validValue>
     </enum>

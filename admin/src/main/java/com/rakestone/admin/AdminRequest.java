@@ -25,6 +25,8 @@ public sealed interface AdminRequest {
                 Command.QueryAllocations.class,
                 Command.QueryOpenOrders.class,
                 Command.QueryPage.class,
+                Command.QueryGroupState.class,
+                Command.QueryBookedPositions.class,
                 Command.QueryTopology.class);
         private static final Set<Class<?>> RISK_COMMANDS = Set.of(
                 Command.Halt.class,
@@ -34,6 +36,7 @@ public sealed interface AdminRequest {
                 Command.ApplyLimits.class,
                 Command.ApplySymbols.class,
                 Command.LoadPositions.class,
+                Command.LoadClosingPositions.class,
                 Command.PackedFile.class);
 
         @Override

@@ -15,6 +15,8 @@ final class ResultPages {
         ResultData lastPage = pages.get(pages.size() - 1);
         if (lastPage instanceof ResultData.LimitRows) {
             return new ResultData.LimitRows(joinRows(pages, page -> ((ResultData.LimitRows) page).rows()));
+        } else if (lastPage instanceof ResultData.BookedPositions) {
+            return new ResultData.BookedPositions(joinRows(pages, page -> ((ResultData.BookedPositions) page).rows()));
         } else if (lastPage instanceof ResultData.Allocations allocations) {
             return new ResultData.Allocations(
                     joinRows(pages, page -> ((ResultData.Allocations) page).rows()), allocations.summary());

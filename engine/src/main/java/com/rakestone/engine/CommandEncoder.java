@@ -7,6 +7,7 @@ import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.protocol.Names;
+import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.sbe.CommandEntryEncoder;
 import com.rakestone.protocol.sbe.CommandType;
 import com.rakestone.protocol.sbe.HaltScope;
@@ -24,7 +25,8 @@ public final class CommandEncoder {
             CommandType.APPLY_SYMBOLS,
             CommandType.APPLY_LIMITS,
             CommandType.QUERY_LIMIT_CHANGES,
-            CommandType.LOAD_POSITIONS);
+            CommandType.LOAD_POSITIONS,
+            CommandType.LOAD_CLOSING_POSITIONS);
 
     private final StagedRows rows = new StagedRows();
     private final CommandEntryEncoder entry = new CommandEntryEncoder()
@@ -33,6 +35,7 @@ public final class CommandEncoder {
             .role(Role.NULL_VAL);
 
     private int rowCount;
+    private int positionsDay;
 
     private CommandEncoder() {}
 
@@ -53,7 +56,10 @@ public final class CommandEncoder {
         CommandType type = encoder.encodeArguments(command);
         return FILE_TYPES.contains(type)
                 ? new Command.PackedFile(
-                        type, encoder.rows.getRowCount(), PackedFrames.packFrames(encoder.rows.listFrames(type)))
+                        type,
+                        encoder.positionsDay,
+                        encoder.rows.getRowCount(),
+                        PackedFrames.packFrames(encoder.rows.listFrames(type)))
                 : command;
     }
 
@@ -82,7 +88,7 @@ public final class CommandEncoder {
         if (!FILE_TYPES.contains(file.type())) {
             throw new IllegalArgumentException("type " + file.type() + " is not one of " + FILE_TYPES);
         }
-        entry.type(file.type());
+        entry.type(file.type()).targetId(file.tradingDay());
         rowCount = file.rowCount();
         return PackedFrames.unpackFrames(file.frames());
     }
@@ -109,8 +115,42 @@ public final class CommandEncoder {
             apply.limits().overrides().forEach(row -> rows.stageLimits(LimitValues.ofSymbol(row)));
             return apply.isDryRun() ? CommandType.QUERY_LIMIT_CHANGES : CommandType.APPLY_LIMITS;
         } else if (command instanceof Command.LoadPositions load) {
-            load.positions().forEach(rows::stagePosition);
-            return CommandType.LOAD_POSITIONS;
+            return encodePositions(CommandType.LOAD_POSITIONS, load.positions(), load.tradingDay());
+        } else if (command instanceof Command.LoadClosingPositions load) {
+            return encodePositions(CommandType.LOAD_CLOSING_POSITIONS, load.positions(), load.tradingDay());
+        } else if (command instanceof Command.QueryTopologyChange query) {
+            rows.stageTopology(query.topology());
+            return CommandType.QUERY_TOPOLOGY_CHANGE;
+        }
+        return encodeDayChange(command);
+    }
+
+    private CommandType encodePositions(CommandType type, List<OpeningPosition> positions, int tradingDay) {
+        positions.forEach(rows::stagePosition);
+        positionsDay = tradingDay;
+        return encodeId(type, tradingDay);
+    }
+
+    private CommandType encodeDayChange(Command command) {
+        if (command instanceof Command.OpenDay next) {
+            return encodeId(CommandType.OPEN_DAY, next.tradingDay());
+        } else if (command instanceof Command.OpenConfirmedDay next) {
+            return encodeId(CommandType.OPEN_CONFIRMED_DAY, next.tradingDay());
+        } else if (command instanceof Command.ReopenDay reopen) {
+            return encodeId(CommandType.REOPEN_DAY, reopen.tradingDay());
+        }
+        return command instanceof Command.CloseDay ? CommandType.CLOSE_DAY : encodeAccountMove(command);
+    }
+
+    private CommandType encodeAccountMove(Command command) {
+        if (command instanceof Command.BeginAccountImport begin) {
+            return encodeName(CommandType.BEGIN_ACCOUNT_IMPORT, begin.account());
+        } else if (command instanceof Command.EndAccountExport end) {
+            return encodeName(CommandType.END_ACCOUNT_EXPORT, end.account());
+        } else if (command instanceof Command.RegisterGroup register) {
+            return encodeId(CommandType.REGISTER_GROUP, register.groupId());
+        } else if (command instanceof Command.UnregisterGroup unregister) {
+            return encodeId(CommandType.UNREGISTER_GROUP, unregister.groupId());
         }
         return encodeControl(command);
     }
@@ -125,11 +165,6 @@ public final class CommandEncoder {
         } else if (command instanceof Command.RevokeKeys revoke) {
             entry.role(revoke.role()).targetId(revoke.principalId()).minKeyGeneration(revoke.minGeneration());
             return CommandType.REVOKE_KEYS;
-        } else if (command instanceof Command.OpenDay open) {
-            entry.targetId(open.tradingDay());
-            return CommandType.OPEN_DAY;
-        } else if (command instanceof Command.CloseDay) {
-            return CommandType.CLOSE_DAY;
         } else if (command instanceof Command.ClearBreaks) {
             return CommandType.CLEAR_BREAKS;
         } else if (command instanceof Command.TakeSnapshot) {
@@ -148,6 +183,8 @@ public final class CommandEncoder {
             return encodeTarget(CommandType.QUERY_OPEN_ORDERS, query.target());
         } else if (command instanceof Command.QueryTopology) {
             return CommandType.QUERY_TOPOLOGY;
+        } else if (command instanceof Command.QueryGroupState) {
+            return CommandType.QUERY_GROUP_STATE;
         } else if (command instanceof Command.QueryPage page) {
             entry.targetId(page.cursor());
             return encodePagedQuery(page.query());
@@ -162,6 +199,8 @@ public final class CommandEncoder {
                     query.account());
         } else if (command instanceof Command.QueryLimits query) {
             return encodeName(CommandType.QUERY_LIMITS, query.account());
+        } else if (command instanceof Command.QueryBookedPositions) {
+            return CommandType.QUERY_BOOKED_POSITIONS;
         } else if (command instanceof Command.QueryAllocations query) {
             return encodeName(
                     query.includesSymbols() ? CommandType.QUERY_SYMBOL_ALLOCATIONS : CommandType.QUERY_ALLOCATIONS,
@@ -174,6 +213,11 @@ public final class CommandEncoder {
     private CommandType encodeTarget(CommandType type, HaltTarget target) {
         entry.scope(target.scope()).targetId(target.id());
         return encodeName(type, target.name());
+    }
+
+    private CommandType encodeId(CommandType type, int targetId) {
+        entry.targetId(targetId);
+        return type;
     }
 
     private CommandType encodeName(CommandType type, String name) {

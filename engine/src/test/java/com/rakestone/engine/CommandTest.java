@@ -183,12 +183,12 @@ class CommandTest {
     void packedFileCarriesNoOtherCommand() {
         String frames = PackedFrames.packFrames(CommandEncoder.encodeFrames(8, "ana", "", new Command.CloseDay()));
         for (String text : List.of(frames, "AAAA")) {
-            assertThat(fixture.sendCommand(new Command.PackedFile(CommandType.APPLY_LIMITS, 1, text))
+            assertThat(fixture.sendCommand(new Command.PackedFile(CommandType.APPLY_LIMITS, 0, 1, text))
                             .detail())
                     .isEqualTo("0 of 1 rows are staged");
         }
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> fixture.sendCommand(new Command.PackedFile(CommandType.CLOSE_DAY, 0, "")));
+                .isThrownBy(() -> fixture.sendCommand(new Command.PackedFile(CommandType.CLOSE_DAY, 0, 0, "")));
         assertAcked(fixture.submitOrder(buy(1, 10, 20)));
     }
 

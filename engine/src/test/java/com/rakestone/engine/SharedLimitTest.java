@@ -185,10 +185,11 @@ class SharedLimitTest {
     }
 
     @Test
-    void openingPositionCountsOnce() {
+    void openingPositionInHomeGroupLimitsEveryGroup() {
         groups.setLimit(MAX_LONG_POSITION, 100);
 
-        groups.applyCommand(new Command.LoadPositions(List.of(new OpeningPosition("MAIN", "XYZ", 90))));
+        groups.getGroup(HOME).applyCommand(new Command.LoadPositions(List.of(new OpeningPosition("MAIN", "XYZ", 90))));
+        groups.exchangeMessages();
 
         assertDenied(groups.submitOrder(2, buy(1, 11, 20)), Reason.POSITION_LIMIT, 100, 90, 11);
         assertAcked(groups.submitOrder(2, buy(2, 10, 20)));

@@ -32,6 +32,7 @@ public final class CommandHandler {
     private final PositionCommands positions;
     private final HaltCommands halts;
     private final DayCommands days;
+    private final AccountMoveCommands moves;
     private final QueryCommands queryCommands;
 
     public CommandHandler(Components components, LogonHandler logons) {
@@ -55,6 +56,7 @@ public final class CommandHandler {
                         StagedPositionDecoder.TEMPLATE_ID,
                         positions));
         halts = new HaltCommands(components);
+        moves = new AccountMoveCommands(components);
         queryCommands = new QueryCommands(components.state(), queries, halts);
         days = new DayCommands(components, logons, staging);
     }
@@ -105,6 +107,9 @@ public final class CommandHandler {
             return createSuccess(
                     entry, staging.requireValidRows(entry.commandId(), limits).previewLimits(attribution));
         }
+        if (entry.type() == CommandType.QUERY_TOPOLOGY_CHANGE) {
+            return createSuccess(entry, CommandEffect.ofCount(topology.applyTopology(true)));
+        }
         ResultData answer = queryCommands.answerQuery(entry);
         return answer != null
                 ? createSuccess(entry, new CommandEffect(0, answer))
@@ -125,21 +130,25 @@ public final class CommandHandler {
     private CommandEffect applyChange(CommandEntryDecoder entry, Attribution attribution) {
         long commandId = entry.commandId();
         return switch (entry.type()) {
-            case APPLY_TOPOLOGY -> CommandEffect.ofCount(topology.applyTopology());
+            case APPLY_TOPOLOGY -> CommandEffect.ofCount(topology.applyTopology(false));
             case REVOKE_KEYS -> CommandEffect.ofCount(topology.revokeKeys(entry));
             case APPLY_SYMBOLS ->
                 CommandEffect.ofCount(
                         staging.requirePreparedRows(commandId, symbols).applySymbols());
             case SET_LIMITS -> staging.requireValidRows(commandId, limits).setLimits(attribution);
             case APPLY_LIMITS -> staging.requirePreparedRows(commandId, limits).applyLimits(attribution);
-            case LOAD_POSITIONS ->
+            case LOAD_POSITIONS, LOAD_CLOSING_POSITIONS ->
                 CommandEffect.ofCount(
-                        staging.requirePreparedRows(commandId, positions).loadPositions());
+                        staging.requirePreparedRows(commandId, positions).loadPositions(entry));
             case HALT -> CommandEffect.ofCount(halts.haltOrders(entry, attribution));
             case KILL -> CommandEffect.ofCount(halts.killOrders(entry, attribution));
             case RESUME -> CommandEffect.ofCount(halts.resumeOrders(entry));
             case CLOSE_DAY -> CommandEffect.ofCount(days.closeDay());
-            case OPEN_DAY -> CommandEffect.ofCount(days.openDay(entry.targetId()));
+            case OPEN_DAY -> CommandEffect.ofCount(days.openDay(entry.targetId(), false));
+            case OPEN_CONFIRMED_DAY -> CommandEffect.ofCount(days.openDay(entry.targetId(), true));
+            case REOPEN_DAY -> CommandEffect.ofCount(days.reopenDay(entry.targetId()));
+            case BEGIN_ACCOUNT_IMPORT -> CommandEffect.ofCount(moves.beginImport(entry.targetName()));
+            case END_ACCOUNT_EXPORT -> CommandEffect.ofCount(moves.endExport(entry.targetName()));
             case CLEAR_BREAKS -> CommandEffect.ofCount(components.alarms().clearAlarms());
             case TAKE_SNAPSHOT -> {
                 components.output().onSnapshotRequested();

@@ -9,23 +9,24 @@ import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.strategy.LogonHandler;
 import com.rakestone.engine.table.SlotTable;
-import com.rakestone.protocol.TradingDays;
+import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.LogoutReason;
-import java.time.DateTimeException;
 
-/** Closes and opens trading days. */
+/** Closes, opens and reopens trading days. */
 final class DayCommands {
 
     private final Components components;
     private final State state;
     private final LogonHandler logons;
     private final Staging staging;
+    private final DateValidator dates;
 
     DayCommands(Components components, LogonHandler logons, Staging staging) {
         this.staging = staging;
         this.components = components;
         this.logons = logons;
         state = components.state();
+        dates = new DateValidator(components);
     }
 
     /** Returns the number of sessions that were told. */
@@ -34,34 +35,40 @@ final class DayCommands {
             return 0;
         }
         state.group.setFlag(GroupTable.IS_DAY_OPEN, false);
-        state.sessions.streamIds().forEach(sessionId -> {
-            state.sessions.setFlag(sessionId, SessionTable.IS_CLOSING, true);
-            state.requests.enqueueRequest(sessionId, RequestTable.END_OF_DAY, SlotTable.NO_ROW, 0);
-        });
+        // A session is still closing if the day was reopened before its venue answered.
+        state.sessions
+                .streamIds()
+                .filter(sessionId -> !state.sessions.isSet(sessionId, SessionTable.IS_CLOSING))
+                .forEach(sessionId -> {
+                    state.sessions.setFlag(sessionId, SessionTable.IS_CLOSING, true);
+                    state.requests.enqueueRequest(sessionId, RequestTable.END_OF_DAY, SlotTable.NO_ROW, 0);
+                });
         return state.sessions.streamIds().count();
     }
 
     /** Returns 0 if {@code tradingDay} is already open. */
-    long openDay(int tradingDay) {
+    long openDay(int tradingDay, boolean isConfirmed) {
         if (state.group.isSet(GroupTable.IS_DAY_OPEN) && tradingDay == state.group.getTradingDay()) {
             return 0;
         }
-        validateDate(tradingDay);
-        validateDayChange(tradingDay);
+        dates.validateDate(tradingDay, isConfirmed);
+        requireDayClosed();
         if (state.review.isSet(ReviewTable.IS_PENDING)) {
             throw CommandRefusal.ofTemporary("the latest limits or opening positions are still being reviewed");
+        }
+        boolean isCorrection = tradingDay < state.group.getTradingDay();
+        if (state.group.isVersionActive(Versions.V2)) {
+            recordEndOfDay();
         }
         for (int strategyId = 1; strategyId < state.strategies.getRowLimit(); strategyId++) {
             logons.logOutStrategy(
                     strategyId, LogoutReason.WRONG_TRADING_DAY, "trading day " + tradingDay + " has opened");
             state.strategies.resetDailyState(strategyId);
         }
-        for (int accountId = 0; accountId < state.accounts.size(); accountId++) {
-            state.accounts.set(accountId, AccountTable.FILLED_NOTIONAL, 0);
+        // What was traded under a mistyped date belongs to the corrected day.
+        if (!isCorrection) {
+            carryExposureOver();
         }
-        state.positions.carryPositionsOver(state.limits.getActiveOverrides());
-        // Prepared rows may refer to the positions that were just deleted.
-        staging.discardRows();
         state.counters.resetCounters();
         state.group.set(GroupTable.TRADING_DAY, tradingDay);
         state.group.setFlag(GroupTable.IS_DAY_OPEN, true);
@@ -71,11 +78,48 @@ final class DayCommands {
         return 1;
     }
 
-    private void validateDayChange(int tradingDay) {
+    /** Returns 0 if {@code tradingDay} is already open. */
+    long reopenDay(int tradingDay) {
         int currentDay = state.group.getTradingDay();
-        if (tradingDay <= currentDay) {
-            throw new CommandRefusal("tradingDay " + tradingDay + " must be after " + currentDay);
+        if (tradingDay != currentDay || currentDay == 0) {
+            throw new CommandRefusal(
+                    "tradingDay " + tradingDay + " cannot be reopened; the current day is " + currentDay);
         }
+        if (state.group.isSet(GroupTable.IS_DAY_OPEN)) {
+            return 0;
+        }
+        if (state.group.isSet(GroupTable.HAS_MOVE_SINCE_CLOSE)) {
+            throw new CommandRefusal(
+                    "an account or strategy has joined or left the group since trading day " + currentDay
+                            + " closed, without that day's client order IDs and filled notional; open the next day");
+        }
+        // Allocation that a later day has freed must not be used a second time in this one.
+        int peerDay = state.group.getInt(GroupTable.LATEST_PEER_DAY);
+        if (peerDay > currentDay) {
+            throw new CommandRefusal("another group has already opened trading day " + peerDay);
+        }
+        state.group.setFlag(GroupTable.IS_DAY_OPEN, true);
+        return 1;
+    }
+
+    /** A day without trading does not displace the events of the day before it, and a correction frees its date. */
+    private void recordEndOfDay() {
+
+        state.group.setFlag(GroupTable.HAS_MOVE_SINCE_CLOSE, false);
+        state.group.set(GroupTable.LATEST_PEER_DAY, 0);
+    }
+
+    private void carryExposureOver() {
+        for (int accountId = 0; accountId < state.accounts.size(); accountId++) {
+            state.accounts.set(accountId, AccountTable.FILLED_NOTIONAL, 0);
+        }
+        state.positions.carryPositionsOver(state.limits.getActiveOverrides());
+        // Prepared rows may refer to the positions that were just deleted.
+        staging.discardRows();
+    }
+
+    private void requireDayClosed() {
+        int currentDay = state.group.getTradingDay();
         if (state.group.isSet(GroupTable.IS_DAY_OPEN)) {
             throw new CommandRefusal("trading day " + currentDay + " is still open; close it first");
         }
@@ -87,13 +131,5 @@ final class DayCommands {
                     throw new CommandRefusal(state.sessions.describeSession(sessionId)
                             + " has not confirmed the end of trading day " + currentDay);
                 });
-    }
-
-    private static void validateDate(int tradingDay) {
-        try {
-            TradingDays.toDate(tradingDay);
-        } catch (DateTimeException cause) {
-            throw new CommandRefusal("tradingDay " + tradingDay + " is not a date in the form YYYYMMDD");
-        }
     }
 }

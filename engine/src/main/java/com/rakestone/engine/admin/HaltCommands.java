@@ -10,6 +10,7 @@ import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.SlotTable;
 import com.rakestone.protocol.sbe.CommandEntryDecoder;
+import com.rakestone.protocol.sbe.HaltScope;
 import java.util.BitSet;
 
 /** Halt, kill and resume, and the query for what a kill has left open. */
@@ -62,6 +63,9 @@ final class HaltCommands {
     }
 
     private int storeHalt(CommandEntryDecoder entry, Attribution attribution) {
+        if (entry.scope() == HaltScope.ACCOUNT) {
+            AccountMoveCommands.requireServedAccount(state.accounts, entry.targetName());
+        }
         int halt = halts.findOrInsertRow(entry.scope().value(), resolveTargetId(entry));
         HaltTable.ATTRIBUTION.writeAttribution(halts, halt, attribution);
         return halt;

@@ -72,8 +72,8 @@ final class LimitCommands implements RowHandler {
         Validation.requireRange("rowCount", state.staging.size(), 1, 1);
         staged.loadRow(1);
         // A misspelt account must not look like a successful limit cut.
-        int accountId =
-                Validation.requireKnownName("account", accounts, staged.getKey().account());
+        int accountId = AccountMoveCommands.requireServedAccount(
+                accounts, staged.getKey().account());
         List<LimitChange> changes = new ArrayList<>();
         LimitDiff.listChanges(staged, attribution, changes);
         changes.removeIf(change -> change.newValue() == UNSET);

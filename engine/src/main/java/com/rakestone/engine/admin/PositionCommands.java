@@ -2,6 +2,7 @@ package com.rakestone.engine.admin;
 
 import static com.rakestone.engine.risk.Amounts.addSaturated;
 
+import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.StagingStatusTable;
@@ -9,9 +10,12 @@ import com.rakestone.engine.state.StagingTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.SlotTable;
+import com.rakestone.protocol.Versions;
+import com.rakestone.protocol.sbe.CommandEntryDecoder;
+import com.rakestone.protocol.sbe.CommandType;
 import com.rakestone.protocol.sbe.StagedPositionDecoder;
 
-/** Loads opening positions. */
+/** Loads this group's part of the positions at the start or the end of a trading day. */
 final class PositionCommands implements RowHandler {
     /** Far enough from the range of a long that replacing an opening position is exact. */
     private static final long MAX_OPENING_QUANTITY = Long.MAX_VALUE / 4;
@@ -46,14 +50,20 @@ final class PositionCommands implements RowHandler {
         staging.set(row, StagingTable.TARGET, Validation.requirePosition(state, accountId, requireSymbolId()));
         state.accounts.setFlag(accountId, AccountTable.HAS_STAGED_CHANGE, true);
         // This changes nothing, but has the JIT compile the method before the last step calls it for every row.
-        loadPosition(row, 0);
+        loadPosition(row, PositionTable.OPENING_QUANTITY, 0);
     }
 
     /** Returns the number of prepared rows. */
-    long loadPositions() {
+    long loadPositions(CommandEntryDecoder entry) {
+        boolean isClosingPosition = entry.type() == CommandType.LOAD_CLOSING_POSITIONS;
+        if (state.group.isVersionActive(Versions.V2)) {
+            requireDay(
+                    entry.targetId(), isClosingPosition ? EngineSummary.DayState.CLOSED : EngineSummary.DayState.OPEN);
+        }
+        Column loadedColumn = isClosingPosition ? PositionTable.NET_QUANTITY : PositionTable.OPENING_QUANTITY;
         int rowCount = staging.size();
         for (int row = 1; row <= rowCount; row++) {
-            loadPosition(row, 1);
+            loadPosition(row, loadedColumn, 1);
         }
         for (int accountId = 0; accountId < state.accounts.size(); accountId++) {
             if (state.accounts.isSet(accountId, AccountTable.HAS_STAGED_CHANGE)) {
@@ -63,18 +73,26 @@ final class PositionCommands implements RowHandler {
         return rowCount;
     }
 
-    /**
-     * Books a row's change times {@code factor}, which is 0 or 1. Every group of a shared account gets the firm-wide
-     * position, and only the home group books it.
-     */
-    private void loadPosition(int row, long factor) {
+    private void requireDay(int tradingDay, EngineSummary.DayState expectedState) {
+        int currentDay = state.group.getTradingDay();
+        int expectedDay = tradingDay == 0 ? currentDay : tradingDay;
+        if (expectedDay != currentDay || state.getDayState() != expectedState) {
+            throw new CommandRefusal("the positions need trading day " + expectedDay + " to be " + expectedState
+                    + ", but trading day " + currentDay + " is " + state.getDayState());
+        }
+    }
+
+    /** Books, times {@code factor}, which is 0 or 1, the change that gives {@code loadedColumn} the row's quantity. */
+    private void loadPosition(int row, Column loadedColumn, long factor) {
         PositionTable positions = state.positions;
         int position = staging.getInt(row, StagingTable.TARGET);
         int accountId = positions.getInt(position, PositionTable.ACCOUNT_ID);
-        boolean isMember = state.accounts.isSet(accountId, AccountTable.IS_SHARED)
+        // Version 1 sent the firm-wide position to every group of a shared account.
+        boolean isBookedByHomeGroup = !state.group.isVersionActive(Versions.V2)
+                && state.accounts.isSet(accountId, AccountTable.IS_SHARED)
                 && !state.accounts.isSet(accountId, AccountTable.IS_HOME);
-        long quantity = isMember ? 0 : staging.get(row, STAGED_QUANTITY);
-        long change = factor * addSaturated(quantity, -positions.get(position, PositionTable.OPENING_QUANTITY));
+        long quantity = isBookedByHomeGroup ? 0 : staging.get(row, STAGED_QUANTITY);
+        long change = factor * addSaturated(quantity, -positions.get(position, loadedColumn));
         positions.add(position, PositionTable.OPENING_QUANTITY, change);
         positions.set(
                 position,

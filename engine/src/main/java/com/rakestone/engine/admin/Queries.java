@@ -21,9 +21,11 @@ import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.SlotTable;
 import com.rakestone.protocol.sbe.HaltScope;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.agrona.collections.IntArrayList;
 
 /** Copies state into immutable records. */
@@ -60,7 +62,7 @@ public final class Queries {
 
     public ResultData.Exposures getExposures(AccountPage page) {
         return new ResultData.Exposures(
-                page.segments().stream().map(this::describeAccount).toList());
+                listServedSegments(page).stream().map(this::describeAccount).toList());
     }
 
     public ResultData.Allocations getAllocations(AccountPage page, boolean includesSymbols) {
@@ -69,7 +71,7 @@ public final class Queries {
 
     ResultData.LimitRows getLimits(AccountPage page) {
         List<LimitValues> rows = new ArrayList<>();
-        for (AccountPage.Segment segment : page.segments()) {
+        for (AccountPage.Segment segment : listServedSegments(page)) {
             if (segment.isFirst()) {
                 rows.add(limits.getAccountRow(segment.accountId()));
             }
@@ -89,6 +91,33 @@ public final class Queries {
         return new ResultData.LimitChanges(state.limitHistory
                 .streamChanges()
                 .filter(change -> account.isEmpty() || change.account().equals(account))
+                .toList());
+    }
+
+    ResultData.GroupState getGroupState() {
+        AccountTable accounts = state.accounts;
+        BitSet routedAccountIds = state.routes.findRoutedAccountIds();
+        return new ResultData.GroupState(
+                state.group.getTradingDay(),
+                state.getDayState(),
+                getTopology(),
+                state.halts.streamRows().mapToObj(this::describeHalt).toList(),
+                state.revocations.listRevocations(),
+                IntStream.range(0, accounts.size())
+                        .filter(accountId -> !routedAccountIds.get(accountId))
+                        .mapToObj(accountId -> new ResultData.UnroutedAccount(
+                                accounts.getName(accountId),
+                                accounts.isSet(accountId, AccountTable.IS_RELEASED),
+                                accounts.isSet(accountId, AccountTable.IS_EXPORTED)))
+                        .toList(),
+                List.of());
+    }
+
+    ResultData.BookedPositions getBookedPositions(AccountPage page) {
+        return new ResultData.BookedPositions(page.segments().stream()
+                .flatMapToInt(segment -> segment.positions().intStream())
+                .mapToObj(this::describeBookedPosition)
+                .filter(row -> row.openingQuantity() != 0 || row.netQuantity() != 0)
                 .toList());
     }
 
@@ -118,6 +147,23 @@ public final class Queries {
                                 strategyId, accountsByStrategy.getOrDefault(strategyId, List.of())))
                         .toList(),
                 allocations.getSharing());
+    }
+
+    /** Omits exported accounts. They have no limits, so one that got a late execution is over its limit, and stays. */
+    private List<AccountPage.Segment> listServedSegments(AccountPage page) {
+        return page.segments().stream()
+                .filter(segment -> !state.accounts.isSet(segment.accountId(), AccountTable.IS_EXPORTED)
+                        || state.accounts.isSet(segment.accountId(), AccountTable.IS_OVER_LIMIT))
+                .toList();
+    }
+
+    private ResultData.BookedPosition describeBookedPosition(int position) {
+        PositionKey key = PositionKey.ofPosition(state, position);
+        return new ResultData.BookedPosition(
+                key.account(),
+                key.symbol(),
+                state.positions.get(position, PositionTable.OPENING_QUANTITY),
+                state.positions.get(position, PositionTable.NET_QUANTITY));
     }
 
     private EngineSummary.Session describeSession(int sessionId) {

@@ -30,6 +30,8 @@ final class QueryCommands {
             case QUERY_SYMBOL_ALLOCATIONS -> answerPage(entry, true, page -> queries.getAllocations(page, true));
             case QUERY_OPEN_ORDERS -> halts.findOpenOrders(entry);
             case QUERY_TOPOLOGY -> new ResultData.CurrentTopology(queries.getTopology());
+            case QUERY_GROUP_STATE -> queries.getGroupState();
+            case QUERY_BOOKED_POSITIONS -> answerPage(entry, true, queries::getBookedPositions);
             default -> null;
         };
     }

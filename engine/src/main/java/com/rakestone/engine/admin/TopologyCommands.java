@@ -14,6 +14,7 @@ import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.engine.strategy.LogonHandler;
+import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.CommandEntryDecoder;
 import com.rakestone.protocol.sbe.LogoutReason;
 import com.rakestone.protocol.sbe.Role;
@@ -24,6 +25,7 @@ import com.rakestone.protocol.sbe.StagedSessionDecoder;
 import com.rakestone.protocol.sbe.StagedSettingsDecoder;
 import com.rakestone.protocol.sbe.StagedSharingDecoder;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +49,7 @@ final class TopologyCommands {
         allocations = components.allocations();
     }
 
-    long applyTopology() {
+    long applyTopology(boolean isDryRun) {
         List<Topology.Session> sessions =
                 state.staging.decodeRows(new StagedSessionDecoder(), TopologyCommands::decodeSession);
         List<Topology.Route> routes = decodeRoutes();
@@ -57,7 +59,14 @@ final class TopologyCommands {
                 new StagedSettingsDecoder(),
                 row -> new Topology(row.rulesVersion(), decodeCapacities(row), sessions, routes, strategies, sharing));
         Validation.requireRange("settings row count", topologies.size(), 1, 1);
-        replaceTopology(topologies.get(0));
+        TopologyValidator validator = new TopologyValidator(state, topologies.get(0));
+        Topology current = queries.getTopology();
+        validator.validateChange(current);
+        if (!isDryRun) {
+            BitSet oldRoutedAccountIds = state.routes.findRoutedAccountIds();
+            replaceTopology(topologies.get(0));
+            recordMoves(current, oldRoutedAccountIds);
+        }
         return (long) sessions.size() + routes.size() + strategies.size();
     }
 
@@ -86,8 +95,22 @@ final class TopologyCommands {
         return 1;
     }
 
+    private void recordMoves(Topology oldTopology, BitSet oldRoutedAccountIds) {
+        if (!state.group.isVersionActive(Versions.V2)) {
+            return;
+        }
+        AccountMoveCommands.updateAccountFlags(state, oldRoutedAccountIds);
+        List<Integer> oldStrategyIds = oldTopology.strategies().stream()
+                .map(Topology.Strategy::strategyId)
+                .toList();
+        boolean hasMove = !oldRoutedAccountIds.equals(state.routes.findRoutedAccountIds())
+                || !oldStrategyIds.equals(state.strategies.streamIds().boxed().toList());
+        if (hasMove && !state.group.isSet(GroupTable.IS_DAY_OPEN)) {
+            state.group.setFlag(GroupTable.HAS_MOVE_SINCE_CLOSE, true);
+        }
+    }
+
     private void replaceTopology(Topology topology) {
-        new TopologyValidator(state, topology).validateChange(queries.getTopology());
         state.group.set(GroupTable.RULES_VERSION, topology.rulesVersion());
         state.group.setCapacities(topology.capacities());
         replaceSessions(topology.sessions());

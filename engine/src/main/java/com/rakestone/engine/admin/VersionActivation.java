@@ -18,5 +18,7 @@ public final class VersionActivation {
             return;
         }
         state.group.set(GroupTable.ACTIVE_VERSION, version);
+        state.group.set(GroupTable.LAST_UNRECORDED_DAY, state.group.getTradingDay());
+        AccountMoveCommands.releaseUnroutedAccounts(state);
     }
 }

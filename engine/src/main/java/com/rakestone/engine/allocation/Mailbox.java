@@ -29,6 +29,8 @@ final class Mailbox implements AllocationOutbox {
     private final AllocationTable allocations;
     private final UnsafeBuffer body = new UnsafeBuffer(new byte[OutboxTable.BODY.getLength()]);
     private final AllocationEntryEncoder encoder = new AllocationEntryEncoder().wrap(body, 0);
+    private final AllocationEntryDecoder decoder =
+            new AllocationEntryDecoder().wrap(body, 0, AllocationEntryDecoder.BLOCK_LENGTH, 0);
 
     Mailbox(State state, EntryContext context) {
         this.context = context;
@@ -61,6 +63,8 @@ final class Mailbox implements AllocationOutbox {
     @Override
     public DirectBuffer getMessage(int groupId, long number) {
         outbox.getBytes(outbox.findRow(groupId, number), OutboxTable.BODY, body.byteArray(), 0);
+        // The peer would never accept a message that was queued under a mistyped date.
+        encoder.tradingDay(Math.min(decoder.tradingDay(), getLatestDay()));
         return body;
     }
 

@@ -24,16 +24,27 @@ public sealed interface Command {
     /** Replaces every limit of the group. Returns {@link ResultData.LimitChanges}. */
     record ApplyLimits(LimitTable limits, boolean isDryRun) implements Command {}
 
-    /** Sets these opening positions and keeps the others. The day's fills stay booked on top of them. */
-    record LoadPositions(List<OpeningPosition> positions) implements Command {}
+    /**
+     * Sets this group's part of these opening positions and keeps the others. The day's fills stay booked on top of
+     * them. Refused unless {@code tradingDay} is open; 0 stands for the current day.
+     */
+    record LoadPositions(List<OpeningPosition> positions, int tradingDay) implements Command {
+        public LoadPositions(List<OpeningPosition> positions) {
+            this(positions, 0);
+        }
+    }
+
+    /** As {@link LoadPositions}, for positions that include the day's fills. Refused unless the day is closed. */
+    record LoadClosingPositions(List<OpeningPosition> positions, int tradingDay) implements Command {}
 
     /**
      * A command with symbols, limits or positions, whose entries the client has encoded. A gateway journals them as it
      * reads them, without holding an object for each row.
      *
+     * @param tradingDay the day of positions; 0 for other files
      * @param frames the frames of the rows and of their preparation, compressed with zlib, in Base64
      */
-    record PackedFile(CommandType type, int rowCount, String frames) implements Command {}
+    record PackedFile(CommandType type, int tradingDay, int rowCount, String frames) implements Command {}
 
     /** Denies new orders and replaces. */
     record Halt(HaltTarget target) implements Command {}
@@ -47,8 +58,26 @@ public sealed interface Command {
     /** Denies new orders and queues VenueEndOfDay on every session. The day is closed when all have answered. */
     record CloseDay() implements Command {}
 
-    /** Starts a later trading day (YYYYMMDD). Refused until the current one is closed. */
+    /** Starts another trading day (YYYYMMDD). Refused until the current one is closed, and for an implausible date. */
     record OpenDay(int tradingDay) implements Command {}
+
+    /** As {@link OpenDay}, for a date that the operator has confirmed. */
+    record OpenConfirmedDay(int tradingDay) implements Command {}
+
+    /** Admits orders again in the current trading day, with its IDs, sequences and filled notional. */
+    record ReopenDay(int tradingDay) implements Command {}
+
+    /** Lets this group accept the halts, limits and positions of an account that it does not route yet. */
+    record BeginAccountImport(String account) implements Command {}
+
+    /** Records that another group has the state of an account that this group does not route. */
+    record EndAccountExport(String account) implements Command {}
+
+    /** Records that the group {@code groupId} may hold accounts, so that no configuration omits it unnoticed. */
+    record RegisterGroup(int groupId) implements Command {}
+
+    /** Reverts {@link RegisterGroup}. */
+    record UnregisterGroup(int groupId) implements Command {}
 
     /** Admits orders again after a venue break, and clears the alarms that wait for an operator. */
     record ClearBreaks() implements Command {}
@@ -79,6 +108,15 @@ public sealed interface Command {
 
     /** Returns {@link ResultData.CurrentTopology}. */
     record QueryTopology() implements Command {}
+
+    /** Is refused if {@link ApplyTopology} would be, and changes nothing. */
+    record QueryTopologyChange(Topology topology) implements Command {}
+
+    /** Returns {@link ResultData.GroupState}. */
+    record QueryGroupState() implements Command {}
+
+    /** Returns {@link ResultData.BookedPositions}. */
+    record QueryBookedPositions() implements Command {}
 
     /** Returns {@link ResultData.Allocations} of one account, or of all if {@code account} is empty. */
     record QueryAllocations(String account, boolean includesSymbols) implements Command {}

@@ -30,6 +30,40 @@ public sealed interface ResultData {
 
     record CurrentTopology(Topology topology) implements ResultData {}
 
+    /**
+     * What a change that spans groups needs to know about one of them.
+     *
+     * @param unroutedAccounts the accounts that the group knows and does not route
+     * @param registeredGroupIds see {@link Command.RegisterGroup}
+     */
+    record GroupState(
+            int tradingDay,
+            EngineSummary.DayState dayState,
+            Topology topology,
+            List<ActiveHalt> halts,
+            List<Command.RevokeKeys> revocations,
+            List<UnroutedAccount> unroutedAccounts,
+            List<Integer> registeredGroupIds)
+            implements ResultData {
+        public boolean isDayOpen() {
+            return dayState == EngineSummary.DayState.OPEN;
+        }
+    }
+
+    /**
+     * An account without a route in a group.
+     *
+     * @param isReleased the group was the last to route the account, and still holds its state
+     * @param isExported another group has taken the account over
+     */
+    record UnroutedAccount(String account, boolean isReleased, boolean isExported) {}
+
+    /** Omits the positions whose two quantities are 0. */
+    record BookedPositions(List<BookedPosition> rows) implements ResultData {}
+
+    /** One group's part of a position, at the start of the trading day and now. */
+    record BookedPosition(String account, String symbol, long openingQuantity, long netQuantity) {}
+
     record Allocations(List<Allocation> rows, AllocationSummary summary) implements ResultData {}
 
     /**

@@ -59,7 +59,10 @@ public final class AdmissionChecks {
     }
 
     private boolean checkTradingState(Candidate candidate) {
-        return (group.isSet(GroupTable.IS_DAY_OPEN) || outcome.deny(Reason.DAY_CLOSED))
+        // In a reopened day, the venue's answer to the close would end an order that was admitted before it.
+        boolean isOpen = group.isSet(GroupTable.IS_DAY_OPEN)
+                && !state.sessions.isSet(candidate.sessionId, SessionTable.IS_CLOSING);
+        return (isOpen || outcome.deny(Reason.DAY_CLOSED))
                 && (!isHalted(candidate) || outcome.deny(Reason.HALTED))
                 && (!group.isSet(GroupTable.HAS_BREAK) || outcome.deny(Reason.VENUE_BREAK));
     }

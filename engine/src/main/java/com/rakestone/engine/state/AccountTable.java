@@ -48,6 +48,11 @@ public final class AccountTable extends NamedTable {
     /** A command has changed the account's opening positions, and their review has not started. */
     public static final Column HAS_NEW_POSITIONS = LAYOUT.addFlag("has_new_positions");
 
+    /** The account has lost its last route in this group, and no other group has taken it over yet. */
+    public static final Column IS_RELEASED = LAYOUT.addFlag("is_released");
+    /** Another group has taken the account over. */
+    public static final Column IS_EXPORTED = LAYOUT.addFlag("is_exported");
+
     AccountTable(int initialCapacity) {
         super(LAYOUT, NAME, NAME_HASH, initialCapacity);
     }

@@ -36,6 +36,10 @@ public final class CounterTable extends SmallTable {
         incrementCounter(reason.value());
     }
 
+    public boolean hasRequestOrExecution() {
+        return IntStream.rangeClosed(0, BUSTS).anyMatch(counter -> isSet(counter, COUNT));
+    }
+
     public void resetCounters() {
         IntStream.range(0, getRowLimit()).forEach(this::clearRow);
     }

@@ -78,6 +78,13 @@ public final class GroupTable extends ScalarTable {
 
     public static final Column BULK_CANCEL_STRATEGY_ID = LAYOUT.addBits("bulk_cancel_strategy_id", Short.SIZE);
 
+    /** The last day with a request or an execution before the current one, whose events are retained; 0 for none. */
+    public static final Column PREVIOUS_TRADING_DAY = LAYOUT.addBits("previous_trading_day", Integer.SIZE);
+    /** The day on which version 2 was activated. {@link State#usedDays} lacks the days before it. */
+    public static final Column LAST_UNRECORDED_DAY = LAYOUT.addBits("last_unrecorded_day", Integer.SIZE);
+    /** An account or a strategy has joined or left the group since the trading day was closed. */
+    public static final Column HAS_MOVE_SINCE_CLOSE = LAYOUT.addFlag("has_move_since_close");
+
     GroupTable() {
         super(LAYOUT);
     }

@@ -24,7 +24,7 @@ public final class RevocationTable extends KeyedTable {
         set(findOrInsertRow(role.value(), principalId), MIN_GENERATION, minGeneration);
     }
 
-    List<Command.RevokeKeys> listRevocations() {
+    public List<Command.RevokeKeys> listRevocations() {
         return streamRows()
                 .mapToObj(row -> new Command.RevokeKeys(
                         Role.get((short) get(row, OWNER)), getInt(row, KEY), getInt(row, MIN_GENERATION)))

@@ -3,6 +3,7 @@ package com.rakestone.engine.state;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.KeyedTable;
 import com.rakestone.engine.table.RowLayout;
+import java.util.BitSet;
 
 /** The session for each (account ID, venue ID). */
 public final class RouteTable extends KeyedTable {
@@ -13,6 +14,12 @@ public final class RouteTable extends KeyedTable {
 
     RouteTable() {
         super(LAYOUT, 0);
+    }
+
+    public BitSet findRoutedAccountIds() {
+        BitSet accountIds = new BitSet();
+        forEachRow(row -> accountIds.set(getInt(row, ACCOUNT_ID)));
+        return accountIds;
     }
 
     /** Returns 0 if the account has no route to the venue. */

@@ -5,9 +5,11 @@ import com.rakestone.engine.order.Components;
 import com.rakestone.engine.risk.Amounts;
 import com.rakestone.engine.state.CounterTable;
 import com.rakestone.engine.state.OrderTable;
+import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.BreakCause;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.ExecutionReportEntryDecoder;
@@ -52,6 +54,10 @@ public final class ExecutionHandler {
         long quantity = report.side() == Side.BUY ? report.quantity() : -report.quantity();
         long notional = isCurrentDay ? Amounts.multiplySaturated(report.quantity(), report.price()) : 0;
         components.exposure().bookExecution(position, sign * quantity, sign * notional);
+        if (report.tradingDay() < state.group.getTradingDay() && state.group.isVersionActive(Versions.V2)) {
+            // Loaded opening positions include the executions of earlier days, so they must replace this one.
+            state.positions.add(position, PositionTable.OPENING_QUANTITY, sign * quantity);
+        }
         components.allocations().reviewPosition(position);
         state.counters.incrementCounter(isFill ? CounterTable.FILLS : CounterTable.BUSTS);
         publishExecution(report, isCurrentDay ? Reason.NONE : Reason.PREVIOUS_DAY);
@@ -72,7 +78,7 @@ public final class ExecutionHandler {
                 && report.quantity() > 0
                 && report.price() > 0
                 && report.tradingDay() > 0
-                && report.tradingDay() <= state.group.getTradingDay();
+                && (report.tradingDay() <= state.group.getTradingDay());
     }
 
     /** Returns false if the fill does not match its order or exceeds it. A fill of a finished order is merely late. */

@@ -1,0 +1,74 @@
+package com.rakestone.engine.admin;
+
+import com.rakestone.engine.api.EngineOutput;
+import com.rakestone.engine.order.Components;
+import com.rakestone.engine.state.AccountTable;
+import com.rakestone.engine.state.GroupTable;
+import com.rakestone.engine.state.State;
+import java.util.BitSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** One group's record of which accounts it holds, so that an interrupted move between groups can be continued. */
+final class AccountMoveCommands {
+    private final State state;
+    private final AccountTable accounts;
+    private final EngineOutput output;
+
+    AccountMoveCommands(Components components) {
+        state = components.state();
+        accounts = state.accounts;
+        output = components.output();
+    }
+
+    /** Version 1 did not record that an account had lost its routes. Its positions show that it had some. */
+    static void releaseUnroutedAccounts(State state) {
+        BitSet accountIds = new BitSet();
+        IntStream.range(0, state.accounts.size())
+                .filter(accountId -> state.accounts.isSet(accountId, AccountTable.FIRST_POSITION))
+                .forEach(accountIds::set);
+        updateAccountFlags(state, accountIds);
+    }
+
+    /** Follows a change of the routes. */
+    static void updateAccountFlags(State state, BitSet oldRoutedAccountIds) {
+        oldRoutedAccountIds.stream()
+                .forEach(accountId -> state.accounts.setFlag(accountId, AccountTable.IS_RELEASED, true));
+        state.routes.findRoutedAccountIds().stream()
+                .forEach(accountId -> setExported(state.accounts, accountId, false));
+    }
+
+    /** A halt or limit that is sent to an account's former group must not look as if it were in force. */
+    static int requireServedAccount(AccountTable accounts, String account) {
+        int accountId = Validation.requireKnownName("account", accounts, account);
+        if (accounts.isSet(accountId, AccountTable.IS_RELEASED)
+                || accounts.isSet(accountId, AccountTable.IS_EXPORTED)) {
+            throw new CommandRefusal("account '" + account
+                    + "' has left this group; use the current configuration file, or run 'config apply'");
+        }
+        return accountId;
+    }
+
+    long beginImport(String account) {
+        Validation.requireName("account", account);
+        Validation.requireCapacity(
+                "maxAccounts", accounts.getSizeWith(Stream.of(account)), state.group.get(GroupTable.MAX_ACCOUNTS));
+        setExported(accounts, accounts.internName(account), false);
+        output.onReferenceDataChanged(state.copyReferenceData());
+        return 1;
+    }
+
+    long endExport(String account) {
+        int accountId = Validation.requireKnownName("account", accounts, account);
+        if (state.routes.findRoutedAccountIds().get(accountId)) {
+            throw new CommandRefusal("account '" + account + "' still has a route in this group");
+        }
+        setExported(accounts, accountId, true);
+        return 1;
+    }
+
+    private static void setExported(AccountTable accounts, int accountId, boolean isExported) {
+        accounts.setFlag(accountId, AccountTable.IS_RELEASED, false);
+        accounts.setFlag(accountId, AccountTable.IS_EXPORTED, isExported);
+    }
+}
