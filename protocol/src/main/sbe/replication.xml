@@ -37,6 +37,8 @@
     <field name="groupId" id="2" type="uint16"/>
     <field name="replicaId" id="3" type="uint8"/>
     <field name="flags" id="4" type="ReplicaFlags"/>
+    <field name="minVersion" id="5" type="uint16" description="The versions that the sender's build supports"/>
+    <field name="maxVersion" id="6" type="uint16"/>
   </sbe:message>
 
   <!-- Sent by every role to both peers, periodically and after each transition. -->

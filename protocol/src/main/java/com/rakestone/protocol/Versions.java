@@ -10,5 +10,8 @@ public final class Versions {
     /** Every primary activates this version before it journals any input. Earlier versions are only replayed. */
     public static final int MIN_ACTIVE = V2;
 
+    /** A later version is in force only once an operator has activated it. */
+    public static final VersionRange SUPPORTED = new VersionRange(MIN_ACTIVE, V2);
+
     private Versions() {}
 }

@@ -1,5 +1,6 @@
 package com.rakestone.replication;
 
+import com.rakestone.protocol.VersionRange;
 import com.rakestone.protocol.sbe.PeerHeartbeatDecoder;
 import com.rakestone.protocol.sbe.ReplicaRole;
 import com.rakestone.storage.Position;
@@ -46,6 +47,7 @@ final class Peer {
     /** Zero until the peer's hello has arrived. */
     private long incarnation;
 
+    private @Nullable VersionRange versions;
     private long lastContactNs;
     private String connectionFailure = "the peer has not connected";
 
@@ -98,7 +100,8 @@ final class Peer {
         writer.sendMembers();
     }
 
-    void onHello(long peerIncarnation) {
+    void onHello(long peerIncarnation, VersionRange peerVersions) {
+        versions = peerVersions;
         incarnation = peerIncarnation;
         nextHeartbeat.expire();
         LOG.info("Replica {} connected to replica {}, incarnation {}", core.replicaId, id, incarnation);
@@ -173,6 +176,7 @@ final class Peer {
                 id,
                 incarnation,
                 hasRole ? heartbeat.role() : null,
+                isResponsive() ? versions : null,
                 getLastPosition(),
                 Math.max(0, core.applier.getCommitIndex() - heartbeat.appliedIndex()),
                 heartbeat.lagNs(),

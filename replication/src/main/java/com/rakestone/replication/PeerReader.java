@@ -1,5 +1,6 @@
 package com.rakestone.replication;
 
+import com.rakestone.protocol.VersionRange;
 import com.rakestone.protocol.sbe.HandoverRequestDecoder;
 import com.rakestone.protocol.sbe.MemberReportDecoder;
 import com.rakestone.protocol.sbe.PeerHeartbeatDecoder;
@@ -122,10 +123,16 @@ final class PeerReader implements FrameHandler {
         String actual =
                 describeMember(hello.groupId(), hello.replicaId(), hello.flags().memoryDurability());
         peer.addressHash = hello.addressHash();
+        VersionRange versions = new VersionRange(hello.minVersion(), hello.maxVersion());
         if (!actual.equals(expected)) {
             connection.refuse(RefusalReason.WRONG_CLUSTER, "expected " + expected + ", got " + actual);
+        } else if (!versions.overlaps(core.options.versions())) {
+            connection.refuse(
+                    RefusalReason.UNSUPPORTED_VERSION,
+                    "replica %d supports versions %s, but replica %d supports %s"
+                            .formatted(peer.id, versions, core.replicaId, core.options.versions()));
         } else if (core.members.checkPlacement(peer)) {
-            peer.onHello(hello.incarnation());
+            peer.onHello(hello.incarnation(), versions);
         }
     }
 

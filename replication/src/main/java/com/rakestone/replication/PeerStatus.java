@@ -1,5 +1,6 @@
 package com.rakestone.replication;
 
+import com.rakestone.protocol.VersionRange;
 import com.rakestone.protocol.sbe.ReplicaRole;
 import com.rakestone.storage.Position;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * A replica's view of one peer, from the peer's last heartbeat.
  *
  * @param role null unless the peer was heard within the failure timeout
+ * @param versions those that its build supports; null unless the peer was heard within the failure timeout
  * @param lagEntries how many of this replica's committed entries the peer had not applied
  * @param lagNs the peer's own measurement of its lag
  * @param hasDigestMismatch whether the last state digest that both replicas reported differs
@@ -17,6 +19,7 @@ public record PeerStatus(
         int replicaId,
         long incarnation,
         @Nullable ReplicaRole role,
+        @Nullable VersionRange versions,
         Position lastPosition,
         long lagEntries,
         long lagNs,

@@ -91,7 +91,9 @@ final class PeerWriter {
                 .addressHash(MemberRegistry.hashAddress(
                         core.membership.replicaAddresses().get(core.replicaId)))
                 .groupId(core.membership.groupId())
-                .replicaId((short) core.replicaId);
+                .replicaId((short) core.replicaId)
+                .minVersion(core.options.versions().min())
+                .maxVersion(core.options.versions().max());
         encodeFlags(peerHello.flags());
         sendControlFrame(peerHello);
     }

@@ -2,11 +2,14 @@ package com.rakestone.replication;
 
 import static com.rakestone.protocol.Arguments.requirePositive;
 
+import com.rakestone.protocol.VersionRange;
+import com.rakestone.protocol.Versions;
 import java.util.concurrent.TimeUnit;
 
 /** The timeouts and limits of a {@link Replica}, with fluent setters. Safety depends on none of the timeouts. */
 public final class ReplicaOptions {
     private boolean memoryDurability;
+    private VersionRange versions = Versions.SUPPORTED;
     private long heartbeatIntervalNs = TimeUnit.MILLISECONDS.toNanos(10);
     private long failureTimeoutNs = TimeUnit.MILLISECONDS.toNanos(90);
     private long maxUnappliedEntries = 65_536;
@@ -26,6 +29,16 @@ public final class ReplicaOptions {
 
     public boolean memoryDurability() {
         return memoryDurability;
+    }
+
+    /** The versions that the replica supports. Only the simulator changes them, to act as another build. */
+    public ReplicaOptions versions(VersionRange value) {
+        versions = value;
+        return this;
+    }
+
+    public VersionRange versions() {
+        return versions;
     }
 
     /** The time between heartbeats. */

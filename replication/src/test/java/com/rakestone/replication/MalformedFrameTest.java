@@ -2,6 +2,7 @@ package com.rakestone.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.PeerHeartbeatEncoder;
 import com.rakestone.protocol.sbe.PeerHelloEncoder;
 import com.rakestone.protocol.sbe.RefusalReason;
@@ -99,6 +100,7 @@ class MalformedFrameTest extends GroupFixture {
         int offset = connection.claim(PeerHelloEncoder.TEMPLATE_ID, PeerHelloEncoder.BLOCK_LENGTH);
         PeerHelloEncoder hello = new PeerHelloEncoder().wrap(connection.getSendBuffer(), offset);
         hello.incarnation(1).groupId(TestGroup.GROUP_ID).replicaId((short) standbyB.id);
+        hello.minVersion(Versions.SUPPORTED.min()).maxVersion(Versions.SUPPORTED.max());
         hello.flags().clear().memoryDurability(isMemoryDurability);
         return connection;
     }

@@ -4,7 +4,6 @@ import com.rakestone.gateway.pipeline.ChunkQueue;
 import com.rakestone.gateway.pipeline.Pipeline;
 import com.rakestone.gateway.pipeline.StrategyChannel;
 import com.rakestone.protocol.Frame;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.VersionEntryEncoder;
 import com.rakestone.replication.Replica;
 import com.rakestone.replication.ReplicaOptions;
@@ -26,9 +25,8 @@ public final class SequencerAgent implements Agent {
     private final HealthMonitor healthMonitor;
     private final ChunkQueue.Handler urgentAppender;
     private final ChunkQueue.Handler requestAppender;
-    private final VersionEntryEncoder versionEntry = new VersionEntryEncoder()
-            .wrap(new UnsafeBuffer(new byte[VersionEntryEncoder.BLOCK_LENGTH]), 0)
-            .version(Versions.MIN_ACTIVE);
+    private final VersionEntryEncoder versionEntry =
+            new VersionEntryEncoder().wrap(new UnsafeBuffer(new byte[VersionEntryEncoder.BLOCK_LENGTH]), 0);
     private long versionedEpoch;
     private int firstChannelIndex;
 
@@ -36,6 +34,7 @@ public final class SequencerAgent implements Agent {
             Replica replica, ReplicaOptions options, Pipeline pipeline, Storage storage, NanoClock clock) {
         this.replica = replica;
         this.pipeline = pipeline;
+        versionEntry.version(options.versions().min());
         healthMonitor = new HealthMonitor(replica, options, pipeline, storage, clock);
         // Requests leave part of the window free, so that a flood delays no admin command or venue report.
         long reservedEntryCount = options.maxUnappliedEntries() / 4;
