@@ -1,5 +1,6 @@
 package com.rakestone.replication;
 
+import com.rakestone.storage.journal.ArchiveProgress;
 import com.rakestone.transport.Connection;
 import com.rakestone.transport.CredentialSource;
 import com.rakestone.transport.Principal;
@@ -165,6 +166,23 @@ public final class Replica implements AutoCloseable {
             }
         }
         return new CommandReply(false, "replica " + replicaId + " is not a peer of replica " + core.replicaId);
+    }
+
+    /** Starts to archive the committed entries. The reply is accepted once those through {@code index} are archived. */
+    public CommandReply archiveJournal(long index) {
+        ArchiveProgress progress = core.journal.getArchiveProgress();
+        if (progress == null) {
+            return new CommandReply(true, "this replica is configured to discard its archives");
+        }
+        long archivedIndex = progress.getArchivedIndex();
+        if (archivedIndex < index && core.applier.getCommitIndex() >= index) {
+            progress.requestArchive(core.applier.getCommitIndex());
+        }
+        long gapIndex = progress.getLastGapIndex();
+        return new CommandReply(
+                archivedIndex >= index,
+                "archived through index " + archivedIndex
+                        + (gapIndex == 0 ? "" : "; copy entries up to index " + gapIndex + " from another replica"));
     }
 
     /** Starts a clean stop, with a handover if this is the primary. Call {@link #doWork} until it is complete. */

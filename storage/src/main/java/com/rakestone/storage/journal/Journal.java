@@ -124,6 +124,11 @@ public final class Journal {
         return new JournalCursor(this, tail, prefetcher.openChannel());
     }
 
+    /** Returns null if archives are discarded. */
+    public @Nullable ArchiveProgress getArchiveProgress() {
+        return context.options().areArchivesDiscarded() ? null : context.segments().archiveProgress;
+    }
+
     public int getMaxBatchLength() {
         return context.options().getMaxBatchLength();
     }

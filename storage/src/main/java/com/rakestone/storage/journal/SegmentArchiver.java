@@ -5,7 +5,7 @@ import org.agrona.CloseHelper;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Copies a sealed segment's batches to an archive, one chunk per call. Damage splits the archive in two. */
+/** Copies a segment's batches to an archive, one chunk per call. Damage splits the archive in two. */
 final class SegmentArchiver implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentArchiver.class);
 
@@ -17,15 +17,25 @@ final class SegmentArchiver implements AutoCloseable {
     private long firstArchivedIndex;
     private long lastArchivedIndex;
     private boolean isActive;
+    private boolean hasGap;
 
     SegmentArchiver(Disk disk, Disk archiveDisk) {
         reader = new SegmentReader(disk);
         writer = new ArchiveWriter(archiveDisk);
     }
 
-    void start(SegmentRange range) {
-        lastIndex = range.lastIndex();
-        isActive = range.getFirstIndex() <= lastIndex && reader.openAt(range.segment(), range.getFirstIndex());
+    void start(Segment segment, long firstIndex, long lastIndex) {
+        this.lastIndex = lastIndex;
+        isActive = reader.openAt(segment, firstIndex);
+        hasGap = !isActive;
+    }
+
+    long getLastIndex() {
+        return lastIndex;
+    }
+
+    boolean hasGap() {
+        return hasGap;
     }
 
     boolean isActive() {
@@ -57,6 +67,7 @@ final class SegmentArchiver implements AutoCloseable {
             lastArchivedIndex = batch.getLastIndex();
             return true;
         }
+        hasGap = true;
         LOG.error("The archives will have a gap; copy that range from another replica: {}", reader.describeDamage());
         finishArchive();
         return reader.skipToLaterBlock();

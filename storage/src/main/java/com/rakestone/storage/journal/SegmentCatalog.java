@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The journal's segments, oldest first. The writer adds to it and retention removes from it, without locks. */
 final class SegmentCatalog {
+    final ArchiveProgress archiveProgress = new ArchiveProgress();
     private final Deque<Segment> segments;
     private final AtomicLong stableIndex = new AtomicLong();
     private volatile long prunedIndex;

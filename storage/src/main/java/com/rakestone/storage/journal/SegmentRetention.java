@@ -4,12 +4,11 @@ import com.rakestone.storage.disk.DiskSpaceMonitor;
 import com.rakestone.storage.disk.IoRateLimiter;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The background agent that archives the oldest segment and then recycles or deletes it, once both kept snapshots
  * cover it and no cursor pins it. A snapshot covers only committed entries, so archives hold no others. It reads the
- * segment only if {@link StreamingArchiver} has no copy.
+ * segment only if {@link StreamingArchiver} has no copy. On request it archives committed entries earlier.
  */
 final class SegmentRetention implements Agent, AutoCloseable {
     private static final long MIN_ARCHIVE_BYTES_PER_SECOND = 16L << 20;
@@ -22,7 +21,8 @@ final class SegmentRetention implements Agent, AutoCloseable {
     private final SegmentArchiver archiver;
     private final NanoClock clock;
     private final IoRateLimiter rateLimiter;
-    private @Nullable SegmentRange currentRange;
+    private final ArchiveProgress progress;
+    private boolean hasWork;
     private long sampleTimeNs;
     private long sampledJournalLength;
 
@@ -34,6 +34,7 @@ final class SegmentRetention implements Agent, AutoCloseable {
             StreamingArchiver streamingArchiver) {
         this.streamingArchiver = streamingArchiver;
         this.context = context;
+        progress = context.segments().archiveProgress;
         this.preparer = preparer;
         this.prefetcher = prefetcher;
         this.diskSpace = diskSpace;
@@ -51,24 +52,21 @@ final class SegmentRetention implements Agent, AutoCloseable {
             sampleTimeNs += elapsedNs;
             diskSpace.sample();
             adjustArchiveRate(elapsedNs);
-            if (currentRange == null) {
-                selectOldestSegment();
-            }
+            hasWork = true;
         }
-        if (currentRange == null || !rateLimiter.isReady()) {
+        // An operator waits for a requested archive, and no orders do, so it is not paced.
+        boolean isRequested = progress.getArchivedIndex() < progress.getRequestedIndex();
+        if (!isRequested && !(hasWork && rateLimiter.isReady())) {
             return 0;
         }
         if (archiver.isActive()) {
-            rateLimiter.recordBytes(archiver.archiveChunk());
-            return 1;
+            int byteCount = archiver.archiveChunk();
+            rateLimiter.recordBytes(isRequested ? 0 : byteCount);
+            recordFinishedArchive();
+        } else {
+            hasWork = tryPruneOldestSegment() || tryStartArchive();
         }
-        // A cursor may have moved into the segment, or a snapshot been dropped, while it was archived.
-        if (currentRange.lastIndex() > getPrunableIndex()) {
-            return 0;
-        }
-        pruneSegment(currentRange);
-        selectOldestSegment();
-        return 1;
+        return hasWork ? 1 : 0;
     }
 
     /** Archives half as fast again as the journal grows: enough to catch up, and no more. */
@@ -84,13 +82,63 @@ final class SegmentRetention implements Agent, AutoCloseable {
         return active.getNumber() * context.options().getSegmentLength() + active.getReadableLength();
     }
 
-    private void selectOldestSegment() {
+    private boolean tryPruneOldestSegment() {
         SegmentRange oldest = context.segments().listRanges().get(0);
-        currentRange = oldest.lastIndex() <= getPrunableIndex() ? oldest : null;
-        if (currentRange != null
-                && !context.options().areArchivesDiscarded()
-                && !streamingArchiver.tryPublishArchive(currentRange)) {
-            archiver.start(currentRange);
+        boolean isPrunable = !needsArchive(oldest) && oldest.lastIndex() <= getPrunableIndex();
+        if (isPrunable) {
+            streamingArchiver.discardArchive(oldest.segment().getNumber());
+            pruneSegment(oldest);
+        }
+        return isPrunable;
+    }
+
+    private boolean needsArchive(SegmentRange range) {
+        return !context.options().areArchivesDiscarded()
+                && range.lastIndex() >= Math.max(range.getFirstIndex(), progress.getArchivedIndex() + 1);
+    }
+
+    private boolean tryStartArchive() {
+        // Read before the ranges, so that they include every truncation below these indexes.
+        long requestedIndex =
+                Math.min(progress.getRequestedIndex(), context.segments().getStableIndex());
+        long prunableIndex = getPrunableIndex();
+        for (SegmentRange range : context.segments().listRanges()) {
+            if (needsArchive(range)) {
+                return tryStartArchive(
+                        range,
+                        range.lastIndex() <= prunableIndex
+                                ? range.lastIndex()
+                                : Math.min(range.lastIndex(), requestedIndex));
+            }
+        }
+        return false;
+    }
+
+    private boolean tryStartArchive(SegmentRange range, long lastIndex) {
+        long archivedIndex = progress.getArchivedIndex();
+        long firstIndex = Math.max(range.getFirstIndex(), archivedIndex + 1);
+        if (firstIndex > lastIndex) {
+            return false;
+        }
+        if (range.segment().getHeader().keptIndex() < range.getFirstIndex() - 1) {
+            progress.setLastGapIndex(range.getFirstIndex() - 1);
+        }
+        if (range.isSealed()
+                && streamingArchiver.tryPublishArchive(range.segment().getNumber(), firstIndex, lastIndex)) {
+            progress.setArchivedIndex(lastIndex);
+        } else {
+            archiver.start(range.segment(), firstIndex, lastIndex);
+            recordFinishedArchive();
+        }
+        return true;
+    }
+
+    private void recordFinishedArchive() {
+        if (!archiver.isActive()) {
+            if (archiver.hasGap()) {
+                progress.setLastGapIndex(archiver.getLastIndex());
+            }
+            progress.setArchivedIndex(archiver.getLastIndex());
         }
     }
 

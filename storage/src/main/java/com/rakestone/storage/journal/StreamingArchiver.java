@@ -71,21 +71,29 @@ final class StreamingArchiver implements Agent, AutoCloseable {
         return 0;
     }
 
-    /** Makes the segment's file its durable archive if it holds exactly {@code range}. Otherwise deletes the file. */
-    boolean tryPublishArchive(SegmentRange range) {
-        long number = range.segment().getNumber();
+    /** Makes the segment's file its durable archive if it holds exactly these entries. */
+    boolean tryPublishArchive(long number, long firstArchiveIndex, long lastArchiveIndex) {
+        endSegment(number);
+        boolean isComplete = archivesBySegment.remove(number, new PendingArchive(firstArchiveIndex, lastArchiveIndex));
+        if (isComplete) {
+            writer.publishFile(TEMPORARY_PREFIX + number, firstArchiveIndex, lastArchiveIndex);
+        }
+        return isComplete;
+    }
+
+    /** Deletes the segment's file if it was not published. */
+    void discardArchive(long number) {
+        endSegment(number);
+        archivesBySegment.remove(number);
+        disk.delete(TEMPORARY_PREFIX + number);
+    }
+
+    private void endSegment(long number) {
         if (segmentNumber <= number) {
             // Batches of this segment that are still queued will be skipped.
             closeSegment();
             segmentNumber = number;
         }
-        PendingArchive archive = archivesBySegment.remove(number);
-        if (!new PendingArchive(range.getFirstIndex(), range.lastIndex()).equals(archive)) {
-            disk.delete(TEMPORARY_PREFIX + number);
-            return false;
-        }
-        writer.publishFile(TEMPORARY_PREFIX + number, range.getFirstIndex(), range.lastIndex());
-        return true;
     }
 
     private void onBatch(int type, MutableDirectBuffer buffer, int offset, int length) {

@@ -30,6 +30,31 @@ class SegmentRetentionTest {
     }
 
     @Test
+    void requestedEntriesAreArchivedOnceWithoutSnapshotsOrPruning() {
+        ArchiveProgress progress = fixture.getJournal().getArchiveProgress();
+        fixture.appendSynced(1, 40);
+        fixture.runUntilIdle();
+        for (long commitIndex : new long[] {70, 74}) {
+            progress.requestArchive(commitIndex);
+            fixture.runUntil(() -> progress.getArchivedIndex() == commitIndex);
+        }
+        assertThat(fixture.getJournal().getFirstIndex()).isEqualTo(1);
+        assertThat(OfflineJournalReader.read(archiveDisk, archiveDisk, 1, batch -> true))
+                .isEqualTo(new JournalSummary(1, new Position(1, 74), 74, List.of()));
+
+        appendAndSnapshot(2);
+
+        assertThat(archiveDisk.list("archive"))
+                .startsWith(
+                        ArchiveSource.getName(1, 62),
+                        ArchiveSource.getName(63, 70),
+                        ArchiveSource.getName(71, 74),
+                        ArchiveSource.getName(75, 124));
+        assertThat(archiveDisk.exists("pending-archive-2")).isFalse();
+        assertThat(progress.getLastGapIndex()).isZero();
+    }
+
+    @Test
     void staleBlocksOfARecycledSegmentAreNotData() {
         appendAndSnapshot(2);
         assertThat(disk.exists(SegmentNames.getRecycledName(1))).isTrue();
