@@ -10,10 +10,26 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Writes the files of export commands. */
 public final class OutputFiles {
     private OutputFiles() {}
+
+    /** Refuses a directory that holds a file. It may be missing, or hold a directory such as lost+found. */
+    public static void requireEmptyDirectory(Path directory) {
+        if (!Files.exists(directory)) {
+            return;
+        }
+        try (Stream<Path> entries = Files.list(directory)) {
+            entries.filter(Files::isRegularFile).findFirst().ifPresent(file -> {
+                throw new InvalidInputException(
+                        directory + " is not empty: it holds " + file.getFileName() + "; nothing was changed");
+            });
+        } catch (IOException cause) {
+            throw new InvalidInputException(directory, cause);
+        }
+    }
 
     /** Passes a temporary path to {@code writer}, and renames it to {@code file} only if {@code writer} succeeds. */
     public static void replaceFile(Path file, Consumer<Path> writer) {

@@ -1,5 +1,6 @@
 package com.rakestone.cli;
 
+import com.rakestone.cli.admin.BackupCommand;
 import com.rakestone.cli.admin.ClearBreaksCommand;
 import com.rakestone.cli.admin.ConfigCommand;
 import com.rakestone.cli.admin.DayCommand;
@@ -28,6 +29,7 @@ import com.rakestone.cli.node.ClusterCommand;
 import com.rakestone.cli.node.FormatCommand;
 import com.rakestone.cli.node.GatewayCommand;
 import com.rakestone.cli.node.NodeLibraries;
+import com.rakestone.cli.node.RestoreCommand;
 import com.rakestone.cli.node.VenueCommand;
 import com.rakestone.cli.simulation.SimulateCommand;
 import com.rakestone.cli.strategy.EventsCommand;
@@ -76,6 +78,8 @@ public final class Rakestone {
             AuditCommand.class,
             JournalCommand.class,
             SnapshotCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
             LoadCommand.class,
             BenchCommand.class,
             VerifyCommand.class,

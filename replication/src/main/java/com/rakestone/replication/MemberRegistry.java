@@ -116,7 +116,7 @@ final class MemberRegistry {
         return false;
     }
 
-    private static long createSuccessor(long value, long counterStep, long suffix) {
+    static long createSuccessor(long value, long counterStep, long suffix) {
         return (((value >>> SUFFIX_BITS) + counterStep) << SUFFIX_BITS) | suffix;
     }
 

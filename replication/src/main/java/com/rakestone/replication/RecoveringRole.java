@@ -157,7 +157,9 @@ final class RecoveringRole extends RoleState {
         }
         core.durableState.promiseEpoch(answers.getHighestEpoch());
         if (core.durableState.getPromisedEpoch() > 0
-                && (isForced || requiredPeers.stream().noneMatch(Peer::isVoter))) {
+                && (isForced || !requiredPeers.stream().allMatch(Peer::isVoter))) {
+            // Two disks of unknown age may both be old copies, which only the venues can show.
+
             core.members.recordColdStart();
         }
         Peer source = answers.findSource(core.journal.getLastPosition());

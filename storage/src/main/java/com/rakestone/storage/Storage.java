@@ -65,14 +65,25 @@ public final class Storage implements AutoCloseable {
 
     /** Creates the data of a replica of a new group. Refuses a directory that already holds any. */
     public static void format(Disk disk, ReplicaIdentity identity, StorageOptions options) {
+        createData(disk, identity, options, ReplicaMetadata.FORMATTED, () -> {});
+    }
+
+    /** Like {@link #format}, but the replica starts from {@code metadata} and the files that {@code snapshotCopy} writes. */
+    public static void createData(
+            Disk disk,
+            ReplicaIdentity identity,
+            StorageOptions options,
+            ReplicaMetadata metadata,
+            Runnable snapshotCopy) {
         options.validate(disk.getSectorLength());
         try (Disk.Lock lock = disk.lock()) {
             if (hasData(disk)) {
                 throw new StorageException("Data directory " + disk + " already holds a replica's data");
             }
+            snapshotCopy.run();
             JournalStore.format(disk, identity, options);
             try (MetadataStore store = MetadataStore.open(disk, identity, Wakeups.NONE)) {
-                store.updateAndSync(ReplicaMetadata.FORMATTED);
+                store.updateAndSync(metadata);
             }
         }
     }

@@ -14,8 +14,10 @@ import com.rakestone.config.KeyDirectory;
 import com.rakestone.config.LimitsFile;
 import com.rakestone.config.SymbolsFile;
 import com.rakestone.gateway.GatewayProcess;
+import com.rakestone.storage.ReplicaIdentity;
 import com.rakestone.storage.Storage;
 import com.rakestone.storage.disk.FileSystemDisk;
+import com.rakestone.storage.metadata.Witness;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -67,6 +69,9 @@ public final class FormatCommand extends ReportingCommand {
         Table table = report.addTable("replicas", "group", "replica", "data_directory");
         for (Target target : targets) {
             GatewayProcess.format(cluster, target.groupId(), target.replicaId());
+            Witness.deleteFile(
+                    cluster.gateway().witnessDirectory(),
+                    new ReplicaIdentity(cluster.clusterId(), target.groupId(), target.replicaId()));
             table.addRow(
                     target.groupId(), target.replicaId(), target.dataDirectory().toString());
         }

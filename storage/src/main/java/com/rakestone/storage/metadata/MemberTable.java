@@ -32,7 +32,7 @@ public record MemberTable(List<Long> values) {
         return values.get(PLACEMENTS_OFFSET + replicaId);
     }
 
-    /** Returns the first epoch after the latest recovery in which no disk was known to be current, or 0. */
+    /** Returns the first epoch after the latest recovery in which two disks were of unknown age, or 0. */
     public long getColdStartEpoch() {
         return values.get(COLD_START_OFFSET);
     }

@@ -1,6 +1,5 @@
 package com.rakestone.storage.metadata;
 
-import com.rakestone.storage.FormatVersion;
 import com.rakestone.storage.Position;
 import com.rakestone.storage.ReplicaIdentity;
 import com.rakestone.storage.disk.IoCalls;
@@ -33,6 +32,7 @@ import org.slf4j.LoggerFactory;
 public final class Witness implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Witness.class);
     private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
+    private static final int FORMAT_VERSION = 2;
     private static final int OWNER_OFFSET = 8;
     private static final int OWNER_LENGTH = 36;
     private static final int FIRST_SLOT_OFFSET = 48;
@@ -46,7 +46,7 @@ public final class Witness implements AutoCloseable {
     private Witness(ByteBuffer memory, ReplicaIdentity identity, UUID bootId) {
         buffer = new UnsafeBuffer(memory);
         ByteBuffer owner = ByteBuffer.allocate(OWNER_LENGTH)
-                .putInt(FormatVersion.CURRENT)
+                .putInt(FORMAT_VERSION)
                 .putLong(identity.clusterId())
                 .putInt(identity.groupId())
                 .putInt(identity.replicaId())
@@ -99,6 +99,12 @@ public final class Witness implements AutoCloseable {
     /** Returns a witness that lasts as long as the object. A simulated reboot calls {@link #delete()}. */
     public static Witness inMemory(ReplicaIdentity identity) {
         return new Witness(ByteBuffer.allocate(LENGTH), identity, new UUID(0, 0));
+    }
+
+    /** Deletes the witness of a data directory that is being created anew, which would otherwise count as rolled back. */
+    public static void deleteFile(Path directory, ReplicaIdentity identity) {
+        Path path = getPath(directory, identity);
+        IoCalls.run("delete", path, () -> Files.deleteIfExists(path));
     }
 
     public static Path getPath(Path directory, ReplicaIdentity identity) {

@@ -2,6 +2,7 @@ package com.rakestone.storage.snapshot;
 
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.disk.DiskInputStream;
+import com.rakestone.storage.disk.DiskOutputStream;
 import com.rakestone.storage.disk.NumberedFiles;
 import java.io.IOException;
 import java.io.InputStream;
@@ -11,7 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Names, reads and verifies snapshot files. It never writes or locks, so offline tools use it too. An {@link
+ * Names, reads and verifies snapshot files. It never changes or locks them, so offline tools use it too. An {@link
  * IOException} describes damage; a failed disk operation throws {@link StorageException}.
  */
 public final class SnapshotFiles {
@@ -94,6 +95,25 @@ public final class SnapshotFiles {
         return new StateInputStream(
                 new DiskInputStream(disk, getStateName(snapshot.number()), snapshot.stateLength(), allocateChunk()),
                 snapshot);
+    }
+
+    /** Durably copies a snapshot with its derived files to {@code target}, the manifest last. */
+    public void copySnapshot(Snapshot snapshot, Disk target) throws IOException {
+        for (StoredFile file : listContent(snapshot)) {
+            copyFile(file, target);
+        }
+        target.syncDirectory();
+        String manifestName = getManifestName(snapshot.number());
+        copyFile(new StoredFile(manifestName, disk.getFileLength(manifestName)), target);
+        target.syncDirectory();
+    }
+
+    private void copyFile(StoredFile file, Disk target) throws IOException {
+        try (InputStream input = new DiskInputStream(disk, file.name(), file.length(), allocateChunk());
+                OutputStream output =
+                        new DiskOutputStream(target, file.name(), target.allocateBuffer(target.getChunkLength()))) {
+            input.transferTo(output);
+        }
     }
 
     /** Returns the derived files under the names that the manifest lists. */
