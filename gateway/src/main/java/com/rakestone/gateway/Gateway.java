@@ -7,6 +7,7 @@ import com.rakestone.gateway.admin.AdminAgent;
 import com.rakestone.gateway.admin.AdminAuthorizer;
 import com.rakestone.gateway.admin.AdminOptions;
 import com.rakestone.gateway.allocation.AllocationLinks;
+import com.rakestone.gateway.lookup.MemoryLookups;
 import com.rakestone.gateway.monitoring.CommitLatencyRecorder;
 import com.rakestone.gateway.monitoring.MonitoringOptions;
 import com.rakestone.gateway.pipeline.Pipeline;
@@ -45,6 +46,9 @@ import org.agrona.concurrent.NanoClock;
  * and the simulator runs them from a seed.
  */
 public final class Gateway implements AutoCloseable {
+    /** Each has one disk read outstanding. The number of strategy stages follows the core count. */
+    private static final int DISK_LOOKUP_STAGES_PER_STRATEGY_STAGE = 4;
+
     private final List<StageAgent> agents = new ArrayList<>();
 
     /** In closing order. */
@@ -97,6 +101,7 @@ public final class Gateway implements AutoCloseable {
         control = new PipelineControl(pipeline, replica, statusCollector);
         adminAgent = createAdminStage();
         createStrategyStages();
+        createLookupStages();
         if (identity.configuration().groups().size() > 1) {
             createAllocationLinks();
         }
@@ -242,6 +247,18 @@ public final class Gateway implements AutoCloseable {
                 Stage.ADMIN,
                 addResource(new StrategyAcceptor(
                         getTransport(Stage.ADMIN), address, identity.secret(), options.strategyBuffers(), pipeline)));
+    }
+
+    private void createLookupStages() {
+        for (int index = 0; index < options.strategyStageCount(); index++) {
+            MemoryLookups lookups = pipeline.strategyChannels.get(index).lookups;
+            agents.add(new StageAgent(
+                    Stage.LOOKUP, index, lookups.createAgent(() -> pipeline.eventStore, pipeline.diskLookups)));
+        }
+        for (int index = 0; index < DISK_LOOKUP_STAGES_PER_STRATEGY_STAGE * options.strategyStageCount(); index++) {
+            Runnable wakeup = environment.threads().getWakeup(Stage.DISK_LOOKUP, index);
+            agents.add(new StageAgent(Stage.DISK_LOOKUP, index, pipeline.diskLookups.createWorker(wakeup)));
+        }
     }
 
     private void createAllocationLinks() {

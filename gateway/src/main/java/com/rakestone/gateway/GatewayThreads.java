@@ -28,6 +28,9 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
     /** Paced background I/O is not woken when its next chunk is due. */
     private static final long PACED_BLOCK_TIMEOUT_MS = 2;
 
+    /** A lookup stage has no timer, and is woken for each lookup. */
+    private static final long LOOKUP_BLOCK_TIMEOUT_MS = 1000;
+
     private record Worker(AgentThread thread, TransportContext transport, boolean isIdleBackoffAllowed) {}
 
     private final Map<String, Worker> workers = new LinkedHashMap<>();
@@ -99,8 +102,11 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
 
     private Worker createWorker(String name, Stage stage) {
         TransportContext transport = TransportContext.createTcp();
-        long blockTimeoutMs =
-                stage == Stage.STORAGE || stage == Stage.HISTORY ? PACED_BLOCK_TIMEOUT_MS : BLOCK_TIMEOUT_MS;
+        long blockTimeoutMs = switch (stage) {
+            case STORAGE, HISTORY -> PACED_BLOCK_TIMEOUT_MS;
+            case LOOKUP, DISK_LOOKUP -> LOOKUP_BLOCK_TIMEOUT_MS;
+            default -> BLOCK_TIMEOUT_MS;
+        };
         long spinDurationNs = getSpinDuration(stage).toNanos();
         return new Worker(
                 new AgentThread(name, transport.poller(), spinDurationNs, blockTimeoutMs),
@@ -132,6 +138,7 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
         return switch (stage) {
             case STRATEGY -> layout == ThreadLayout.SINGLE ? "order-path" : stageName + "-" + instanceIndex;
             case SEQUENCER, ENGINE -> layout == ThreadLayout.PIPELINED ? stageName : "order-path";
+            case LOOKUP, DISK_LOOKUP -> stageName + "-" + instanceIndex;
             default -> stageName;
         };
     }

@@ -3,6 +3,7 @@ package com.rakestone.gateway.pipeline;
 import com.rakestone.engine.api.CommandResult;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.eventstore.EventStore;
+import com.rakestone.gateway.lookup.DiskLookups;
 import com.rakestone.replication.Takeover;
 import com.rakestone.storage.snapshot.Snapshot;
 import com.rakestone.transport.FrameQueue;
@@ -46,6 +47,7 @@ public final class Pipeline {
     public final TaskQueue sequencerTasks;
     public final TaskQueue engineTasks;
     public final TaskQueue historyTasks;
+    public final DiskLookups diskLookups;
     public final AppliedPosition appliedPosition = new AppliedPosition();
     public final ProgressFlag engineProgress = new ProgressFlag();
     public final ProgressFlag historyProgress = new ProgressFlag();
@@ -80,7 +82,11 @@ public final class Pipeline {
         int batchQueueCapacity = BitUtil.findNextPositivePowerOfTwo(BATCHES_PER_QUEUE * maxBatchLength);
         strategyChannels = IntStream.range(0, strategyStageCount)
                 .mapToObj(index -> new StrategyChannel(
-                        queueCapacity, wakeups.getWakeup(Stage.STRATEGY, index), sequencerWakeup, engineWakeup))
+                        queueCapacity,
+                        wakeups.getWakeup(Stage.STRATEGY, index),
+                        sequencerWakeup,
+                        engineWakeup,
+                        wakeups.getWakeup(Stage.LOOKUP, index)))
                 .toList();
         engineEntries = new ChunkQueue(queueCapacity, sequencerWakeup);
         adminEntries = new ChunkQueue(batchQueueCapacity, sequencerWakeup);
@@ -89,7 +95,13 @@ public final class Pipeline {
         adminWakeup = wakeups.getWakeup(Stage.ADMIN, 0);
         sequencerTasks = new TaskQueue(sequencerWakeup);
         engineTasks = new TaskQueue(engineWakeup);
+        diskLookups = new DiskLookups(() -> eventStore);
         historyTasks = new TaskQueue(wakeups.getWakeup(Stage.HISTORY, 0));
+    }
+
+    /** Returns whether a lookup stage has work and has completed none since the last call. */
+    public boolean pollLookupStall() {
+        return diskLookups.pollStall() || hasChannel(channel -> channel.lookups.pollStall());
     }
 
     public boolean hasResponsiveStrategy() {

@@ -14,6 +14,10 @@ public enum Stage {
     STORAGE,
     /** Event files and reads of old events. Blocks on the disk. */
     HISTORY,
+    /** Searches for client order IDs in memory and mapped files. There is one instance for each strategy stage. */
+    LOOKUP,
+    /** The searches for client order IDs that block on the disk. There are several instances. */
+    DISK_LOOKUP,
     /** Admin connections and the handshakes of strategies. */
     ADMIN
 }

@@ -1,5 +1,6 @@
 package com.rakestone.gateway.pipeline;
 
+import com.rakestone.gateway.lookup.MemoryLookups;
 import com.rakestone.transport.Connection;
 import com.rakestone.transport.Principal;
 import org.agrona.concurrent.OneToOneConcurrentArrayQueue;
@@ -25,6 +26,7 @@ public final class StrategyChannel {
     public final QueuedPipe<Arrival> arrivals = new OneToOneConcurrentArrayQueue<>(MAX_ARRIVAL_COUNT);
     public final ProgressFlag progress = new ProgressFlag();
     public final Runnable wakeup;
+    public final MemoryLookups lookups;
 
     /** Whether a strategy was heard in the last 125 to 150 ms. */
     public volatile boolean hasResponsiveStrategy;
@@ -32,10 +34,16 @@ public final class StrategyChannel {
     /** Whether a strategy was heard in the last 50 to 75 ms. */
     public volatile boolean hasRecentFrame;
 
-    StrategyChannel(int queueCapacity, Runnable wakeup, Runnable sequencerWakeup, Runnable engineWakeup) {
+    StrategyChannel(
+            int queueCapacity,
+            Runnable wakeup,
+            Runnable sequencerWakeup,
+            Runnable engineWakeup,
+            Runnable lookupWakeup) {
         this.wakeup = wakeup;
         entries = new ChunkQueue(queueCapacity, sequencerWakeup);
         notifications = new ChunkQueue(queueCapacity, wakeup);
+        lookups = new MemoryLookups(lookupWakeup, wakeup);
         imageRequests = new ChunkQueue(queueCapacity, engineWakeup);
     }
 }

@@ -74,6 +74,7 @@ public final class StrategyAgent implements Agent, AutoCloseable {
         }
         workCount += receiveRequests();
         workCount += channel.notifications.poll(notificationHandler, CHUNK_LIMIT);
+        channel.lookups.publish();
         long nowNs = transport.clock().nanoTime();
         stage.inFlightLimit.adjustLimit(stage.pipeline.backlogStartTimeNs, nowNs);
         if (timer.pollTick(nowNs)) {

@@ -1,0 +1,54 @@
+package com.rakestone.gateway.lookup;
+
+import com.rakestone.protocol.Event;
+import com.rakestone.protocol.EventHistory;
+
+/** A reusable search for the outcome of one client order ID. A lookup thread owns it until it {@link #isComplete}. */
+public final class Lookup {
+    final int tradingDay;
+    final int strategyId;
+    final Runnable stageWakeup;
+    final Event outcome = new Event();
+    long clientOrderId;
+    private long fingerprint;
+    private volatile boolean isComplete;
+    private volatile boolean isCanceled;
+
+    Lookup(int tradingDay, int strategyId, Runnable stageWakeup) {
+        this.tradingDay = tradingDay;
+        this.strategyId = strategyId;
+        this.stageWakeup = stageWakeup;
+    }
+
+    public boolean isComplete() {
+        return isComplete;
+    }
+
+    /** Returns the fingerprint of the request that used the ID, or {@link EventHistory#NOT_FOUND}. */
+    public long getFingerprint() {
+        return fingerprint;
+    }
+
+    public Event getOutcome() {
+        return outcome;
+    }
+
+    /** Lets the lookup threads skip this instance, which must not be used again. */
+    public void cancel() {
+        isCanceled = true;
+    }
+
+    boolean isCanceled() {
+        return isCanceled;
+    }
+
+    void reset(long clientOrderId) {
+        this.clientOrderId = clientOrderId;
+        isComplete = false;
+    }
+
+    void complete(long fingerprint) {
+        this.fingerprint = fingerprint;
+        isComplete = true;
+    }
+}

@@ -1,0 +1,108 @@
+package com.rakestone.gateway.lookup;
+
+import com.rakestone.eventstore.EventStore;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.OneToOneConcurrentArrayQueue;
+import org.agrona.concurrent.QueuedPipe;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes one strategy stage's lookups to a thread that searches the mapped filters and the cached pages. It passes on
+ * only those that need a disk read, so an unused ID does not queue behind the reads of other strategies' retries.
+ */
+public final class MemoryLookups {
+    private static final int HANDOFF_CAPACITY = 4096;
+
+    /** The lookups between two wakeups of the strategy stage. */
+    private static final int BATCH_LIMIT = 32;
+
+    private final Runnable agentWakeup;
+    private final Runnable stageWakeup;
+
+    /** The strategy stage owns it. Each logon has a bounded number of lookups. */
+    private final Queue<Lookup> unpublishedLookups = new ArrayDeque<>();
+
+    private final QueuedPipe<Lookup> handoffQueue = new OneToOneConcurrentArrayQueue<>(HANDOFF_CAPACITY);
+    private final AtomicBoolean hasProgress = new AtomicBoolean();
+    private volatile boolean hasBacklog;
+
+    public MemoryLookups(Runnable agentWakeup, Runnable stageWakeup) {
+        this.agentWakeup = agentWakeup;
+        this.stageWakeup = stageWakeup;
+    }
+
+    /** Returns the one agent of this instance. It can block on a page fault. */
+    public Agent createAgent(Supplier<@Nullable EventStore> currentStore, DiskLookups diskLookups) {
+        return new SearchAgent(new LookupExecutor(currentStore, false), diskLookups);
+    }
+
+    public Lookup createLookup(int tradingDay, int strategyId) {
+        return new Lookup(tradingDay, strategyId, stageWakeup);
+    }
+
+    /** Starts {@code lookup} at the next {@link #publish}. Strategy stage only. */
+    public void submitLookup(Lookup lookup, long clientOrderId) {
+        lookup.reset(clientOrderId);
+        unpublishedLookups.add(lookup);
+    }
+
+    /** The strategy stage calls this in every duty cycle. */
+    public void publish() {
+        if (unpublishedLookups.isEmpty()) {
+            return;
+        }
+        Lookup lookup = unpublishedLookups.peek();
+        while (lookup != null && (lookup.isCanceled() || handoffQueue.offer(lookup))) {
+            unpublishedLookups.remove();
+            lookup = unpublishedLookups.peek();
+        }
+        agentWakeup.run();
+    }
+
+    /** Returns whether a lookup is pending and none has completed since the last call. Any thread may call it. */
+    public boolean pollStall() {
+        return !hasProgress.getAndSet(false) && (hasBacklog || !handoffQueue.isEmpty());
+    }
+
+    private final class SearchAgent implements Agent {
+        private final LookupExecutor executor;
+        private final DiskLookups diskLookups;
+        private final FairLookupQueue queue = new FairLookupQueue();
+        private final Consumer<Lookup> enqueueAction = queue::add;
+
+        SearchAgent(LookupExecutor executor, DiskLookups diskLookups) {
+            this.executor = executor;
+            this.diskLookups = diskLookups;
+        }
+
+        @Override
+        public int doWork() {
+            handoffQueue.drain(enqueueAction);
+            if (queue.isEmpty()) {
+                executor.refreshStore();
+                return 0;
+            }
+            hasBacklog = true;
+            int lookupCount = 0;
+            for (Lookup lookup; lookupCount < BATCH_LIMIT && (lookup = queue.poll()) != null; lookupCount++) {
+                if (!executor.tryExecute(lookup)) {
+                    diskLookups.submitLookup(lookup);
+                }
+            }
+            stageWakeup.run();
+            hasProgress.set(true);
+            hasBacklog = !queue.isEmpty();
+            return lookupCount;
+        }
+
+        @Override
+        public String roleName() {
+            return "lookup";
+        }
+    }
+}
