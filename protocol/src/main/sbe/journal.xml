@@ -45,6 +45,8 @@
       <validValue name="MOVE_REPLICA" description="Only records the request">25</validValue>
       <validValue name="QUERY_ALLOCATIONS">40</validValue>
       <validValue name="QUERY_SYMBOL_ALLOCATIONS">41</validValue>
+      <validValue name="APPLY_KEYS">95</validValue>
+      <validValue name="REPLACE_KEY" description="minKeyGeneration is the latest generation that the client knows">96</validValue>
       <validValue name="REOPEN_DAY">80</validValue>
       <validValue name="OPEN_CONFIRMED_DAY">81</validValue>
       <validValue name="LOAD_CLOSING_POSITIONS">82</validValue>
@@ -249,6 +251,22 @@
     <field name="targetName" id="8" type="Name" description="An account or symbol"/>
     <data name="author" id="9" type="Text"/>
     <data name="reason" id="10" type="Text"/>
+  </sbe:message>
+
+  <!-- A command from the admin port. The body of its CommandEntry follows these fields, which name the connection's key. -->
+  <sbe:message name="AuthenticatedCommandEntry" id="100">
+    <field name="keyName" id="1" type="Name"/>
+    <field name="keyId" id="2" type="int32"/>
+    <field name="generation" id="3" type="int32"/>
+    <field name="role" id="4" type="Role"/>
+  </sbe:message>
+
+  <!-- A configured strategy key or admin key. -->
+  <sbe:message name="StagedKey" id="101">
+    <field name="keyName" id="1" type="Name"/>
+    <field name="keyId" id="2" type="int32"/>
+    <field name="generation" id="3" type="int32"/>
+    <field name="role" id="4" type="Role"/>
   </sbe:message>
 
   <!-- Discards the staged rows. The staged rows that follow belong to commandId. -->

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.rakestone.engine.api.Attribution;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.engine.api.KeyIdentity;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.protocol.Names;
 import com.rakestone.protocol.reference.OpeningPosition;
@@ -104,6 +105,9 @@ public final class CommandEncoder {
         if (command instanceof Command.ApplyTopology apply) {
             rows.stageTopology(apply.topology());
             return CommandType.APPLY_TOPOLOGY;
+        } else if (command instanceof Command.ApplyKeys apply) {
+            apply.keys().forEach(rows::stageKey);
+            return CommandType.APPLY_KEYS;
         } else if (command instanceof Command.ApplySymbols apply) {
             apply.symbols().forEach(rows::stageSymbol);
             return CommandType.APPLY_SYMBOLS;
@@ -165,6 +169,10 @@ public final class CommandEncoder {
         } else if (command instanceof Command.RevokeKeys revoke) {
             entry.role(revoke.role()).targetId(revoke.principalId()).minKeyGeneration(revoke.minGeneration());
             return CommandType.REVOKE_KEYS;
+        } else if (command instanceof Command.ReplaceKey replace) {
+            KeyIdentity key = replace.key();
+            entry.role(key.role()).targetId(key.id()).minKeyGeneration(key.generation());
+            return encodeName(CommandType.REPLACE_KEY, key.name());
         } else if (command instanceof Command.ClearBreaks) {
             return CommandType.CLEAR_BREAKS;
         } else if (command instanceof Command.TakeSnapshot) {

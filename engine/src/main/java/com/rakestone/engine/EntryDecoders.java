@@ -5,6 +5,7 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.AllocationConfirmationEntryDecoder;
 import com.rakestone.protocol.sbe.AllocationEntryDecoder;
+import com.rakestone.protocol.sbe.AuthenticatedCommandEntryDecoder;
 import com.rakestone.protocol.sbe.CancelAllEntryDecoder;
 import com.rakestone.protocol.sbe.CancelEntryDecoder;
 import com.rakestone.protocol.sbe.CommandEntryDecoder;
@@ -22,6 +23,7 @@ import com.rakestone.protocol.sbe.SessionReconciledEntryDecoder;
 import com.rakestone.protocol.sbe.StageBeginEntryDecoder;
 import com.rakestone.protocol.sbe.StagePrepareEntryDecoder;
 import com.rakestone.protocol.sbe.StagedAccountGroupDecoder;
+import com.rakestone.protocol.sbe.StagedKeyDecoder;
 import com.rakestone.protocol.sbe.StagedLimitsDecoder;
 import com.rakestone.protocol.sbe.StagedPermissionDecoder;
 import com.rakestone.protocol.sbe.StagedPositionDecoder;
@@ -61,7 +63,7 @@ final class EntryDecoders {
     final SessionBreakEntryDecoder sessionBreak = registerDecoder(new SessionBreakEntryDecoder());
     final DiskSpaceEntryDecoder diskSpace = registerDecoder(new DiskSpaceEntryDecoder());
     final VersionEntryDecoder version = registerDecoder(new VersionEntryDecoder());
-    final CommandEntryDecoder command = registerDecoder(new CommandEntryDecoder());
+
     final StageBeginEntryDecoder stageBegin = registerDecoder(new StageBeginEntryDecoder());
 
     final StagePrepareEntryDecoder stagePrepare = registerDecoder(new StagePrepareEntryDecoder());
@@ -78,11 +80,14 @@ final class EntryDecoders {
                         new CancelAllEntryDecoder(),
                         new OrderReportEntryDecoder(),
                         new TickEntryDecoder(),
+                        new CommandEntryDecoder(),
+                        new AuthenticatedCommandEntryDecoder(),
                         new StagedSettingsDecoder(),
                         new StagedSessionDecoder(),
                         new StagedSharingDecoder(),
                         new StagedAccountGroupDecoder(),
                         new StagedRouteDecoder(),
+                        new StagedKeyDecoder(),
                         new StagedPermissionDecoder(),
                         new StagedSymbolDecoder(),
                         new StagedLimitsDecoder(),
@@ -96,8 +101,8 @@ final class EntryDecoders {
         int length = Frame.getBodyLength(buffer, frameOffset);
         int offset = frameOffset + Frame.HEADER_LENGTH;
         boolean isValid = length <= buffer.capacity() - offset
-                && (type == CommandEntryDecoder.TEMPLATE_ID
-                        ? isValidCommand(buffer, offset, length)
+                && (CommandFrames.isCommand(type)
+                        ? isValidCommand(type, buffer, offset, length)
                         : length == blockLengthsByType[type]);
         MessageDecoderFlyweight decoder = decodersByType[type];
         if (isValid && decoder != null) {
@@ -121,8 +126,8 @@ final class EntryDecoders {
                 + Frame.getBodyLength(buffer, frameOffset);
     }
 
-    private static boolean isValidCommand(DirectBuffer buffer, int offset, int length) {
-        int end = CommandEntryDecoder.BLOCK_LENGTH;
+    private static boolean isValidCommand(int type, DirectBuffer buffer, int offset, int length) {
+        int end = CommandFrames.getKeyLength(type) + CommandEntryDecoder.BLOCK_LENGTH;
         for (int text = 0; text < COMMAND_TEXT_COUNT; text++) {
             if (end + Short.BYTES > length) {
                 return false;

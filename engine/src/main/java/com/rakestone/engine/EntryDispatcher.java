@@ -21,6 +21,7 @@ import com.rakestone.engine.venue.SessionHandler;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.AllocationConfirmationEntryDecoder;
 import com.rakestone.protocol.sbe.AllocationEntryDecoder;
+import com.rakestone.protocol.sbe.AuthenticatedCommandEntryDecoder;
 import com.rakestone.protocol.sbe.CancelAllEntryDecoder;
 import com.rakestone.protocol.sbe.CancelEntryDecoder;
 import com.rakestone.protocol.sbe.CommandEntryDecoder;
@@ -185,7 +186,9 @@ final class EntryDispatcher implements RequestProcessor {
             }
             case DiskSpaceEntryDecoder.TEMPLATE_ID -> alarms.setDiskLow(decoders.diskSpace.isLow() != 0);
             case VersionEntryDecoder.TEMPLATE_ID -> versions.activateVersion(decoders.version.version());
-            case CommandEntryDecoder.TEMPLATE_ID -> commands.applyCommand(decoders.command);
+            case CommandEntryDecoder.TEMPLATE_ID, AuthenticatedCommandEntryDecoder.TEMPLATE_ID ->
+                commands.applyCommand(
+                        CommandFrames.decodeCommand(buffer, frameOffset), CommandFrames.decodeKey(buffer, frameOffset));
             case AllocationEntryDecoder.TEMPLATE_ID -> allocations.applyMessage(decoders.allocation);
             case AllocationConfirmationEntryDecoder.TEMPLATE_ID ->
                 allocations.applyConfirmation(decoders.allocationConfirmation);

@@ -22,11 +22,17 @@ public final class EntryFormatter {
         if (!decoders.wrapFrame(buffer, frameOffset)) {
             return EntryDecoders.describeHeader(buffer, frameOffset);
         }
-        MessageDecoderFlyweight decoder = decoders.getDecoder(Frame.getType(buffer, frameOffset));
+        int type = Frame.getType(buffer, frameOffset);
+        MessageDecoderFlyweight decoder = CommandFrames.isCommand(type)
+                ? CommandFrames.decodeCommand(buffer, frameOffset)
+                : decoders.getDecoder(type);
         if (decoder == null) {
             return "EpochStarted";
         }
-        String text = PREFIX.matcher(decoder.toString()).replaceFirst("$1 ");
+        String text = PREFIX.matcher(decoder.toString()).replaceFirst("$1 ")
+                + CommandFrames.decodeKey(buffer, frameOffset)
+                        .map(key -> "|key=" + key)
+                        .orElse("");
         return CONTROL_CHARACTER.matcher(text).replaceAll("?").strip();
     }
 }

@@ -1,6 +1,7 @@
 package com.rakestone.engine;
 
 import com.rakestone.engine.api.Capacities;
+import com.rakestone.engine.api.KeyIdentity;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.engine.state.StagingTable;
@@ -12,6 +13,7 @@ import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.sbe.CommandType;
 import com.rakestone.protocol.sbe.StagePrepareEntryEncoder;
 import com.rakestone.protocol.sbe.StagedAccountGroupEncoder;
+import com.rakestone.protocol.sbe.StagedKeyEncoder;
 import com.rakestone.protocol.sbe.StagedLimitsEncoder;
 import com.rakestone.protocol.sbe.StagedPermissionEncoder;
 import com.rakestone.protocol.sbe.StagedPositionEncoder;
@@ -115,6 +117,15 @@ final class StagedRows {
             stageRow(row.account(""));
         }
         strategy.accounts().forEach(account -> stageRow(row.account(requireName("account", account))));
+    }
+
+    void stageKey(KeyIdentity key) {
+        stageRow(new StagedKeyEncoder()
+                .wrap(buffer, 0)
+                .keyName(key.name().isEmpty() ? "" : requireName("key name", key.name()))
+                .keyId(key.id())
+                .generation(key.generation())
+                .role(key.role()));
     }
 
     void stageSymbol(SymbolDefinition rules) {

@@ -73,7 +73,7 @@ class CommandTest {
         long index = fixture.applyCommand(new Command.Halt(HaltTarget.FIRM)).journalIndex();
         assertThat(fixture.engine.getSummary().halts())
                 .containsExactly(new ResultData.ActiveHalt(
-                        HaltTarget.FIRM, false, new Attribution(index, fixture.wallClockNs, "ana", "test")));
+                        HaltTarget.FIRM, false, new Attribution(index, fixture.wallClockNs, "ana", "test", "")));
         assertDenied(fixture.replaceOrder(buy(2, 5, 20), 1), Reason.HALTED);
         assertAcked(fixture.cancelOrder(3, 1));
     }

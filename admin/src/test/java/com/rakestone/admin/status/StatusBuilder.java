@@ -41,7 +41,7 @@ public final class StatusBuilder {
     }
 
     StatusBuilder withKill(HaltTarget target) {
-        halts.add(new ResultData.ActiveHalt(target, true, new Attribution(1, 0, "desk", "")));
+        halts.add(new ResultData.ActiveHalt(target, true, new Attribution(1, 0, "desk", "", "")));
         return this;
     }
 

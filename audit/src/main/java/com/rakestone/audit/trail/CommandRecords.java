@@ -1,7 +1,9 @@
 package com.rakestone.audit.trail;
 
 import com.rakestone.audit.replay.Replay;
+import com.rakestone.engine.CommandFrames;
 import com.rakestone.engine.api.CommandResult;
+import com.rakestone.engine.api.KeyIdentity;
 import com.rakestone.engine.api.LimitType;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
@@ -12,13 +14,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.agrona.DirectBuffer;
 
 /** Converts an admin command and its result into records. */
 final class CommandRecords {
     private CommandRecords() {}
 
     /** Returns the command's record followed by one for each limit that it changed; nothing for a query. */
-    static List<TrailRecord> convertCommand(Replay replay, CommandEntryDecoder entry, CommandResult result) {
+    static List<TrailRecord> convertCommand(Replay replay, DirectBuffer frame, CommandResult result) {
+        CommandEntryDecoder entry = CommandFrames.decodeCommand(frame, 0);
         if (entry.type().name().startsWith("QUERY_")) {
             return List.of();
         }
@@ -26,6 +30,8 @@ final class CommandRecords {
                 new TrailRecord(replay, TrailRecord.Category.ADMIN, entry.type().name());
         command.author = entry.author();
         command.reason = entry.reason();
+        command.key =
+                CommandFrames.decodeKey(frame, 0).map(KeyIdentity::toString).orElse("");
         command.detail = describeTarget(entry) + describeResult(result);
         List<TrailRecord> records = new ArrayList<>(List.of(command));
         if (result.data() instanceof ResultData.LimitChanges changes) {
@@ -58,6 +64,7 @@ final class CommandRecords {
         record.account = change.account();
         record.symbol = change.symbol();
         record.author = change.attribution().author();
+        record.key = change.attribution().key();
         record.reason = change.attribution().reason();
         record.detail = change.type().getColumnName() + " from " + formatLimit(change.type(), change.oldValue())
                 + " to " + formatLimit(change.type(), change.newValue());

@@ -111,7 +111,7 @@ final class OrderTracker {
                                 halt.target().scope(),
                                 halt.isKill() ? "killed" : "halted",
                                 halt.attribution().journalIndex(),
-                                halt.attribution().author(),
+                                halt.attribution().describeAuthor(),
                                 halt.attribution().reason()))
                 .collect(Collectors.joining("; "));
     }

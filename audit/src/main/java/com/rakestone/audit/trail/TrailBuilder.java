@@ -3,12 +3,12 @@ package com.rakestone.audit.trail;
 import com.rakestone.audit.replay.Replay;
 import com.rakestone.audit.replay.ReplayListener;
 import com.rakestone.audit.trail.TrailRecord.Category;
+import com.rakestone.engine.CommandFrames;
 import com.rakestone.engine.EntryFormatter;
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.CommandResult;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.Frame;
-import com.rakestone.protocol.sbe.CommandEntryDecoder;
 import com.rakestone.protocol.sbe.ExecutionReportEntryDecoder;
 import com.rakestone.protocol.sbe.OrderReportEntryDecoder;
 import com.rakestone.protocol.sbe.StagePrepareEntryDecoder;
@@ -62,8 +62,8 @@ final class TrailBuilder implements ReplayListener {
 
     @Override
     public void onCommandResult(CommandResult result) {
-        CommandEntryDecoder entry = Replay.decodeEntry(new CommandEntryDecoder(), currentEntry, 0);
-        CommandRecords.convertCommand(replay, entry, result).forEach(consumer);
+
+        CommandRecords.convertCommand(replay, currentEntry, result).forEach(consumer);
     }
 
     @Override
@@ -84,7 +84,7 @@ final class TrailBuilder implements ReplayListener {
     private static boolean isRecordedByItsOutput(int entryType) {
         return entryType == OrderReportEntryDecoder.TEMPLATE_ID
                 || entryType == ExecutionReportEntryDecoder.TEMPLATE_ID
-                || entryType == CommandEntryDecoder.TEMPLATE_ID
+                || CommandFrames.isCommand(entryType)
                 || entryType == StagePrepareEntryDecoder.TEMPLATE_ID
                 || entryType == TickEntryDecoder.TEMPLATE_ID;
     }

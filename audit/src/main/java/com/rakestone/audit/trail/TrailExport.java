@@ -35,7 +35,8 @@ public final class TrailExport {
             "used_amount",
             "requested_amount",
             "author",
-            "detail");
+            "detail",
+            "key");
 
     private final CsvWriter csv;
     private long rowCount;
@@ -84,7 +85,7 @@ public final class TrailExport {
         addIntegers(record.executionId);
         csv.addText(record.reason);
         addNumbers(record.isNotional, record.limitAmount, record.usedAmount, record.requestedAmount);
-        csv.addText(record.author).addText(record.detail).endRow();
+        csv.addText(record.author).addText(record.detail).addText(record.key).endRow();
         rowCount++;
         hasStrategyRow |=
                 record.category == TrailRecord.Category.REQUEST || record.category == TrailRecord.Category.EVENT;

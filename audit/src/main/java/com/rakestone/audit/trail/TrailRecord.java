@@ -45,6 +45,10 @@ public final class TrailRecord {
     public String reason = "";
 
     public String author = "";
+
+    /** The admin key that authenticated a command. */
+    public String key = "";
+
     public String detail = "";
     public long sequence;
     public long executionId;

@@ -8,6 +8,7 @@ import com.rakestone.engine.state.StagingStatusTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.Hashes;
 import com.rakestone.protocol.sbe.CommandEntryDecoder;
+import com.rakestone.protocol.sbe.CommandType;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,10 @@ final class AppliedCommands {
 
     /** Covers the arguments and the staged rows. The author and the reason may differ in a retry. */
     long computeFingerprint(CommandEntryDecoder entry) {
+        if (entry.type() == CommandType.REPLACE_KEY) {
+            // The first attempt may have raised the generation in the client's file.
+            return Hashes.combineHash(Hashes.combineHash(entry.typeRaw(), entry.roleRaw()), entry.targetId());
+        }
         long hash = entry.rowCount() == 0 ? 0 : stagingStatus.get(StagingStatusTable.FINGERPRINT);
         for (int index = 0; index < CommandEntryDecoder.BLOCK_LENGTH; index++) {
             hash = Hashes.combineHash(hash, entry.buffer().getByte(entry.offset() + index));

@@ -3,6 +3,7 @@ package com.rakestone.engine.admin;
 import com.rakestone.engine.api.Attribution;
 import com.rakestone.engine.api.CommandResult;
 import com.rakestone.engine.api.CommandResult.Status;
+import com.rakestone.engine.api.KeyIdentity;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.order.Components;
 import com.rakestone.engine.state.EntryContext;
@@ -14,6 +15,7 @@ import com.rakestone.protocol.sbe.StagedLimitsDecoder;
 import com.rakestone.protocol.sbe.StagedPositionDecoder;
 import com.rakestone.protocol.sbe.StagedSymbolDecoder;
 import java.util.Map;
+import java.util.Optional;
 
 /** Applies each admin command at most once, and answers every command entry with one result. */
 public final class CommandHandler {
@@ -27,6 +29,7 @@ public final class CommandHandler {
     private final SellRevaluation revaluation;
     private final AppliedCommands appliedCommands;
     private final TopologyCommands topology;
+    private final KeyCommands keys;
     private final SymbolCommands symbols;
     private final LimitCommands limits;
     private final PositionCommands positions;
@@ -42,6 +45,7 @@ public final class CommandHandler {
         appliedCommands = new AppliedCommands(components.state());
         Queries queries = new Queries(components);
         topology = new TopologyCommands(components, logons, queries);
+        keys = new KeyCommands(components, logons);
         revaluation = new SellRevaluation(components);
         symbols = new SymbolCommands(components, revaluation);
         limits = new LimitCommands(components.state(), reviews);
@@ -80,10 +84,10 @@ public final class CommandHandler {
         staging.eraseStaleRows(MAX_ERASED_ROWS_PER_STEP);
     }
 
-    public void applyCommand(CommandEntryDecoder entry) {
+    public void applyCommand(CommandEntryDecoder entry, Optional<KeyIdentity> key) {
         CommandResult result;
         try {
-            result = executeCommand(entry);
+            result = executeCommand(entry, key);
         } catch (CommandRefusal refusal) {
             result = createFailure(entry, refusal.getStatus(), refusal.getDetail());
         }
@@ -94,7 +98,8 @@ public final class CommandHandler {
         components.output().onCommandResult(result);
     }
 
-    private CommandResult executeCommand(CommandEntryDecoder entry) {
+    private CommandResult executeCommand(CommandEntryDecoder entry, Optional<KeyIdentity> key) {
+        key.ifPresent(keys::recordUse);
         Validation.requireRange("rowCount", entry.rowCount(), 0, StagingTable.MAX_ROW_COUNT);
         int stagedCount = stagedRows.isStaging(entry.commandId()) ? stagedRows.size() : 0;
         if (stagedCount != entry.rowCount()) {
@@ -102,7 +107,12 @@ public final class CommandHandler {
                     entry, Status.INCOMPLETE, stagedCount + " of " + entry.rowCount() + " rows are staged");
         }
         EntryContext context = components.context();
-        Attribution attribution = new Attribution(context.index, context.wallClockNs, entry.author(), entry.reason());
+        Attribution attribution = new Attribution(
+                context.index,
+                context.wallClockNs,
+                entry.author(),
+                entry.reason(),
+                key.map(KeyIdentity::toString).orElse(""));
         if (entry.type() == CommandType.QUERY_LIMIT_CHANGES) {
             return createSuccess(
                     entry, staging.requireValidRows(entry.commandId(), limits).previewLimits(attribution));
@@ -131,7 +141,9 @@ public final class CommandHandler {
         long commandId = entry.commandId();
         return switch (entry.type()) {
             case APPLY_TOPOLOGY -> CommandEffect.ofCount(topology.applyTopology(false));
-            case REVOKE_KEYS -> CommandEffect.ofCount(topology.revokeKeys(entry));
+            case REVOKE_KEYS -> CommandEffect.ofCount(keys.revokeKeys(entry));
+            case APPLY_KEYS -> CommandEffect.ofCount(keys.applyKeys(entry));
+            case REPLACE_KEY -> CommandEffect.ofCount(keys.replaceKey(entry));
             case APPLY_SYMBOLS ->
                 CommandEffect.ofCount(
                         staging.requirePreparedRows(commandId, symbols).applySymbols());

@@ -12,12 +12,9 @@ import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.RouteTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
-import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.engine.strategy.LogonHandler;
 import com.rakestone.protocol.Versions;
-import com.rakestone.protocol.sbe.CommandEntryDecoder;
 import com.rakestone.protocol.sbe.LogoutReason;
-import com.rakestone.protocol.sbe.Role;
 import com.rakestone.protocol.sbe.StagedAccountGroupDecoder;
 import com.rakestone.protocol.sbe.StagedPermissionDecoder;
 import com.rakestone.protocol.sbe.StagedRouteDecoder;
@@ -31,9 +28,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** Changes who may trade where: sessions, routes, permissions, capacities and key generations. */
+/** Changes who may trade where: sessions, routes, permissions and capacities. */
 final class TopologyCommands {
-    private static final int MAX_REVOCATIONS = 65_536;
 
     private final State state;
     private final EngineOutput output;
@@ -68,31 +64,6 @@ final class TopologyCommands {
             recordMoves(current, oldRoutedAccountIds);
         }
         return (long) sessions.size() + routes.size() + strategies.size();
-    }
-
-    long revokeKeys(CommandEntryDecoder entry) {
-        Role role = entry.role();
-        int principalId = entry.targetId();
-        int minGeneration = entry.minKeyGeneration();
-        if (role == Role.NULL_VAL || role == Role.SBE_UNKNOWN) {
-            throw new CommandRefusal("unknown role " + entry.roleRaw());
-        }
-        int oldMinGeneration = state.revocations.getMinGeneration(role, principalId);
-        if (minGeneration <= oldMinGeneration) {
-            return 0;
-        }
-        if (oldMinGeneration == 0) {
-            Validation.requireCapacity("a revocation capacity", state.revocations.size() + 1L, MAX_REVOCATIONS);
-        }
-        state.revocations.setMinGeneration(role, principalId, minGeneration);
-        if (role == Role.STRATEGY
-                && state.strategies.isConfigured(principalId)
-                && state.strategies.get(principalId, StrategyTable.KEY_GENERATION) < minGeneration) {
-            logons.logOutStrategy(
-                    principalId, LogoutReason.KEY_REVOKED, "the minimum keyGeneration is now " + minGeneration);
-        }
-        output.onReferenceDataChanged(state.copyReferenceData());
-        return 1;
     }
 
     private void recordMoves(Topology oldTopology, BitSet oldRoutedAccountIds) {

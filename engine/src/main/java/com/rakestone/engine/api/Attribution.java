@@ -1,7 +1,18 @@
 package com.rakestone.engine.api;
 
-/** Who made a change, why, and where it is in the journal. */
-public record Attribution(long journalIndex, long wallClockNs, String author, String reason) {
+/**
+ * Who made a change, why, and where it is in the journal.
+ *
+ * @param author free text from the client
+ * @param key the authenticated {@link KeyIdentity}; empty for a change by a gateway, or one of version 1
+ */
+public record Attribution(long journalIndex, long wallClockNs, String author, String reason, String key) {
     public static final int MAX_AUTHOR_BYTES = 64;
     public static final int MAX_REASON_BYTES = 256;
+    public static final int MAX_KEY_BYTES = 64;
+
+    /** Returns the author and the key, omitting each that is empty. */
+    public String describeAuthor() {
+        return key.isEmpty() ? author : (author + " (key " + key + ")").strip();
+    }
 }

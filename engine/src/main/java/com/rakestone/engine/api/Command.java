@@ -15,6 +15,15 @@ public sealed interface Command {
     /** Invalidates the generations of a key below {@code minGeneration}. A minimum is never lowered. */
     record RevokeKeys(Role role, int principalId, int minGeneration) implements Command {}
 
+    /** Replaces the list of the cluster's keys. It revokes each key that is no longer listed with the same role. */
+    record ApplyKeys(List<KeyIdentity> keys) implements Command {}
+
+    /**
+     * Revokes, in every role, the generation of {@code key} and every other one that the group has seen. The affected count
+     * is the generation of the replacement.
+     */
+    record ReplaceKey(KeyIdentity key) implements Command {}
+
     /** Adds or updates these symbols and keeps the others. */
     record ApplySymbols(List<SymbolDefinition> symbols) implements Command {}
 

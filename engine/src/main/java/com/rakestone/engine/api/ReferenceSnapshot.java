@@ -8,6 +8,7 @@ import java.util.List;
  * A copy of the journaled data that the gateway's other threads need. Nobody modifies it, so any thread may read it.
  *
  * @param tradingDay 0 until the first day opens
+ * @param adminKeys empty until a list of keys is journaled
  */
 public record ReferenceSnapshot(
         int tradingDay,
@@ -15,9 +16,10 @@ public record ReferenceSnapshot(
         NameTable symbols,
         List<Topology.Session> sessions,
         List<Integer> strategyIds,
-        List<Command.RevokeKeys> revocations) {
+        List<Command.RevokeKeys> revocations,
+        List<KeyIdentity> adminKeys) {
     public static final ReferenceSnapshot EMPTY =
-            new ReferenceSnapshot(0, new NameTable(), new NameTable(), List.of(), List.of(), List.of());
+            new ReferenceSnapshot(0, new NameTable(), new NameTable(), List.of(), List.of(), List.of(), List.of());
 
     /** Returns the lowest generation of this key that is still valid; 0 if none was revoked. */
     public int getMinKeyGeneration(Role role, int principalId) {

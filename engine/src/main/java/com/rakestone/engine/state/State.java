@@ -19,6 +19,7 @@ public final class State {
     public final RouteTable routes = new RouteTable();
     public final PermissionTable permissions = new PermissionTable();
     public final RevocationTable revocations = new RevocationTable();
+    public final KeyTable keys = new KeyTable();
     public final HaltTable halts = new HaltTable();
     public final AlarmTable alarms = new AlarmTable();
     public final ChangedRowTable changedRows = new ChangedRowTable();
@@ -63,6 +64,7 @@ public final class State {
                 .addTable("routes", routes)
                 .addTable("permissions", permissions)
                 .addTable("revocations", revocations)
+                .addTable("keys", keys)
                 .addTable("halts", halts)
                 .addTable("alarms", alarms)
                 .addTable("staging", staging)
@@ -144,6 +146,7 @@ public final class State {
                 symbols.copyNames(),
                 sessions.listSessions(),
                 strategies.streamIds().boxed().toList(),
-                revocations.listRevocations());
+                revocations.listRevocations(),
+                keys.listAdminKeys());
     }
 }

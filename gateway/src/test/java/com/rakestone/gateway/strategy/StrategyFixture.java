@@ -88,7 +88,7 @@ final class StrategyFixture {
         List<Command.RevokeKeys> revocations =
                 List.of(new Command.RevokeKeys(Role.STRATEGY, STRATEGY_ID, minKeyGeneration));
         pipeline.referenceData = new ReferenceSnapshot(
-                TRADING_DAY, new NameTable(), new NameTable(), List.of(), strategyIds, revocations);
+                TRADING_DAY, new NameTable(), new NameTable(), List.of(), strategyIds, revocations, List.of());
     }
 
     void becomeStandby() {
