@@ -1,13 +1,12 @@
 package com.rakestone.admin;
 
-import com.rakestone.config.AdminRole;
 import com.rakestone.config.CapacitySettings;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.Routes;
 import com.rakestone.config.SessionConfiguration;
 import com.rakestone.engine.api.Capacities;
-import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.engine.api.KeyIdentity;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.LimitTable;
@@ -72,16 +71,15 @@ public final class GroupCommands {
                 .findFirst();
     }
 
-    /** Returns a revocation for each key whose generation has been raised. */
-    public List<Command.RevokeKeys> buildRevocations() {
-        Stream<Command.RevokeKeys> strategyKeys = configuration.strategies().stream()
-                .map(strategy -> new Command.RevokeKeys(Role.STRATEGY, strategy.id(), strategy.keyGeneration()));
-        // An earlier generation of an admin key may have had another role.
-        Stream<Command.RevokeKeys> adminKeys = configuration.adminKeys().stream()
-                .flatMap(key -> Stream.of(AdminRole.values())
-                        .map(role -> new Command.RevokeKeys(role.getConnectionRole(), key.id(), key.keyGeneration())));
-        return Stream.concat(strategyKeys, adminKeys)
-                .filter(revocation -> revocation.minGeneration() > 1)
+    /** Returns the keys of the whole cluster. Every group journals the same list. */
+    public static List<KeyIdentity> listKeys(ClusterConfiguration configuration) {
+        return Stream.concat(
+                        configuration.strategies().stream()
+                                .map(strategy ->
+                                        new KeyIdentity(Role.STRATEGY, strategy.id(), strategy.keyGeneration(), "")),
+                        configuration.adminKeys().stream()
+                                .map(key -> new KeyIdentity(
+                                        key.role().getConnectionRole(), key.id(), key.keyGeneration(), key.name())))
                 .toList();
     }
 

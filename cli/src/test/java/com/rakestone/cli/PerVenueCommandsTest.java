@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.rakestone.config.ClusterBuilder;
+import com.rakestone.config.KeyDirectory;
 import com.rakestone.config.Layout;
 import com.rakestone.config.TextFiles;
+import com.rakestone.protocol.sbe.Role;
+import com.rakestone.transport.ClusterSecret;
+import com.rakestone.transport.Principal;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
@@ -56,6 +60,33 @@ class PerVenueCommandsTest extends ClusterTestBase {
     }
 
     @Test
+    void revocationCoversAGenerationThatOnlyOneGroupHasSeen() {
+        Path keyFile = writeKey(new Principal(Role.STRATEGY, 3, 5));
+        String cancel = "order cancel --strategy 3 --id 2 --orig-id 1 --key " + keyFile + " --venue ";
+        run(cancel + "ALPHA").expectRefusal("UNKNOWN_ORDER");
+
+        run("keys revoke --strategy 3").expectDone().expectOutput("key_generation: 6");
+
+        run(cancel + "BRAVO").expectErrorLine(ExitCodes.REFUSED, "KEY_REVOKED");
+    }
+
+    @Test
+    void adminKeyIsValidOnlyWhileTheAppliedConfigurationListsIt() {
+        String originalText = TextFiles.read(cluster.getConfigurationFile());
+        String setLimit = "limits set --account ACCOUNT2 --max-long-position 7 --author ana --key "
+                + writeKey(new Principal(Role.ADMIN_RISK, 9, 1));
+        run(setLimit).expectRefusal("a new key needs 'config apply'");
+
+        writeFile("cluster.toml", originalText + "\n[[admin_keys]]\nid = 9\nname = 'desk'\nrole = 'risk'\n");
+        run("config apply").expectDone();
+        run(setLimit).expectDone().expectOutput("ana", "desk:ADMIN_RISK:9:1");
+
+        writeFile("cluster.toml", originalText);
+        run("config apply").expectDone().expectOutput("revoked_key_count: 1");
+        run(setLimit).expectRefusal("is revoked");
+    }
+
+    @Test
     void groupsExportAnAccountsUseUnderOnePseudonym() {
         await().atMost(TIMEOUT)
                 .untilAsserted(() -> assertThat(findUsedSeries(1)).hasSize(1).isEqualTo(findUsedSeries(2)));
@@ -83,7 +114,12 @@ class PerVenueCommandsTest extends ClusterTestBase {
         Path export = directory.resolve("audit.csv");
         run("audit export", "--output=" + export).expectDone();
         CommandRun.assertContainsInOrder(
-                TextFiles.read(export), "LOAD_POSITIONS", "POSITION_LIMIT", "LOAD_POSITIONS", "ACCEPTED");
+                TextFiles.read(export),
+                "LOAD_POSITIONS",
+                "risk:ADMIN_RISK:2:1",
+                "POSITION_LIMIT",
+                "LOAD_POSITIONS",
+                "ACCEPTED");
     }
 
     private List<String> findUsedSeries(int groupId) {
@@ -93,6 +129,11 @@ class PerVenueCommandsTest extends ClusterTestBase {
                 .filter(line -> line.startsWith("rakestone_shared_limit_use_ratio") && line.endsWith(" 0.475"))
                 .map(line -> line.replace("group=\"" + groupId + "\"", ""))
                 .toList();
+    }
+
+    private Path writeKey(Principal principal) {
+        ClusterSecret secret = new KeyDirectory(cluster.getConfiguration()).loadClusterSecret();
+        return writeFile("derived.key", secret.deriveCredential(principal).format());
     }
 
     private String getUrl(int groupId) {

@@ -95,7 +95,8 @@ class TradingDayTest extends ClusterTestBase {
                 .expectDone()
                 .expectOutput("ACKED", "ACCEPTED", "EpochStarted", "repeats the outcome", "DAY_EXPIRED");
         run("order explain --strategy 1 --id 4", day).expectOutput("POSITION_LIMIT", "limit 2, used 2, requested 1");
-        run("order explain --strategy 2 --id 1", day).expectOutput("KILL_SWITCH", "by risk-desk: runaway");
+        run("order explain --strategy 2 --id 1", day)
+                .expectOutput("KILL_SWITCH", "by risk-desk (key risk:ADMIN_RISK:2:1): runaway");
         run("order explain --strategy 1 --id 99").expectErrorLine(ExitCodes.REFUSED, "no request of strategy 1");
 
         Path export = directory.resolve("audit.csv");

@@ -93,7 +93,7 @@ record GroupDiagnosis(List<ReplicaStatus> replicas, Optional<ReplicaStatus> refe
         return halt.target().scope()
                 + prefixText(" ", GroupStatus.getTargetName(halt.target(), engine.sessions()))
                 + (halt.isKill() ? " killed" : " halted")
-                + prefixText(" by ", halt.attribution().author())
+                + prefixText(" by ", halt.attribution().describeAuthor())
                 + prefixText(": ", halt.attribution().reason());
     }
 

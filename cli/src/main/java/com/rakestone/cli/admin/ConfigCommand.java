@@ -11,7 +11,6 @@ import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.Topology;
-import java.util.Iterator;
 import picocli.CommandLine;
 
 /** {@code rakestone config}. */
@@ -23,7 +22,7 @@ public final class ConfigCommand {
 
     @CommandLine.Command(
             name = "apply",
-            description = "Journal the file's strategies, accounts, routes, capacities and key generations.")
+            description = "Journal the file's strategies, accounts, routes, capacities and keys.")
     static final class Apply extends ChangeCommand {
         Apply() {
             super(AdminRole.OPERATE);
@@ -38,14 +37,14 @@ public final class ConfigCommand {
             }
             GroupResults results = session.execute(
                     HaltTarget.FIRM, createOrigin(report), group -> new Command.ApplyTopology(group.buildTopology()));
-            Iterator<Command.RevokeKeys> revocations = new GroupCommands(
-                            configuration.get(), results.results().get(0).groupId())
-                    .buildRevocations()
-                    .iterator();
-            while (results.getExitCode() == ExitCodes.DONE && revocations.hasNext()) {
-                // A revocation is idempotent, so it needs no stable command ID.
-                Command revocation = revocations.next();
-                results = session.execute(HaltTarget.FIRM, generateOrigin(), group -> revocation);
+            if (results.getExitCode() == ExitCodes.DONE) {
+                // The command is idempotent, so it needs no stable command ID.
+                Command applyKeys = new Command.ApplyKeys(GroupCommands.listKeys(configuration.get()));
+                GroupResults keyResults = session.execute(HaltTarget.FIRM, generateOrigin(), group -> applyKeys);
+                if (keyResults.getExitCode() != ExitCodes.DONE) {
+                    return keyResults.reportOutcomes(report);
+                }
+                report.addValue("revoked_key_count", keyResults.results().get(0).affectedCount());
             }
             return results.reportOutcomes(report);
         }

@@ -1,17 +1,25 @@
 package com.rakestone.cli.admin;
 
+import com.rakestone.admin.AdminRequest;
+import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.Outcome;
 import com.rakestone.cli.Report;
 import com.rakestone.config.AdminKeyConfiguration;
 import com.rakestone.config.AdminRole;
 import com.rakestone.config.ClusterConfiguration;
+import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.KeyDirectory;
 import com.rakestone.config.StrategyConfiguration;
 import com.rakestone.config.toml.Toml;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.engine.api.KeyIdentity;
 import com.rakestone.protocol.sbe.Role;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.ArgGroup;
@@ -32,8 +40,8 @@ final class KeysRevokeCommand extends ChangeCommand {
         String adminName;
     }
 
-    /** The revocation of a key, and the JSON pointer of its table in the configuration. */
-    private record KeyChange(Command.RevokeKeys revocation, String jsonPointer) {}
+    /** A key as this host knows it, and the JSON pointer of its table in the configuration. */
+    private record LocalKey(KeyIdentity identity, String jsonPointer) {}
 
     @ArgGroup(multiplicity = "1")
     KeyOptions key = new KeyOptions();
@@ -44,33 +52,66 @@ final class KeysRevokeCommand extends ChangeCommand {
 
     @Override
     protected int runRequests(AdminSession session, Report report) {
-        KeyChange change = planChange(configuration.get());
-        GroupResults results = session.execute(HaltTarget.FIRM, createOrigin(report), group -> change.revocation());
+        LocalKey localKey = findLocalKey(configuration.get());
+        KeyIdentity identity = localKey.identity();
+        GroupResults results =
+                session.execute(HaltTarget.FIRM, createOrigin(report), group -> new Command.ReplaceKey(identity));
         // The new key is valid whether or not the old one was revoked, so it is also written if the outcome is unknown.
-        if (results.results().stream().anyMatch(result -> result.outcome() != Outcome.REFUSED)) {
-            Toml.updateKey(
-                    configuration.getFile(),
-                    change.jsonPointer(),
-                    "key_generation",
-                    change.revocation().minGeneration());
-            KeyDirectory keys = new KeyDirectory(ClusterConfiguration.read(configuration.getFile()));
-            if (Files.isReadable(keys.getClusterSecretFile())) {
-                KeysCommand.issueKeys(keys, report);
-            }
+        OptionalInt newGeneration = results.results().stream()
+                .filter(result -> result.outcome() != Outcome.REFUSED)
+                .mapToInt(result ->
+                        result.outcome() == Outcome.DONE ? (int) result.affectedCount() : identity.generation() + 1)
+                .max();
+        if (newGeneration.isEmpty()) {
+            return results.reportOutcomes(report);
         }
-        return results.reportOutcomes(report);
+        int generation = newGeneration.getAsInt();
+        List<GroupResult> finalResults = results.results().stream()
+                .map(result -> raiseGeneration(session, result, identity.withGeneration(generation)))
+                .toList();
+        report.addValue("key_generation", generation);
+        Toml.updateKey(configuration.getFile(), localKey.jsonPointer(), "key_generation", generation);
+        KeyDirectory keys = new KeyDirectory(ClusterConfiguration.read(configuration.getFile()));
+        if (Files.isReadable(keys.getClusterSecretFile())) {
+            KeysCommand.issueKeys(keys, report);
+        }
+        return new GroupResults(finalResults).reportOutcomes(report);
     }
 
-    private KeyChange planChange(ClusterConfiguration cluster) {
+    /** Repeats the revocation in a group that had not seen a generation that another group revoked. */
+    private GroupResult raiseGeneration(AdminSession session, GroupResult result, KeyIdentity replacement) {
+        if (result.outcome() != Outcome.DONE || result.affectedCount() == replacement.generation()) {
+            return result;
+        }
+        Command command = new Command.ReplaceKey(replacement.withGeneration(replacement.generation() - 1));
+        return session.client()
+                .sendToPrimaries(Map.of(result.groupId(), new AdminRequest.Execute(generateOrigin(), command)), timeout)
+                .get(0);
+    }
+
+    private LocalKey findLocalKey(ClusterConfiguration cluster) {
+        KeyDirectory keys = new KeyDirectory(cluster);
         if (key.adminName != null) {
             AdminKeyConfiguration admin = cluster.getAdminKey(key.adminName);
-            return new KeyChange(
-                    new Command.RevokeKeys(admin.role().getConnectionRole(), admin.id(), admin.keyGeneration() + 1),
+            int generation = Math.max(admin.keyGeneration(), readGeneration(keys, keys.getAdminKeyFile(admin.name())));
+            return new LocalKey(
+                    new KeyIdentity(admin.role().getConnectionRole(), admin.id(), generation, admin.name()),
                     "/admin_keys/" + cluster.adminKeys().indexOf(admin));
         }
         StrategyConfiguration strategy = cluster.getStrategy(key.strategyId);
-        return new KeyChange(
-                new Command.RevokeKeys(Role.STRATEGY, strategy.id(), strategy.keyGeneration() + 1),
+        int generation =
+                Math.max(strategy.keyGeneration(), readGeneration(keys, keys.getStrategyKeyFile(strategy.id())));
+        return new LocalKey(
+                new KeyIdentity(Role.STRATEGY, strategy.id(), generation, ""),
                 "/strategies/" + cluster.strategies().indexOf(strategy));
+    }
+
+    /** Returns 0 for a file that is missing or damaged, which must not prevent a revocation. */
+    private static int readGeneration(KeyDirectory keys, Path file) {
+        try {
+            return keys.loadKey(file).getPrincipal().keyGeneration();
+        } catch (InvalidInputException unusable) {
+            return 0;
+        }
     }
 }

@@ -53,6 +53,7 @@ final class LimitTables {
                 "old_value",
                 "new_value",
                 "author",
+                "key",
                 "reason");
         results.forEachData(ResultData.LimitChanges.class, (groupId, changes) -> {
             for (ResultData.LimitChange change : changes.changes()) {
@@ -69,6 +70,7 @@ final class LimitTables {
                         toCell(change.oldValue(), isNotional),
                         toCell(change.newValue(), isNotional),
                         origin.author(),
+                        origin.key(),
                         origin.reason());
             }
         });

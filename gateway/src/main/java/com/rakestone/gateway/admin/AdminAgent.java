@@ -8,6 +8,7 @@ import com.rakestone.admin.CommandOrigin;
 import com.rakestone.engine.CommandEncoder;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.engine.api.KeyIdentity;
 import com.rakestone.transport.Acceptor;
 import com.rakestone.transport.Connection;
 import com.rakestone.transport.Principal;
@@ -22,6 +23,7 @@ import org.agrona.concurrent.NanoClock;
 public final class AdminAgent implements Agent {
 
     private final NanoClock clock;
+    private final GatewayControl control;
     private final AdminAuthorizer authorizer;
     private final CommandSubmitter submitter;
     private final GroupBootstrap bootstrap;
@@ -32,6 +34,7 @@ public final class AdminAgent implements Agent {
 
     /** Binds the admin port. */
     public AdminAgent(TransportContext context, AdminOptions options, GatewayControl control) {
+        this.control = control;
         clock = context.clock();
         authorizer = new AdminAuthorizer(options.configuration(), options.secret(), control::getReferenceData);
         sessions = new AdminSessions(authorizer);
@@ -64,6 +67,7 @@ public final class AdminAgent implements Agent {
     public int doWork() {
         int workCount = submitter.receiveResults() + acceptor.poll(connectionHandler);
         bootstrap.advance();
+        sessions.checkKeys(control.getReferenceData());
         long nowNs = clock.nanoTime();
         return workCount + sessions.poll(nowNs) + submitter.sendEntries(nowNs);
     }
@@ -86,9 +90,12 @@ public final class AdminAgent implements Agent {
     }
 
     private CompletableFuture<AdminReply> answerRequest(Principal principal, AdminRequest request) {
-        return authorizer
-                .findRefusal(principal, request)
-                .map(refusal -> CompletableFuture.completedFuture(AdminReply.ofRefusal(refusal)))
-                .orElseGet(() -> requestHandler.handleRequest(request));
+        // The key is read first, because the engine stage may remove it between the two calls.
+        Optional<KeyIdentity> key = authorizer.findKey(principal);
+        Optional<String> refusal = authorizer.findRefusal(principal, request);
+        return key.isPresent() && refusal.isEmpty()
+                ? requestHandler.handleRequest(request, key.get())
+                : CompletableFuture.completedFuture(
+                        AdminReply.ofRefusal(refusal.orElse("the key list has just changed")));
     }
 }

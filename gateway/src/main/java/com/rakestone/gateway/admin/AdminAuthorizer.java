@@ -1,9 +1,10 @@
 package com.rakestone.gateway.admin;
 
 import com.rakestone.admin.AdminRequest;
-import com.rakestone.config.AdminKeyConfiguration;
+import com.rakestone.admin.GroupCommands;
 import com.rakestone.config.AdminRole;
 import com.rakestone.config.ClusterConfiguration;
+import com.rakestone.engine.api.KeyIdentity;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.transport.ClusterSecret;
 import com.rakestone.transport.Credential;
@@ -11,25 +12,25 @@ import com.rakestone.transport.CredentialSource;
 import com.rakestone.transport.Principal;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
-import java.util.Map;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which keys may connect to the admin port, and which requests they may make. Thread-safe. */
 public final class AdminAuthorizer implements CredentialSource {
     private final ClusterSecret secret;
     private final Supplier<ReferenceSnapshot> referenceData;
-    /** A replica with an empty disk has no journaled revocation yet, but it accepts a force-join. */
-    private final Map<Integer, Integer> configuredGenerations;
+    /** They apply until a list is journaled: a replica with an empty disk still accepts a force-join. */
+    private final List<KeyIdentity> configuredKeys;
 
     public AdminAuthorizer(
             ClusterConfiguration configuration, ClusterSecret secret, Supplier<ReferenceSnapshot> referenceData) {
         this.secret = secret;
         this.referenceData = referenceData;
-        configuredGenerations = configuration.adminKeys().stream()
-                .collect(Collectors.toMap(AdminKeyConfiguration::id, AdminKeyConfiguration::keyGeneration));
+        configuredKeys = GroupCommands.listKeys(configuration).stream()
+                .filter(key -> AdminRole.VIEW.isGrantedTo(key.role()))
+                .toList();
     }
 
     @Override
@@ -59,9 +60,23 @@ public final class AdminAuthorizer implements CredentialSource {
     /** Returns why the key of {@code principal} is not valid. */
     Optional<String> findKeyRefusal(Principal principal) {
         int minGeneration = getMinGeneration(principal);
-        return principal.keyGeneration() < minGeneration
-                ? Optional.of("the key of " + principal + " is revoked; the minimum generation is " + minGeneration)
-                : Optional.empty();
+        if (principal.keyGeneration() < minGeneration) {
+            return Optional.of("the key of " + principal + " is revoked; the minimum generation is " + minGeneration);
+        }
+        return findKey(principal).isPresent()
+                ? Optional.empty()
+                : Optional.of("the key of " + principal
+                        + " is not in the cluster's admin_keys; a new key needs 'config apply'");
+    }
+
+    /** Returns the listed key with the role and the ID of {@code principal}, in the principal's generation. */
+    Optional<KeyIdentity> findKey(Principal principal) {
+        List<KeyIdentity> journaledKeys = referenceData.get().adminKeys();
+        return (journaledKeys.isEmpty() ? configuredKeys : journaledKeys)
+                .stream()
+                        .filter(key -> key.role() == principal.role() && key.id() == principal.id())
+                        .map(key -> key.withGeneration(principal.keyGeneration()))
+                        .findFirst();
     }
 
     /** Returns why {@code principal} may not make {@code request}. */
@@ -74,7 +89,11 @@ public final class AdminAuthorizer implements CredentialSource {
 
     private int getMinGeneration(Principal principal) {
         return Math.max(
-                configuredGenerations.getOrDefault(principal.id(), 0),
+                configuredKeys.stream()
+                        .filter(key -> key.id() == principal.id())
+                        .mapToInt(KeyIdentity::generation)
+                        .max()
+                        .orElse(0),
                 referenceData.get().getMinKeyGeneration(principal.role(), principal.id()));
     }
 }

@@ -5,9 +5,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.rakestone.admin.AdminReply;
 import com.rakestone.admin.AdminRequest;
 import com.rakestone.admin.CommandOrigin;
+import com.rakestone.admin.GroupCommands;
 import com.rakestone.admin.Outcome;
 import com.rakestone.admin.status.ReplicaStatus;
 import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.KeyIdentity;
 import com.rakestone.replication.CommandReply;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -36,15 +38,15 @@ final class AdminRequestHandler {
         this.bootstrap = bootstrap;
     }
 
-    CompletableFuture<AdminReply> handleRequest(AdminRequest request) {
+    CompletableFuture<AdminReply> handleRequest(AdminRequest request, KeyIdentity key) {
         if (request instanceof AdminRequest.Execute execute) {
-            return executeCommand(execute);
+            return executeCommand(execute, key);
         } else if (request instanceof AdminRequest.TransferPrimary transfer) {
-            return transferPrimary(transfer);
+            return transferPrimary(transfer, key);
         } else if (request instanceof AdminRequest.ForceJoin forceJoin) {
-            return forceJoin(forceJoin);
+            return forceJoin(forceJoin, key);
         } else if (request instanceof AdminRequest.SetPeerAddress move) {
-            return setPeerAddress(move);
+            return setPeerAddress(move, key);
         }
         return collectStatus();
     }
@@ -63,7 +65,7 @@ final class AdminRequestHandler {
         return bootstrap.findFailure().map(status::withAlarm).orElse(status);
     }
 
-    private CompletableFuture<AdminReply> executeCommand(AdminRequest.Execute request) {
+    private CompletableFuture<AdminReply> executeCommand(AdminRequest.Execute request, KeyIdentity key) {
         if (!submitter.isPrimary()) {
             return completedFuture(createNotPrimaryReply());
         }
@@ -77,7 +79,20 @@ final class AdminRequestHandler {
         }
         return findHeapShortage(request.command())
                 .map(shortage -> completedFuture(AdminReply.ofRefusal(shortage)))
-                .orElseGet(() -> submitter.submitCommand(request.origin(), request.command()));
+                .orElseGet(() -> submitter.submitCommand(
+                        request.origin(), Optional.of(key), includeConfiguredGeneration(request.command())));
+    }
+
+    /** This replica's file may have a later generation of a key than the client's file and the journal. */
+    private Command includeConfiguredGeneration(Command command) {
+        if (!(command instanceof Command.ReplaceKey replace)) {
+            return command;
+        }
+        KeyIdentity key = replace.key();
+        return new Command.ReplaceKey(key.withGeneration(GroupCommands.listKeys(options.configuration()).stream()
+                .filter(key::hasSameOwner)
+                .mapToInt(KeyIdentity::generation)
+                .reduce(key.generation(), Math::max)));
     }
 
     /** The state machine cannot decide this, because the heap is local to a replica. */
@@ -90,7 +105,7 @@ final class AdminRequestHandler {
                 : Optional.empty();
     }
 
-    private CompletableFuture<AdminReply> transferPrimary(AdminRequest.TransferPrimary request) {
+    private CompletableFuture<AdminReply> transferPrimary(AdminRequest.TransferPrimary request, KeyIdentity key) {
         int targetId = request.targetReplicaId();
         int maxId = options.getReplicas().size() - 1;
         if (targetId < 0 || targetId > maxId) {
@@ -103,31 +118,36 @@ final class AdminRequestHandler {
         return submitter
                 .submitCommand(
                         request.origin(),
+                        Optional.of(key),
                         new Command.RecordReplicaAction(Command.ReplicaAction.TRANSFER_PRIMARY, targetId))
                 .thenCompose(reply -> reply.outcome() == Outcome.DONE && targetId != options.replicaId()
-                        ? startHandover(request)
+                        ? startHandover(request, key)
                         : completedFuture(reply));
     }
 
-    private CompletableFuture<AdminReply> startHandover(AdminRequest.TransferPrimary request) {
-        return control.transferPrimary(request.targetReplicaId(), describeOrigin(request.origin()))
+    private CompletableFuture<AdminReply> startHandover(AdminRequest.TransferPrimary request, KeyIdentity key) {
+        return control.transferPrimary(request.targetReplicaId(), describeOrigin(request.origin(), key))
                 .thenApply(reply -> control.getPrimaryEpoch() == 0
                         ? createNotPrimaryReply()
                         : toAdminReply(reply, Outcome.UNKNOWN));
     }
 
-    private CompletableFuture<AdminReply> forceJoin(AdminRequest.ForceJoin request) {
+    private CompletableFuture<AdminReply> forceJoin(AdminRequest.ForceJoin request, KeyIdentity key) {
         if (!request.isConfirmed()) {
             return control.forceJoin(true)
                     .thenApply(reply ->
                             AdminReply.ofRefusal((reply.isAccepted() ? "not confirmed: " : "") + reply.message()));
         }
-        LOG.warn("Force-join {}", describeOrigin(request.origin()));
+        LOG.warn("Force-join {}", describeOrigin(request.origin(), key));
         return control.forceJoin(false).thenApply(reply -> toAdminReply(reply, Outcome.DONE));
     }
 
-    private CompletableFuture<AdminReply> setPeerAddress(AdminRequest.SetPeerAddress request) {
-        LOG.info("Move of replica {} to {} {}", request.peerId(), request.address(), describeOrigin(request.origin()));
+    private CompletableFuture<AdminReply> setPeerAddress(AdminRequest.SetPeerAddress request, KeyIdentity key) {
+        LOG.info(
+                "Move of replica {} to {} {}",
+                request.peerId(),
+                request.address(),
+                describeOrigin(request.origin(), key));
         return control.setPeerAddress(request.peerId(), request.address())
                 .thenApply(reply -> toAdminReply(reply, Outcome.DONE));
     }
@@ -140,7 +160,7 @@ final class AdminRequestHandler {
         return AdminReply.ofMessage(reply.isAccepted() ? acceptedOutcome : Outcome.REFUSED, reply.message());
     }
 
-    private static String describeOrigin(CommandOrigin origin) {
-        return "requested by author=\"%s\", reason=\"%s\"".formatted(origin.author(), origin.reason());
+    private static String describeOrigin(CommandOrigin origin, KeyIdentity key) {
+        return "requested by key=%s, author=\"%s\", reason=\"%s\"".formatted(key, origin.author(), origin.reason());
     }
 }

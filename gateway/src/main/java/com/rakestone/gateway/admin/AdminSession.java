@@ -21,6 +21,7 @@ final class AdminSession {
     private final AdminChannel channel;
     private final Function<AdminRequest, CompletableFuture<AdminReply>> handler;
     private @Nullable CompletableFuture<AdminReply> pendingReply;
+    private @Nullable String keyRefusal;
     private long lastRequestTimeNs;
 
     AdminSession(
@@ -49,6 +50,9 @@ final class AdminSession {
         if (pendingReply != null && pendingReply.isDone() && isOpen()) {
             channel.send(pendingReply.join());
             pendingReply = null;
+            if (keyRefusal != null) {
+                refuseKey(keyRefusal);
+            }
         }
         return workCount;
     }
@@ -72,11 +76,12 @@ final class AdminSession {
     }
 
     /**
-     * Sends {@code reason} as the reply to the next request, and closes the connection. It does nothing while a request is
+     * Sends {@code reason} as the reply to the next request, and closes the connection. It first answers a request
      * in progress, which may be the one that revoked this key.
      */
     void refuseKey(String reason) {
         if (pendingReply != null) {
+            keyRefusal = reason;
             return;
         }
         if (!channel.isSending()) {

@@ -1,5 +1,6 @@
 package com.rakestone.gateway.admin;
 
+import com.rakestone.engine.api.ReferenceSnapshot;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -22,6 +23,7 @@ final class AdminSessions implements AutoCloseable {
     private final List<AdminSession> sessions = new ArrayList<>();
 
     private final AdminAuthorizer authorizer;
+    private ReferenceSnapshot checkedReferenceData = ReferenceSnapshot.EMPTY;
 
     AdminSessions(AdminAuthorizer authorizer) {
         this.authorizer = authorizer;
@@ -42,12 +44,19 @@ final class AdminSessions implements AutoCloseable {
         sessions.add(session);
     }
 
+    @SuppressWarnings("ReferenceEquality") // Each change publishes a new instance.
+    void checkKeys(ReferenceSnapshot referenceData) {
+        if (referenceData != checkedReferenceData) {
+            checkedReferenceData = referenceData;
+            sessions.forEach(this::checkKey);
+        }
+    }
+
     int poll(long nowNs) {
         int workCount = 0;
         for (int index = 0; index < sessions.size(); index++) {
             AdminSession session = sessions.get(index);
             long previousByteCount = session.getBufferedByteCount();
-            checkKey(session);
             workCount += session.poll(nowNs);
             if (!session.isOpen()) {
                 evictSession(session);

@@ -5,14 +5,17 @@ import com.rakestone.admin.AdminRequest;
 import com.rakestone.admin.CommandOrigin;
 import com.rakestone.config.AdminRole;
 import com.rakestone.engine.CommandEncoder;
+import com.rakestone.engine.CommandFrames;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.CommandResult;
+import com.rakestone.engine.api.KeyIdentity;
 import com.rakestone.transport.IntervalTimer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -46,15 +49,22 @@ final class CommandSubmitter {
 
     private static final class Submission {
         final long commandId;
+        final Optional<KeyIdentity> key;
         final Iterator<byte[]> laterFrames;
         final CompletableFuture<AdminReply> reply = new CompletableFuture<>();
         byte[] nextFrame;
         boolean isStarted;
 
-        Submission(long commandId, Iterator<byte[]> frames) {
+        Submission(long commandId, Optional<KeyIdentity> key, Iterator<byte[]> frames) {
             this.commandId = commandId;
-            nextFrame = frames.next();
+            this.key = key;
             laterFrames = frames;
+            nextFrame = takeFrame();
+        }
+
+        byte[] takeFrame() {
+            byte[] frame = laterFrames.next();
+            return key.isPresent() ? CommandFrames.addKey(frame, key.get()) : frame;
         }
 
         boolean isAbandoned() {
@@ -72,7 +82,7 @@ final class CommandSubmitter {
     }
 
     /** Returns the reply, which completes on the admin thread. Requires {@link #isPrimary}. */
-    CompletableFuture<AdminReply> submitCommand(CommandOrigin origin, Command command) {
+    CompletableFuture<AdminReply> submitCommand(CommandOrigin origin, Optional<KeyIdentity> key, Command command) {
         int pendingCount = unsentSingles.size() + unsentQueries.size() + unsentStaged.size() + sent.size();
         if (pendingCount == GatewayControl.MAX_PENDING_COMMANDS) {
             return CompletableFuture.completedFuture(
@@ -85,7 +95,7 @@ final class CommandSubmitter {
         } catch (IllegalArgumentException cause) {
             return CompletableFuture.completedFuture(AdminReply.ofRefusal(String.valueOf(cause.getMessage())));
         }
-        Submission submission = new Submission(origin.commandId(), frames);
+        Submission submission = new Submission(origin.commandId(), key, frames);
         if (frames.hasNext()) {
             unsentStaged.add(submission);
         } else if (new AdminRequest.Execute(origin, command).getRequiredRole() == AdminRole.VIEW) {
@@ -140,7 +150,7 @@ final class CommandSubmitter {
             frameCount++;
             submission.isStarted = true;
             if (submission.laterFrames.hasNext()) {
-                submission.nextFrame = submission.laterFrames.next();
+                submission.nextFrame = submission.takeFrame();
             } else {
                 sent.add(submissions.remove());
             }

@@ -68,7 +68,7 @@ final class GroupBootstrap {
         if (!remainingCommands.isEmpty()) {
             CommandOrigin origin =
                     CommandOrigin.generate(context.random(), "replica " + options.replicaId(), "initial configuration");
-            pendingReply = submitter.submitCommand(origin, remainingCommands.remove());
+            pendingReply = submitter.submitCommand(origin, Optional.empty(), remainingCommands.remove());
         }
     }
 
@@ -82,7 +82,7 @@ final class GroupBootstrap {
         }
         GroupCommands group = options.createGroupCommands();
         remainingCommands.add(new Command.ApplyTopology(group.buildTopology()));
-        remainingCommands.addAll(group.buildRevocations());
+        remainingCommands.add(new Command.ApplyKeys(GroupCommands.listKeys(options.configuration())));
         remainingCommands.add(new Command.ApplySymbols(data.symbols()));
         remainingCommands.add(new Command.ApplyLimits(group.selectLimits(data.limits()), false));
         remainingCommands.add(new Command.OpenDay(data.tradingDay()));

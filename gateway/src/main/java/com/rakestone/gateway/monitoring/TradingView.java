@@ -24,7 +24,7 @@ record TradingView(
             long unansweredCount,
             long reportCount) {}
 
-    record Halt(boolean isKill, HaltScope scope, String target, String author, String reason) {}
+    record Halt(boolean isKill, HaltScope scope, String target, String key, String author, String reason) {}
 
     /** Cumulative counts. The difference of two is live traffic only if they have the same {@code seriesId}. */
     record Totals(
@@ -68,6 +68,7 @@ record TradingView(
                 halt.isKill(),
                 halt.target().scope(),
                 GroupStatus.getTargetName(halt.target(), engine.sessions()),
+                halt.attribution().key(),
                 halt.attribution().author(),
                 halt.attribution().reason());
     }

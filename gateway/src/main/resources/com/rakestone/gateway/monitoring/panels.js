@@ -116,10 +116,11 @@ function createHaltTable(trading, hasViewKey) {
     createBadge(halt.is_kill ? "KILL" : "HALT"),
     halt.scope,
     halt.target || NO_VALUE,
+    halt.key || NO_VALUE,
     halt.author,
     createElement("div", "text", halt.reason || NO_VALUE),
   ]);
-  return createTable(["Type", "Scope", ...(hasViewKey ? ["Target", "Author", "Reason"] : [])], rows);
+  return createTable(["Type", "Scope", ...(hasViewKey ? ["Target", "Key", "Author", "Reason"] : [])], rows);
 }
 
 function createTakeoverTable(takeovers) {

@@ -45,7 +45,7 @@ final class AdminFixture {
     private final RandomGenerator random = new SplittableRandom(1);
     private final TransportContext context =
             new MemoryNetwork(clock).createContext(Address.ofLoopback(1).host(), random);
-    private final ClusterSecret secret = ClusterSecret.generate(CLUSTER_ID, random);
+    final ClusterSecret secret = ClusterSecret.generate(CLUSTER_ID, random);
     private final AdminAgent agent;
 
     AdminFixture(Path directory) {

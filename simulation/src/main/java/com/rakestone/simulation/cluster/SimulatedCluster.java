@@ -212,7 +212,7 @@ public final class SimulatedCluster {
         return options;
     }
 
-    Credential deriveCredential(Principal principal) {
+    public Credential deriveCredential(Principal principal) {
         return secret.deriveCredential(principal);
     }
 

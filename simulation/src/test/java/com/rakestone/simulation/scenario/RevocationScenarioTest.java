@@ -1,0 +1,67 @@
+package com.rakestone.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rakestone.admin.AdminChannel;
+import com.rakestone.admin.GroupCommands;
+import com.rakestone.config.Address;
+import com.rakestone.config.ReplicaConfiguration;
+import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.KeyIdentity;
+import com.rakestone.protocol.sbe.Role;
+import com.rakestone.transport.Connection;
+import com.rakestone.transport.Dialer;
+import com.rakestone.transport.Principal;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class RevocationScenarioTest extends ClusterScenario {
+    /** One standby misses the revocations, and the primary restarts from a snapshot with its unchanged file. */
+    @Test
+    void revokedAndRemovedKeysHoldNoConnectionOnAnyReplicaAfterRestarts() {
+        startCluster();
+        strategy.kill();
+        standbyB.kill();
+
+        executeCommand(new Command.ReplaceKey(new KeyIdentity(Role.STRATEGY, 1, 1, "")));
+        executeCommand(new Command.ApplyKeys(GroupCommands.listKeys(cluster.getConfiguration()).stream()
+                .filter(key -> key.role() != Role.ADMIN_RISK)
+                .toList()));
+        executeCommand(new Command.TakeSnapshot());
+        cluster.runFor(Duration.ofSeconds(1));
+        primary.kill();
+        standbyB.start();
+        awaitTakeover();
+        primary.start();
+        cluster.runFor(Duration.ofSeconds(2));
+
+        for (ReplicaConfiguration replica :
+                cluster.getConfiguration().getGroup(1).replicas()) {
+            assertThat(canHoldConnection(replica.strategyAddress(), new Principal(Role.STRATEGY, 1, 1)))
+                    .isFalse();
+            assertThat(canHoldConnection(replica.strategyAddress(), new Principal(Role.STRATEGY, 1, 2)))
+                    .isTrue();
+            assertThat(canHoldConnection(replica.adminAddress(), new Principal(Role.ADMIN_RISK, 2, 1)))
+                    .isFalse();
+            assertThat(canHoldConnection(replica.adminAddress(), new Principal(Role.ADMIN_VIEW, 1, 1)))
+                    .isTrue();
+        }
+    }
+
+    private boolean canHoldConnection(Address address, Principal principal) {
+        try (Dialer dialer = new Dialer(
+                cluster.getNetwork().createContext("operator", cluster.getRandom()),
+                address.toSocketAddress(),
+                cluster.deriveCredential(principal),
+                AdminChannel.BUFFER_SIZES,
+                0)) {
+            cluster.runUntil(() -> dialer.poll(cluster.getTimeNs()) != null);
+            Connection connection = dialer.poll(cluster.getTimeNs());
+            for (int step = 0; step < 4; step++) {
+                cluster.runFor(Duration.ofMillis(25));
+                connection.poll((type, buffer, offset, length) -> true);
+            }
+            return connection.isOpen();
+        }
+    }
+}
