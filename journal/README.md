@@ -61,3 +61,6 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [Monitoring and maintenance without slowing orders](monitoring.md)
 - [Large commands in bounded steps](bulk-commands.md)
 - [Audit by replay](audit-replay.md)
+- [Revoking keys](key-revocation.md)
+- [Bounds of the admin port](admin-port-bounds.md)
+- [Closing, signals, forks and host names in the clients](client-lifecycle.md)

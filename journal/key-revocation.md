@@ -1,0 +1,28 @@
+# Revoking keys
+
+Every key is derived from the cluster secret and from its role, ID and generation. The journal held only a minimum generation for each role and
+ID, and the command computed the new minimum from the local file. So `keys revoke` succeeded without effect after a change of role or from an
+outdated file, and deleting a key from the file revoked nothing.
+
+## Decisions
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Which admin keys exist | Each gateway's file: the replicas could disagree, and a removal would need three restarts | A journaled list. The file applies only until there is one: on an empty disk, and after an upgrade from version 1. |
+| The next generation | A query, then a revocation: a retry with the same command ID would carry another generation | The state machine takes the highest of the client's, the primary's file, the journal's and the last one used, plus one |
+| Which generations are valid | Only the current one: an unknown outcome would leave an operator with a key file that is not valid yet | All from the minimum |
+| Where the key is journaled | In `author`, which a client can imitate, or in a preceding entry, which needs state between entries | A new entry type that prefixes the command's body |
+| When a revoked key is refused | In the handshake, which a released client reports as a wrong key | Directly after it, with the reason, and the connection closes |
+
+A key that leaves the list is also revoked, so that a later table with the same ID does not make it valid again.
+
+The state machine checks a command's key too. A revocation is one entry and overtakes the rows of a file that the revoked key is sending.
+
+## Observers
+
+The strategy stage checked its observers whenever the reference data changed. If a logon and a revocation were committed together, the check ran
+before the stage knew the logon, and never again. The same held for the removal of a strategy. An accepted logon is now checked as well.
+
+## Limit
+
+A replica learns a revocation from the journal. One that is cut off or rebuilding still answers that key's status requests until it catches up.
