@@ -5,23 +5,20 @@ import org.agrona.concurrent.NanoClock;
 
 /**
  * Limits the batches for a peer that no commit waits for. They share the network and the disk with the commits, so
- * while those queue, the peer gets little more than a current standby would. See journal/write-pacing.md.
+ * while it delays them, the peer gets little more than a current standby would. See journal/write-pacing.md.
  */
 final class CatchUpPacer {
     /** Above 1, so that the peer catches up however long the congestion lasts. */
     private static final double CONGESTED_ENTRIES_PER_COMMITTED_ENTRY = 1.25;
 
-    /** Commits count as congested while more than this fraction of the window is uncommitted. */
-    private static final int CONGESTED_WINDOW_DIVISOR = 16;
-
     private final IoRateLimiter byteLimiter;
-    private final long maxUncommittedEntries;
+    private final CommitCongestion congestion;
     private long baseSentIndex;
     private long baseCommitIndex;
 
-    CatchUpPacer(NanoClock clock, ReplicaOptions options) {
+    CatchUpPacer(NanoClock clock, ReplicaOptions options, CommitCongestion congestion) {
         byteLimiter = new IoRateLimiter(clock, options.catchUpBytesPerSecond());
-        maxUncommittedEntries = options.maxUnappliedEntries() / CONGESTED_WINDOW_DIVISOR;
+        this.congestion = congestion;
     }
 
     /** Counts the sent and the committed entries from these indexes. */
@@ -32,7 +29,8 @@ final class CatchUpPacer {
 
     /** Returns whether the batch after {@code sentIndex} may be sent now. */
     boolean pollPermit(long sentIndex, long commitIndex, long uncommittedEntries) {
-        if (uncommittedEntries <= maxUncommittedEntries) {
+        if (!congestion.isCongested(uncommittedEntries)) {
+            congestion.recordFullRateCatchUp();
             restartAt(sentIndex, commitIndex);
         }
         return byteLimiter.isReady()

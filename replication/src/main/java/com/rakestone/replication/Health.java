@@ -10,18 +10,19 @@ final class Health {
 
     final Reachability reachability = new Reachability();
     private final ReplicaCore core;
-    private final SyncDelay syncDelay;
+    private final EntryDelay syncDelay = new EntryDelay();
     private boolean isPipelineStuck;
     private boolean isDiskStalled;
 
     Health(ReplicaCore core) {
         this.core = core;
-        syncDelay = new SyncDelay(core.journal);
     }
 
     void update() {
         long nowNs = core.clock.getTimeNs();
-        long delayNs = Math.max(core.journal.getWriteOutstandingNs(nowNs), syncDelay.updateDelayNs(nowNs));
+        long delayNs = Math.max(
+                core.journal.getWriteOutstandingNs(nowNs),
+                syncDelay.updateDelayNs(nowNs, core.journal.getSyncedIndex(), core.journal.getLastIndex()));
         isDiskStalled = delayNs >= DISK_STALL_TIMEOUT_NS;
     }
 

@@ -33,7 +33,7 @@ final class JournalSender {
         this.writer = writer;
         journal = core.journal;
         cursor = journal.openCursor();
-        catchUpPacer = new CatchUpPacer(core.clock::getCycleStartNs, core.options);
+        catchUpPacer = new CatchUpPacer(core.clock::getCycleStartNs, core.options, core.congestion);
     }
 
     /** Returns whether the peer follows this replica as the primary of {@code epoch}. */

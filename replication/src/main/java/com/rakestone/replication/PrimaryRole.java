@@ -103,6 +103,8 @@ final class PrimaryRole extends VotingRole {
             sealBatch();
         }
         advanceCommitIndex();
+        core.congestion.sampleLatency(
+                core.clock.getTimeNs(), core.applier.getCommitIndex(), core.journal.getLastIndex());
         if (isFollowedBy(core.peers[0]) || isFollowedBy(core.peers[1])) {
             quorumDeadline.restart();
         }

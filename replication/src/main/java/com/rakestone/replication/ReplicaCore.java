@@ -26,6 +26,7 @@ final class ReplicaCore {
     final Applier applier;
     final Health health;
     final LagMeter lag;
+    final CommitCongestion congestion;
     final MemberRegistry members;
     final DigestExchange digests;
     final SnapshotDownload snapshotDownload;
@@ -57,6 +58,7 @@ final class ReplicaCore {
         applier = new Applier(this, restoredIndex);
         health = new Health(this);
         lag = new LagMeter(this);
+        congestion = new CommitCongestion(options.maxUnappliedEntries());
         members = new MemberRegistry(this, context.transport().random());
         digests = new DigestExchange(this);
         snapshotDownload = new SnapshotDownload(this);

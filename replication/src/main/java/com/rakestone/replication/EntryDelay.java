@@ -1,24 +1,17 @@
 package com.rakestone.replication;
 
-import com.rakestone.storage.journal.Journal;
-
-/** Measures the time from an entry's append to its sync, for one sampled entry at a time. */
-final class SyncDelay {
-    private final Journal journal;
+/** Measures the time from an entry's append to its sync or commit, for one sampled entry at a time. */
+final class EntryDelay {
     private long sampleIndex;
     private long sampleTimeNs;
     private long previousDelayNs;
 
-    SyncDelay(Journal journal) {
-        this.journal = journal;
-    }
-
     /** Returns the delay of the previous sample, or the age of the current one if that is longer. */
-    long updateDelayNs(long nowNs) {
+    long updateDelayNs(long nowNs, long completedIndex, long lastIndex) {
         // A truncation can remove the sampled entry.
-        if (journal.getSyncedIndex() >= Math.min(sampleIndex, journal.getLastIndex())) {
+        if (completedIndex >= Math.min(sampleIndex, lastIndex)) {
             previousDelayNs = nowNs - sampleTimeNs;
-            sampleIndex = journal.getLastIndex();
+            sampleIndex = lastIndex;
             sampleTimeNs = nowNs;
         }
         return Math.max(previousDelayNs, nowNs - sampleTimeNs);
