@@ -1,14 +1,25 @@
 package com.rakestone.cli.admin;
 
+import com.rakestone.admin.AdminException;
 import com.rakestone.admin.AdminRequest;
 import com.rakestone.admin.CommandOrigin;
 import com.rakestone.admin.GroupResult;
+import com.rakestone.admin.Outcome;
+import com.rakestone.admin.status.GroupStatus;
+import com.rakestone.admin.status.ReplicaStatus;
+import com.rakestone.admin.status.TradingState;
+import com.rakestone.cli.ExitCodes;
 import com.rakestone.cli.GroupOption;
 import com.rakestone.cli.Report;
+import com.rakestone.cli.Table;
 import com.rakestone.config.AdminRole;
 import com.rakestone.config.GroupConfiguration;
 import com.rakestone.engine.api.Command;
+import com.rakestone.supervisor.Polling;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -16,13 +27,14 @@ import picocli.CommandLine.Option;
 /** {@code rakestone force-join}. */
 @CommandLine.Command(
         name = "force-join",
-        description = "Make a recovering replica join without both of its peers. This can lose orders.")
+        description = "Make a group's recovering replicas join without a missing peer. This can lose orders.")
 public final class ForceJoinCommand extends ChangeCommand {
     @Mixin
     final GroupOption groupOption = new GroupOption();
 
-    @Option(names = "--replica", required = true, paramLabel = "ID", description = "The recovering replica.")
-    int replicaId;
+    @Option(names = "--replica", paramLabel = "ID", description = "Only this replica. By default every recovering one.")
+    @Nullable
+    Integer replicaId;
 
     @Option(
             names = "--accept-data-loss",
@@ -36,14 +48,66 @@ public final class ForceJoinCommand extends ChangeCommand {
     @Override
     protected int runRequests(AdminSession session, Report report) {
         int groupId = groupOption.selectGroup(configuration.get()).id();
+        GroupStatus group = getGroupStatus(session, groupId);
+        List<Integer> targetIds = selectTargetIds(group);
         CommandOrigin origin = createOrigin(report);
-        AdminRequest request = new AdminRequest.ForceJoin(origin, isConfirmed);
-        GroupResult result =
-                session.client().sendToReplica(groupId, GroupConfiguration.checkReplicaId(replicaId), request, timeout);
-        return session.recordAction(
+        Table table = report.addTable("replicas", "replica", "role", "promised_epoch", "last_index");
+        for (ReplicaStatus replica : group.replicas()) {
+            Optional<ReplicaStatus> answer = Optional.of(replica).filter(ReplicaStatus::isReachable);
+            table.addRow(
+                    replica.replicaId(),
+                    replica.role(),
+                    answer.map(ReplicaStatus::epoch),
+                    answer.map(status -> status.journal().lastIndex()));
+        }
+        List<GroupResult> results = new ArrayList<>();
+        for (int targetId : targetIds) {
+            GroupResult result = session.client()
+                    .sendToReplica(groupId, targetId, new AdminRequest.ForceJoin(origin, isConfirmed), timeout);
+            // After one join, another replica may refuse because it now recovers by itself.
+            if (result.outcome() != Outcome.REFUSED
+                    || results.stream().noneMatch(earlier -> earlier.outcome() == Outcome.DONE)) {
+                results.add(result);
+            }
+        }
+        int exitCode = session.recordAction(
                 origin,
-                new Command.RecordReplicaAction(Command.ReplicaAction.FORCE_JOIN, replicaId),
-                List.of(result),
+                new Command.RecordReplicaAction(Command.ReplicaAction.FORCE_JOIN, targetIds.get(0)),
+                results,
                 report);
+        return exitCode == ExitCodes.DONE ? reportGroupState(session, groupId, report) : exitCode;
+    }
+
+    private List<Integer> selectTargetIds(GroupStatus group) {
+        if (replicaId != null) {
+            return List.of(GroupConfiguration.checkReplicaId(replicaId));
+        }
+        List<Integer> recoveringIds = group.replicas().stream()
+                .filter(replica -> replica.role() == ReplicaStatus.Role.RECOVERING)
+                .map(ReplicaStatus::replicaId)
+                .toList();
+        if (recoveringIds.isEmpty()) {
+            boolean hasAnswer = group.replicas().stream().anyMatch(ReplicaStatus::isReachable);
+            throw new AdminException(
+                    hasAnswer ? Outcome.REFUSED : Outcome.UNKNOWN,
+                    "no reachable replica of group " + group.groupId() + " is recovering");
+        }
+        return recoveringIds;
+    }
+
+    /** The new primary compares its journal with the venues, so the reasons show whether orders were lost. */
+    private int reportGroupState(AdminSession session, int groupId, Report report) {
+        GroupStatus group = Polling.pollUntil(
+                () -> getGroupStatus(session, groupId), status -> status.state() != TradingState.NOT_TRADING, timeout);
+        report.addValue("state", group.state());
+        report.addValue("reasons", group.reasons());
+        return group.findPrimary().isPresent() || replicaId != null ? ExitCodes.DONE : ExitCodes.UNKNOWN_OUTCOME;
+    }
+
+    private static GroupStatus getGroupStatus(AdminSession session, int groupId) {
+        return session.getStatus().groups().stream()
+                .filter(group -> group.groupId() == groupId)
+                .findFirst()
+                .orElseThrow();
     }
 }
