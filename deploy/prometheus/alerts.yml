@@ -84,7 +84,7 @@ groups:
           max by (job, group) (rakestone_alarms{kind="VENUE_BREAK"} and on (job, instance) rakestone:current) > 0
         labels: { severity: critical }
         annotations:
-          summary: "A venue contradicts the journal of group {{ $labels.group }}, which denies new orders."
+          summary: "A venue contradicts the journal of group {{ $labels.group }}, so its session admits no new order."
           runbook: docs/runbooks.md#rakestonevenuebreak
 
       - alert: RakestoneOverLimit

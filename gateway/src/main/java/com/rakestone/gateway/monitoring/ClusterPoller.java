@@ -27,8 +27,13 @@ import tools.jackson.databind.ObjectReader;
 record ClusterPoller(MonitoringOptions options, ClusterView cluster, Executor formatter) {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterPoller.class);
 
-    /** A frozen replica delays the page by this long. */
-    private static final Duration TIMEOUT = Duration.ofSeconds(1);
+    /**
+     * A frozen replica delays the page by this long. It starts when this replica's own response is ready, because every
+     * replica is slow to format its first one.
+     */
+    private static final Duration PEER_TIMEOUT = Duration.ofMillis(800);
+
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(4);
 
     private static final Response NO_ANSWER = Response.ofText(HTTP_UNAVAILABLE, "");
 
@@ -56,18 +61,20 @@ record ClusterPoller(MonitoringOptions options, ClusterView cluster, Executor fo
         for (ClusterView.Replica replica : cluster.replicas()) {
             boolean isLocal = replica.groupId() == options.groupId() && replica.replicaId() == options.replicaId();
             CompletableFuture<Response> response = isLocal ? localResponse : fetchView(replica, authorization);
-            responses.put(
-                    replica,
-                    response.exceptionally(failure -> NO_ANSWER)
-                            .completeOnTimeout(NO_ANSWER, TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
+            responses.put(replica, response.exceptionally(failure -> NO_ANSWER));
         }
-        return CompletableFuture.allOf(responses.values().toArray(CompletableFuture<?>[]::new))
+        return localResponse
+                .exceptionally(failure -> NO_ANSWER)
+                .thenCompose(local -> CompletableFuture.allOf(responses.values().stream()
+                        .map(response ->
+                                response.completeOnTimeout(NO_ANSWER, PEER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS))
+                        .toArray(CompletableFuture<?>[]::new)))
                 .thenApplyAsync(completed -> mergeResponses(responses), formatter);
     }
 
     private CompletableFuture<Response> fetchView(ClusterView.Replica replica, String authorization) {
         HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(replica.origin() + "/api/replica"))
-                .timeout(TIMEOUT);
+                .timeout(REQUEST_TIMEOUT);
         if (!authorization.isEmpty()) {
             request.header("Authorization", authorization);
         }
