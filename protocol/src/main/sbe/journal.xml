@@ -78,7 +78,8 @@
     </enum>
   </types>
 
-  <!-- Types 1 to 5 are strategy requests and start with the same three fields. A request under a stale logonNumber is ignored. -->
+  <!-- Types 1 to 5 are strategy requests and start with the same three fields. A request under a stale logonNumber is ignored.
+       From version 2, the primary journals a request only if it has found its clientOrderId unused. -->
   <sbe:message name="NewOrderEntry" id="1">
     <field name="clientOrderId" id="1" type="int64"/>
     <field name="strategyId" id="2" type="uint16"/>
@@ -150,6 +151,32 @@
   <sbe:message name="DisconnectEntry" id="7">
     <field name="strategyId" id="1" type="uint16"/>
     <field name="logonNumber" id="2" type="uint16"/>
+  </sbe:message>
+
+  <!-- A DeadlineOrderEntry whose accountId or symbolId is negative, followed by both names. It is always denied. -->
+  <sbe:message name="UnknownNameOrderEntry" id="8">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="strategyId" id="2" type="uint16"/>
+    <field name="logonNumber" id="3" type="uint16"/>
+    <field name="accountId" id="4" type="int32"/>
+    <field name="quantity" id="5" type="int64"/>
+    <field name="price" id="6" type="int64"/>
+    <field name="symbolId" id="7" type="int32"/>
+    <field name="venueId" id="8" type="uint16"/>
+    <field name="side" id="9" type="Side"/>
+    <field name="timeInForce" id="10" type="TimeInForce"/>
+    <field name="sendDeadlineNs" id="11" type="int64" description="Unix time; 0 for none"/>
+    <field name="accountName" id="12" type="Name"/>
+    <field name="symbolName" id="13" type="Name"/>
+  </sbe:message>
+
+  <!-- Counts the requests with a used ID that the primary has answered since the logon's previous such entry. -->
+  <sbe:message name="RetryCountsEntry" id="9">
+    <field name="strategyId" id="1" type="uint16"/>
+    <field name="tradingDay" id="2" type="int32"/>
+    <field name="retryCount" id="3" type="uint32"/>
+    <field name="conflictCount" id="4" type="uint32"/>
+    <field name="lastConflictId" id="5" type="int64" description="The client order ID of the last conflict; 0 for none"/>
   </sbe:message>
 
   <!-- The body of a VenueOrderReport, followed by sessionId. -->

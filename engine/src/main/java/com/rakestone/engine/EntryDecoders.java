@@ -17,6 +17,7 @@ import com.rakestone.protocol.sbe.LogonEntryDecoder;
 import com.rakestone.protocol.sbe.NewOrderEntryDecoder;
 import com.rakestone.protocol.sbe.OrderReportEntryDecoder;
 import com.rakestone.protocol.sbe.ReplaceEntryDecoder;
+import com.rakestone.protocol.sbe.RetryCountsEntryDecoder;
 import com.rakestone.protocol.sbe.SessionBreakEntryDecoder;
 import com.rakestone.protocol.sbe.SessionDownEntryDecoder;
 import com.rakestone.protocol.sbe.SessionReconciledEntryDecoder;
@@ -33,6 +34,7 @@ import com.rakestone.protocol.sbe.StagedSettingsDecoder;
 import com.rakestone.protocol.sbe.StagedSharingDecoder;
 import com.rakestone.protocol.sbe.StagedSymbolDecoder;
 import com.rakestone.protocol.sbe.TickEntryDecoder;
+import com.rakestone.protocol.sbe.UnknownNameOrderEntryDecoder;
 import com.rakestone.protocol.sbe.VersionEntryDecoder;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -57,6 +59,7 @@ final class EntryDecoders {
 
     final LogonEntryDecoder logon = registerDecoder(new LogonEntryDecoder());
     final DisconnectEntryDecoder disconnect = registerDecoder(new DisconnectEntryDecoder());
+    final RetryCountsEntryDecoder retryCounts = registerDecoder(new RetryCountsEntryDecoder());
     final ExecutionReportEntryDecoder execution = registerDecoder(new ExecutionReportEntryDecoder());
     final SessionReconciledEntryDecoder reconciled = registerDecoder(new SessionReconciledEntryDecoder());
     final SessionDownEntryDecoder sessionDown = registerDecoder(new SessionDownEntryDecoder());
@@ -75,6 +78,7 @@ final class EntryDecoders {
         Stream.of(
                         new NewOrderEntryDecoder(),
                         new DeadlineOrderEntryDecoder(),
+                        new UnknownNameOrderEntryDecoder(),
                         new CancelEntryDecoder(),
                         new ReplaceEntryDecoder(),
                         new CancelAllEntryDecoder(),

@@ -33,12 +33,14 @@ import com.rakestone.protocol.sbe.LogonEntryDecoder;
 import com.rakestone.protocol.sbe.NewOrderEntryDecoder;
 import com.rakestone.protocol.sbe.OrderReportEntryDecoder;
 import com.rakestone.protocol.sbe.ReplaceEntryDecoder;
+import com.rakestone.protocol.sbe.RetryCountsEntryDecoder;
 import com.rakestone.protocol.sbe.SessionBreakEntryDecoder;
 import com.rakestone.protocol.sbe.SessionDownEntryDecoder;
 import com.rakestone.protocol.sbe.SessionReconciledEntryDecoder;
 import com.rakestone.protocol.sbe.StageBeginEntryDecoder;
 import com.rakestone.protocol.sbe.StagePrepareEntryDecoder;
 import com.rakestone.protocol.sbe.TickEntryDecoder;
+import com.rakestone.protocol.sbe.UnknownNameOrderEntryDecoder;
 import com.rakestone.protocol.sbe.VersionEntryDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -177,6 +179,9 @@ final class EntryDispatcher implements RequestProcessor {
             }
             case LogonEntryDecoder.TEMPLATE_ID -> logons.applyLogon(decoders.logon);
             case DisconnectEntryDecoder.TEMPLATE_ID -> logons.applyDisconnect(decoders.disconnect);
+            case UnknownNameOrderEntryDecoder.TEMPLATE_ID ->
+                requests.applyNewOrder(request.decodeUnknownNameOrder(body), false);
+            case RetryCountsEntryDecoder.TEMPLATE_ID -> requests.applyRetryCounts(decoders.retryCounts);
             case SessionReconciledEntryDecoder.TEMPLATE_ID -> sessions.applyReconciled(decoders.reconciled);
             case SessionDownEntryDecoder.TEMPLATE_ID -> sessions.applyDown(decoders.sessionDown.sessionId());
             case SessionBreakEntryDecoder.TEMPLATE_ID -> sessions.applyBreak(decoders.sessionBreak);

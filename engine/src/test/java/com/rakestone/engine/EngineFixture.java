@@ -82,7 +82,13 @@ final class EngineFixture {
     }
 
     EngineFixture(Topology topology) {
-        applyEntry(new VersionEntryEncoder().wrap(body, 0).version(Versions.MIN_ACTIVE));
+        this(topology, Versions.MIN_ACTIVE);
+    }
+
+    EngineFixture(Topology topology, int version) {
+        if (version > Versions.V1) {
+            applyEntry(new VersionEntryEncoder().wrap(body, 0).version(version));
+        }
         applyCommand(new Command.ApplyTopology(topology));
         applyCommand(new Command.ApplySymbols(
                 List.of(new SymbolDefinition("XYZ", 20, 1, 1, 5000), new SymbolDefinition("ABC", 20, 1, 1, 5000))));

@@ -42,6 +42,7 @@ class EngineFuzzTest {
                 .hasLineCount(1);
 
         MemoryHistory history = new MemoryHistory();
+        history.allowsReusedIds = true;
         Engine source = new Engine(Capacities.MINIMAL, history, new RecordingOutput());
         Engine restored = new Engine(Capacities.MINIMAL, history, new RecordingOutput());
         int snapshotIndex = journal.size() * 3 / 4;

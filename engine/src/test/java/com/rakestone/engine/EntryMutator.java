@@ -35,6 +35,7 @@ final class EntryMutator {
     EntryMutator(byte[] data) {
         input = new ByteArrayInputStream(data);
         fixture.frameMutator = this::mutateFrame;
+        fixture.history.allowsReusedIds = true;
     }
 
     void applyEntries() {

@@ -15,6 +15,9 @@ final class MemoryHistory implements EventHistory {
     private final Map<Integer, Long> lastSequences = new HashMap<>();
     int lookupCount;
 
+    /** Set for a journal that reuses IDs, as no correct primary does. */
+    boolean allowsReusedIds;
+
     @Override
     public void append(int strategyId, Event event, long fingerprint) {
         if (lastSequences.merge(strategyId, 1L, Long::sum) != event.sequence) {
@@ -24,7 +27,8 @@ final class MemoryHistory implements EventHistory {
                 && outcomes.put(
                                 new RequestKey(strategyId, event.clientOrderId),
                                 new StoredOutcome(event.copy(), fingerprint))
-                        != null) {
+                        != null
+                && !allowsReusedIds) {
             throw new AssertionError("second outcome for strategy " + strategyId + ": " + event);
         }
     }

@@ -8,17 +8,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Capacities;
-import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.EngineSummary;
-import com.rakestone.engine.api.LimitType;
 import com.rakestone.protocol.Event;
-import com.rakestone.protocol.reference.SymbolDefinition;
+import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.DiskSpaceEntryEncoder;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -27,52 +24,45 @@ class RequestTest {
     private final EngineFixture fixture = new EngineFixture();
     private final FakeVenue venue = fixture.getVenue(1);
 
-    /** An order is denied, headroom frees up, the primary fails and the strategy retries. It gets the same denial. */
-    @Test
-    void s8RetryReturnsOriginalDenial() {
-        fixture.setLimit(LimitType.MAX_LONG_POSITION, 100);
-        TestOrder first = fixture.openOrder(buy(1, 100, 20));
-        Event denial = fixture.submitOrder(buy(2, 100, 20));
-        venue.cancelUnsolicited(first, Reason.VENUE_UNSOLICITED);
-        fixture.failOver();
-        Event answer = fixture.submitOrder(buy(2, 100, 20));
-        assertDenied(answer, Reason.POSITION_LIMIT, 100, 100, 100);
-        assertThat(answer.sequence).isZero();
-        assertThat(answer.journalIndex).isEqualTo(denial.journalIndex);
-        assertThat(venue.listRequests()).isEmpty();
-    }
-
-    /** Two strategies use ID 1. One sends an unused ID below its last. One reuses an ID with another quantity. */
+    /** Two strategies use ID 1. One sends an unused ID below its last. */
     @Test
     void s9IdsArePerStrategyAndNeedNotIncrease() {
         assertAcked(fixture.submitOrder(buy(1, 10, 20)));
         assertAcked(fixture.submitOrder(buy(1, 10, 20).withStrategy(2)));
         assertAcked(fixture.submitOrder(buy(9, 10, 20)));
-        assertThat(fixture.history.lookupCount).isZero();
+
         assertThat(fixture.submitOrder(buy(5, 10, 20)).sequence).isEqualTo(3);
-        assertThat(fixture.submitOrder(buy(9, 11, 20)).type).isEqualTo(EventType.ID_CONFLICT);
-        assertThat(fixture.cancelOrder(9, 1).type).isEqualTo(EventType.ID_CONFLICT);
+        assertThat(fixture.history.lookupCount).isZero();
         assertThat(venue.listRequests()).map(FakeVenue.Request::orderId).containsExactly(1L, 1L, 9L, 5L);
     }
 
     @Test
-    void retryOfFinishedOrderIsAckedWithoutRateAllowanceOrVenueRequest() {
-        fixture.setLimit(LimitType.MAX_ORDERS_PER_SECOND, 1);
-        TestOrder order = fixture.openOrder(buy(1, 10, 20));
-        venue.fillOrder(order, 10, 20);
-        assertAcked(fixture.submitOrder(order));
+    void journaledIdOfLiveOrderIsAConflict() {
+        fixture.openOrder(buy(1, 10, 20));
+        assertAcked(fixture.replaceOrder(buy(2, 11, 20), 1));
+        venue.confirmRequests();
+
+        for (long id = 1; id <= 2; id++) {
+            assertThat(fixture.submitOrder(buy(id, 10, 20)).type).isEqualTo(EventType.ID_CONFLICT);
+            assertThat(fixture.replaceOrder(buy(id, 12, 20), 1).type).isEqualTo(EventType.ID_CONFLICT);
+        }
         assertThat(venue.listRequests()).isEmpty();
-        assertThat(fixture.engine.getSummary().counters())
-                .isEqualTo(new EngineSummary.Counters(1, Map.of(), 1, 0, 1, 0));
     }
 
     @Test
-    void retryMatchesAfterItsUnknownSymbolIsAdded() {
-        TestOrder order = buy(1, 10, 20).withNames("MAIN", "NEW");
-        assertDenied(fixture.submitOrder(order), Reason.INVALID_ORDER);
-        fixture.applyCommand(new Command.ApplySymbols(List.of(new SymbolDefinition("NEW", 20, 1, 1, 1000))));
-        assertDenied(fixture.submitOrder(order), Reason.INVALID_ORDER);
-        assertAcked(fixture.submitOrder(buy(2, 10, 20).withNames("MAIN", "NEW")));
+    void version1AnswersRetriesFromTheHistory() {
+        EngineFixture replay = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), Versions.V1);
+        TestOrder order = replay.openOrder(buy(1, 10, 20));
+        replay.getVenue(1).fillOrder(order, 10, 20);
+
+        Event answer = replay.submitOrder(order);
+
+        assertAcked(answer);
+        assertThat(answer.sequence).isZero();
+        assertThat(replay.submitOrder(buy(1, 11, 20)).type).isEqualTo(EventType.ID_CONFLICT);
+        assertThat(replay.history.findOutcome(1, 1, new Event())).isEqualTo(0x742EA964A1590107L);
+        assertThat(replay.engine.getSummary().counters())
+                .isEqualTo(new EngineSummary.Counters(1, Map.of(), 1, 1, 1, 0));
     }
 
     @Test

@@ -26,16 +26,14 @@ class WaitingRequestTest {
     }
 
     @Test
-    void retryReplaceAndCancelStayBehindWaitingOrder() {
+    void replaceAndCancelStayBehindWaitingOrder() {
         groups.sendOrder(2, buy(1, 300, 20));
-        groups.sendOrder(2, buy(1, 300, 20));
-        groups.sendOrder(2, buy(1, 1, 20));
         member.applyEntry(member.prepareReplace(buy(2, 400, 20), 1));
         member.applyEntry(member.prepareCancel(1, 3, 2));
         groups.sendOrder(2, buy(4, 1, 20).withNames("MAIN", "ABC"));
         groups.exchangeMessages();
 
-        assertEvents(member.output.events, "ACKED 4", "ACKED 1", "ACKED 1", "ID_CONFLICT 1", "ACKED 2", "ACKED 3");
+        assertEvents(member.output.events, "ACKED 4", "ACKED 1", "ACKED 2", "ACKED 3");
     }
 
     @Test

@@ -17,6 +17,7 @@ public final class NameTable {
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     private long[] words = new long[8 * WORD_COUNT];
+    private long[] longHashes = new long[8];
 
     /** Open addressing with linear probing. A slot holds ID + 1, or 0 if it is empty. */
     private int[] slots = new int[16];
@@ -61,6 +62,7 @@ public final class NameTable {
         for (int word = 0; word < WORD_COUNT; word++) {
             words[size * WORD_COUNT + word] = buffer.getLong(offset + word * Long.BYTES, LITTLE_ENDIAN);
         }
+        longHashes[size] = computeLongHash(buffer, offset);
         insertSlot(size);
         return size++;
     }
@@ -74,6 +76,29 @@ public final class NameTable {
     public int getHash(int id) {
         int base = id * WORD_COUNT;
         return computeHash(words[base], words[base + 1], words[base + 2]);
+    }
+
+    /** Returns what {@link #getHash} would for an encoded name. */
+    public static int computeHash(DirectBuffer buffer, int offset) {
+        return computeHash(
+                buffer.getLong(offset, LITTLE_ENDIAN),
+                buffer.getLong(offset + Long.BYTES, LITTLE_ENDIAN),
+                buffer.getLong(offset + 2 * Long.BYTES, LITTLE_ENDIAN));
+    }
+
+    /** Returns {@link #computeLongHash} of the name. */
+    public long getLongHash(int id) {
+        return longHashes[id];
+    }
+
+    /** Returns a 64-bit hash of an encoded name. Stored fingerprints depend on it, so it must not change. */
+    public static long computeLongHash(DirectBuffer buffer, int offset) {
+        long hash = 0;
+        for (int word = 0; word < WORD_COUNT; word++) {
+            // After only one round, a difference in the next word could cancel one in this word too often.
+            hash = mixBits(mixBits(hash + buffer.getLong(offset + word * Long.BYTES, LITTLE_ENDIAN)));
+        }
+        return hash;
     }
 
     /** Writes the encoded name at {@code offset}. */
@@ -101,6 +126,7 @@ public final class NameTable {
     public NameTable copy() {
         NameTable copy = new NameTable();
         copy.words = words.clone();
+        copy.longHashes = longHashes.clone();
         copy.slots = slots.clone();
         copy.size = size;
         return copy;
@@ -108,6 +134,7 @@ public final class NameTable {
 
     private void doubleCapacity() {
         words = Arrays.copyOf(words, words.length * 2);
+        longHashes = Arrays.copyOf(longHashes, longHashes.length * 2);
         slots = new int[slots.length * 2];
         for (int id = 0; id < size; id++) {
             insertSlot(id);

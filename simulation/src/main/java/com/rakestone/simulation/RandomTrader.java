@@ -88,8 +88,17 @@ final class RandomTrader implements ClusterListener {
                 && strategy.getLog().getUnansweredRequests().size() < MAX_UNANSWERED_REQUESTS) {
             nextRequestTimeNs = nowNs + random.nextLong(2 * meanIntervalNs);
             for (int count = random.nextInt(60) == 0 ? BURST_LENGTH : 1; count > 0; count--) {
-                strategy.sendRequest(drawRequest());
+                sendRandomRequest();
             }
+        }
+    }
+
+    private void sendRandomRequest() {
+        long previousHighestId = highestId;
+        TraceRow request = drawRequest();
+        strategy.sendRequest(request);
+        if (request.clientOrderId > previousHighestId && random.nextInt(20) == 0) {
+            strategy.sendDuplicate(request);
         }
     }
 
@@ -132,8 +141,9 @@ final class RandomTrader implements ClusterListener {
     }
 
     private TraceRow drawRetry(TraceRow original) {
-        if (strategy.getLog().getUnansweredRequests().stream()
-                .anyMatch(request -> request.clientOrderId == original.clientOrderId)) {
+        if (strategy.getLog().isDuplicated(original.clientOrderId)
+                || strategy.getLog().getUnansweredRequests().stream()
+                        .anyMatch(request -> request.clientOrderId == original.clientOrderId)) {
             return drawOrder();
         }
         TraceRow retry = new TraceRow().copyFrom(original);

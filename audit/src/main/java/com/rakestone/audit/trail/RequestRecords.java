@@ -8,6 +8,7 @@ import com.rakestone.protocol.sbe.CancelEntryDecoder;
 import com.rakestone.protocol.sbe.DeadlineOrderEntryDecoder;
 import com.rakestone.protocol.sbe.NewOrderEntryDecoder;
 import com.rakestone.protocol.sbe.ReplaceEntryDecoder;
+import com.rakestone.protocol.sbe.UnknownNameOrderEntryDecoder;
 import java.time.Instant;
 import org.agrona.DirectBuffer;
 
@@ -19,6 +20,7 @@ final class RequestRecords {
     private final Replay replay;
     private final NewOrderEntryDecoder newOrder = new NewOrderEntryDecoder();
     private final DeadlineOrderEntryDecoder deadlineOrder = new DeadlineOrderEntryDecoder();
+    private final UnknownNameOrderEntryDecoder unknownNameOrder = new UnknownNameOrderEntryDecoder();
     private final CancelEntryDecoder cancel = new CancelEntryDecoder();
     private final ReplaceEntryDecoder replace = new ReplaceEntryDecoder();
 
@@ -30,7 +32,8 @@ final class RequestRecords {
     }
 
     static boolean isRequest(int entryType) {
-        return entryType >= NewOrderEntryDecoder.TEMPLATE_ID && entryType <= CancelAllEntryDecoder.TEMPLATE_ID;
+        return (entryType >= NewOrderEntryDecoder.TEMPLATE_ID && entryType <= CancelAllEntryDecoder.TEMPLATE_ID)
+                || entryType == UnknownNameOrderEntryDecoder.TEMPLATE_ID;
     }
 
     int decodeStrategyId(DirectBuffer buffer, int frameOffset) {
@@ -58,10 +61,20 @@ final class RequestRecords {
         record.timeInForce = newOrder.timeInForce().name();
         record.quantity = newOrder.quantity();
         record.price = newOrder.price();
-        if (Frame.getType(buffer, frameOffset) == DeadlineOrderEntryDecoder.TEMPLATE_ID) {
-            record.detail = "send deadline "
-                    + Instant.EPOCH.plusNanos(Replay.decodeEntry(deadlineOrder, buffer, frameOffset)
-                            .sendDeadlineNs());
+        int entryType = Frame.getType(buffer, frameOffset);
+        if (entryType != NewOrderEntryDecoder.TEMPLATE_ID
+                && Replay.decodeEntry(deadlineOrder, buffer, frameOffset).sendDeadlineNs() != 0) {
+            record.detail = "send deadline " + Instant.EPOCH.plusNanos(deadlineOrder.sendDeadlineNs());
+        }
+        if (entryType == UnknownNameOrderEntryDecoder.TEMPLATE_ID) {
+            // The strategy chose these bytes, so they may not be printable.
+            Replay.decodeEntry(unknownNameOrder, buffer, frameOffset);
+            record.detail = "sent with account '%s' and symbol '%s'%s"
+                    .formatted(
+                            unknownNameOrder.accountName(),
+                            unknownNameOrder.symbolName(),
+                            record.detail.isEmpty() ? "" : "; " + record.detail)
+                    .replaceAll("[^ -~]", "?");
         }
         return record;
     }

@@ -32,6 +32,10 @@ public final class CounterTable extends SmallTable {
         add(counter, COUNT, 1);
     }
 
+    public void addToCounter(int counter, long increment) {
+        add(counter, COUNT, increment);
+    }
+
     public void countOutcome(Reason reason) {
         incrementCounter(reason.value());
     }

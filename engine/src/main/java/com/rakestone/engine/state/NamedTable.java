@@ -62,6 +62,10 @@ public class NamedTable extends RowTable {
         return findResult < 0 ? ~findResult : getInt(findResult, hashColumn);
     }
 
+    public final long getLongNameHash(int id) {
+        return names.getLongHash(id);
+    }
+
     public final String getName(int id) {
         return namesById.get(id);
     }

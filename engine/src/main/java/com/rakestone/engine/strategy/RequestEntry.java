@@ -5,11 +5,14 @@ import static com.rakestone.protocol.LittleEndian.getLong;
 import static com.rakestone.protocol.LittleEndian.getUnsignedByte;
 import static com.rakestone.protocol.LittleEndian.getUnsignedShort;
 
+import com.rakestone.protocol.NameTable;
 import com.rakestone.protocol.sbe.CancelAllEntryDecoder;
 import com.rakestone.protocol.sbe.CancelEntryDecoder;
 import com.rakestone.protocol.sbe.DeadlineOrderEntryDecoder;
 import com.rakestone.protocol.sbe.NewOrderEntryDecoder;
 import com.rakestone.protocol.sbe.ReplaceEntryDecoder;
+import com.rakestone.protocol.sbe.UnknownNameOrderEntryDecoder;
+import org.agrona.DirectBuffer;
 
 /** The fields of a strategy's request. One instance is reused, so a field that the entry's type lacks is stale. */
 public final class RequestEntry {
@@ -28,6 +31,11 @@ public final class RequestEntry {
     /** 0 for an order without a deadline. */
     public long sendDeadlineNs;
 
+    /** Results of {@link NameTable#computeLongHash} in an UnknownNameOrderEntry; 0 in any other order. */
+    long accountHash;
+
+    long symbolHash;
+
     /** Decodes the fields with which every request starts. A cancel-all has no others. */
     public RequestEntry decodeCommonFields(byte[] bytes, int offset) {
         clientOrderId = getLong(bytes, offset + CancelAllEntryDecoder.clientOrderIdEncodingOffset());
@@ -45,12 +53,22 @@ public final class RequestEntry {
         sideCode = getUnsignedByte(bytes, offset + NewOrderEntryDecoder.sideEncodingOffset());
         timeInForceCode = getUnsignedByte(bytes, offset + NewOrderEntryDecoder.timeInForceEncodingOffset());
         sendDeadlineNs = 0;
+        accountHash = 0;
+        symbolHash = 0;
         return decodeCommonFields(bytes, offset);
     }
 
     public RequestEntry decodeDeadlineOrder(byte[] bytes, int offset) {
         decodeNewOrder(bytes, offset);
         sendDeadlineNs = getLong(bytes, offset + DeadlineOrderEntryDecoder.sendDeadlineNsEncodingOffset());
+        return this;
+    }
+
+    /** {@code body} must wrap a whole byte array. */
+    public RequestEntry decodeUnknownNameOrder(DirectBuffer body) {
+        decodeDeadlineOrder(body.byteArray(), 0);
+        accountHash = NameTable.computeLongHash(body, UnknownNameOrderEntryDecoder.accountNameEncodingOffset());
+        symbolHash = NameTable.computeLongHash(body, UnknownNameOrderEntryDecoder.symbolNameEncodingOffset());
         return this;
     }
 

@@ -1,7 +1,7 @@
 package com.rakestone.engine.strategy;
 
 import static com.rakestone.engine.state.StrategyTable.HIGHEST_CLIENT_ORDER_ID;
-import static com.rakestone.engine.table.Hashes.combineHash;
+import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.order.BulkCancels;
 import com.rakestone.engine.order.Components;
@@ -13,14 +13,15 @@ import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventHistory;
-import com.rakestone.protocol.sbe.CancelAllEntryDecoder;
-import com.rakestone.protocol.sbe.CancelEntryDecoder;
+import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.EventType;
-import com.rakestone.protocol.sbe.NewOrderEntryDecoder;
 import com.rakestone.protocol.sbe.Reason;
-import com.rakestone.protocol.sbe.ReplaceEntryDecoder;
+import com.rakestone.protocol.sbe.RetryCountsEntryDecoder;
 
-/** Gives each request of a current logon exactly one answer: a new outcome, the original outcome or ID_CONFLICT. */
+/**
+ * Gives each request of a current logon exactly one answer. From version 2, the primary journals only requests whose ID
+ * is unused, and answers the others itself.
+ */
 public final class RequestHandler {
     private final State state;
     private final StrategyTable strategies;
@@ -56,16 +57,14 @@ public final class RequestHandler {
     }
 
     public void applyCancel(RequestEntry entry) {
-        long hash = combineHash(hashType(CancelEntryDecoder.TEMPLATE_ID), entry.origClientOrderId);
-        if (beginRequest(entry, hash, false)) {
+        if (beginRequest(entry, Fingerprints.hashCancel(entry.origClientOrderId), false)) {
             amendment.cancelOrder(entry);
             publishOutcome(entry.strategyId);
         }
     }
 
     public void applyReplace(RequestEntry entry, boolean isIdKnownUnused) {
-        long hash = combineHash(hashType(ReplaceEntryDecoder.TEMPLATE_ID), entry.origClientOrderId);
-        hash = combineHash(combineHash(hash, entry.quantity), entry.price);
+        long hash = Fingerprints.hashReplace(entry.origClientOrderId, entry.quantity, entry.price);
         if (beginRequest(entry, hash, isIdKnownUnused)) {
             amendment.replaceOrder(entry);
             publishOutcome(entry.strategyId);
@@ -73,9 +72,16 @@ public final class RequestHandler {
     }
 
     public void applyCancelAll(RequestEntry entry) {
-        if (beginRequest(entry, hashType(CancelAllEntryDecoder.TEMPLATE_ID), false)) {
+        if (beginRequest(entry, Fingerprints.CANCEL_ALL, false)) {
             bulkCancels.startCancel(entry.strategyId, Reason.CANCEL_ALL);
             publishOutcome(entry.strategyId);
+        }
+    }
+
+    public void applyRetryCounts(RetryCountsEntryDecoder entry) {
+        if (entry.tradingDay() == state.group.getTradingDay()) {
+            state.counters.addToCounter(CounterTable.RETRIES, entry.retryCount());
+            state.counters.addToCounter(CounterTable.CONFLICTS, entry.conflictCount());
         }
     }
 
@@ -87,9 +93,9 @@ public final class RequestHandler {
     /**
      * Returns true if the request is new. Otherwise it was ignored or has been answered.
      *
-     * @param isIdKnownUnused skips the lookup in the event history, where a miss decodes a whole page
+     * @param isIdKnownUnused skips the search for an earlier use of the ID
      */
-    private boolean beginRequest(RequestEntry entry, long fieldHash, boolean isIdKnownUnused) {
+    private boolean beginRequest(RequestEntry entry, long requestFingerprint, boolean isIdKnownUnused) {
         int strategyId = entry.strategyId;
         long clientOrderId = entry.clientOrderId;
         if (!strategies.isCurrentLogon(strategyId, entry.logonNumber)) {
@@ -98,7 +104,7 @@ public final class RequestHandler {
         if (!strategies.isSet(strategyId, StrategyTable.IS_INSTANCE_CONFIRMED)) {
             strategies.setFlag(strategyId, StrategyTable.IS_INSTANCE_CONFIRMED, true);
         }
-        fingerprint = fieldHash == EventHistory.NOT_FOUND ? 1 : fieldHash;
+        fingerprint = requestFingerprint;
         if (clientOrderId > strategies.get(strategyId, HIGHEST_CLIENT_ORDER_ID)) {
             strategies.set(strategyId, HIGHEST_CLIENT_ORDER_ID, clientOrderId);
         } else if (!isIdKnownUnused && answerUnusableId(strategyId, clientOrderId)) {
@@ -108,23 +114,39 @@ public final class RequestHandler {
         return true;
     }
 
-    /** Answers the request and returns true if its ID is invalid or already has an outcome. */
+    /** Answers the request and returns true if its ID is invalid or found in use. */
     private boolean answerUnusableId(int strategyId, long clientOrderId) {
         if (clientOrderId <= 0) {
             events.publishUnsequenced(
                     strategyId, events.prepareEvent(EventType.DENIED, clientOrderId, Reason.INVALID_ORDER));
             return true;
         }
+        if (!state.group.isVersionActive(Versions.V2)) {
+            return answerFromHistory(strategyId, clientOrderId);
+        }
+        // Only a faulty primary journals such an ID. It must not become a duplicate key in either table.
+        boolean isLive = state.orders.findRow(strategyId, clientOrderId) != NO_ROW
+                || state.aliases.findRow(strategyId, clientOrderId) != NO_ROW;
+        if (isLive) {
+            publishConflict(strategyId, clientOrderId);
+        }
+        return isLive;
+    }
+
+    private boolean answerFromHistory(int strategyId, long clientOrderId) {
         long originalFingerprint = events.getHistory().findOutcome(strategyId, clientOrderId, originalOutcome);
         if (originalFingerprint == fingerprint) {
             state.counters.incrementCounter(CounterTable.RETRIES);
             events.repeatOutcome(strategyId, originalOutcome);
         } else if (originalFingerprint != EventHistory.NOT_FOUND) {
-            state.counters.incrementCounter(CounterTable.CONFLICTS);
-            events.publishUnsequenced(
-                    strategyId, events.prepareEvent(EventType.ID_CONFLICT, clientOrderId, Reason.NONE));
+            publishConflict(strategyId, clientOrderId);
         }
         return originalFingerprint != EventHistory.NOT_FOUND;
+    }
+
+    private void publishConflict(int strategyId, long clientOrderId) {
+        state.counters.incrementCounter(CounterTable.CONFLICTS);
+        events.publishUnsequenced(strategyId, events.prepareEvent(EventType.ID_CONFLICT, clientOrderId, Reason.NONE));
     }
 
     private void publishOutcome(int strategyId) {
@@ -135,16 +157,14 @@ public final class RequestHandler {
         events.publishEvent(strategyId, outcome.getEvent(), fingerprint);
     }
 
-    /** Uses name hashes instead of IDs, so that a retry still matches after its unknown name has been added. */
     private long hashNewOrder(RequestEntry entry) {
-        long names =
-                ((long) state.accounts.getNameHash(entry.accountId) << 32) | state.symbols.getNameHash(entry.symbolId);
-        long codes = ((long) entry.venueId << 16) | ((long) entry.sideCode << 8) | entry.timeInForceCode;
-        long hash = combineHash(combineHash(hashType(NewOrderEntryDecoder.TEMPLATE_ID), names), codes);
-        return combineHash(combineHash(combineHash(hash, entry.quantity), entry.price), entry.sendDeadlineNs);
-    }
-
-    private static long hashType(int entryType) {
-        return combineHash(0, entryType);
+        if (!state.group.isVersionActive(Versions.V2)) {
+            return Fingerprints.hashVersion1Order(
+                    entry, state.accounts.getNameHash(entry.accountId), state.symbols.getNameHash(entry.symbolId));
+        }
+        return Fingerprints.hashNewOrder(
+                entry,
+                entry.accountId < 0 ? entry.accountHash : state.accounts.getLongNameHash(entry.accountId),
+                entry.symbolId < 0 ? entry.symbolHash : state.symbols.getLongNameHash(entry.symbolId));
     }
 }

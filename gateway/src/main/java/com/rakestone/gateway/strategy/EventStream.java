@@ -49,6 +49,10 @@ final class EventStream {
         }
     }
 
+    boolean hasSent(long sequence) {
+        return sequence <= lastSentSequence;
+    }
+
     boolean isBehind() {
         return lastSentSequence < lastKnownSequence;
     }

@@ -5,12 +5,11 @@ import com.rakestone.eventstore.EventStore;
 import com.rakestone.eventstore.OutcomeLookup;
 import java.util.concurrent.Executor;
 
-/** One strategy stage's readers of the event store: a pair for its own thread, and a pair for the history thread. */
+/** One strategy stage's readers of the event store: {@code diskReader} is for the history thread. */
 final class HistoryAccess {
     final EventReader memoryReader;
-    final OutcomeLookup memoryLookup;
     final EventReader diskReader;
-    final OutcomeLookup diskLookup;
+    final OutcomeLookup outcomes;
     final Executor diskExecutor;
     final Runnable stageWakeup;
 
@@ -18,8 +17,7 @@ final class HistoryAccess {
         this.diskExecutor = diskExecutor;
         this.stageWakeup = stageWakeup;
         memoryReader = eventStore.createNonBlockingReader();
-        memoryLookup = eventStore.createLookup();
         diskReader = eventStore.createReader();
-        diskLookup = eventStore.createLookup();
+        outcomes = eventStore.createLookup();
     }
 }

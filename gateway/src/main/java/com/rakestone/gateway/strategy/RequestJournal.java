@@ -3,6 +3,7 @@ package com.rakestone.gateway.strategy;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.gateway.pipeline.ChunkQueue;
 import com.rakestone.gateway.pipeline.Pipeline;
+import com.rakestone.protocol.Names;
 import com.rakestone.protocol.sbe.CancelAllDecoder;
 import com.rakestone.protocol.sbe.CancelAllEntryEncoder;
 import com.rakestone.protocol.sbe.CancelEntryEncoder;
@@ -15,6 +16,8 @@ import com.rakestone.protocol.sbe.NewOrderDecoder;
 import com.rakestone.protocol.sbe.NewOrderEntryEncoder;
 import com.rakestone.protocol.sbe.ReplaceEntryEncoder;
 import com.rakestone.protocol.sbe.ReplaceOrderDecoder;
+import com.rakestone.protocol.sbe.RetryCountsEntryEncoder;
+import com.rakestone.protocol.sbe.UnknownNameOrderEntryEncoder;
 import com.rakestone.transport.Principal;
 import org.agrona.DirectBuffer;
 
@@ -30,6 +33,8 @@ final class RequestJournal {
     private final ReplaceOrderDecoder replace = new ReplaceOrderDecoder();
     private final NewOrderEntryEncoder newOrderEntry = new NewOrderEntryEncoder();
     private final DeadlineOrderEntryEncoder deadlineEntry = new DeadlineOrderEntryEncoder();
+    private final UnknownNameOrderEntryEncoder unknownNameEntry = new UnknownNameOrderEntryEncoder();
+    private final RetryCountsEntryEncoder retryCountsEntry = new RetryCountsEntryEncoder();
     private final CancelEntryEncoder cancelEntry = new CancelEntryEncoder();
     private final ReplaceEntryEncoder replaceEntry = new ReplaceEntryEncoder();
     private final CancelAllEntryEncoder cancelAllEntry = new CancelAllEntryEncoder();
@@ -87,23 +92,39 @@ final class RequestJournal {
         entries.claimMessage(disconnectEntry).strategyId(scope.strategyId()).logonNumber(scope.logonNumber());
     }
 
+    void appendRetryCounts(LogonScope scope, int retryCount, int conflictCount, long lastConflictId) {
+        entries.claimMessage(retryCountsEntry)
+                .strategyId(scope.strategyId())
+                .tradingDay(scope.tradingDay())
+                .retryCount(retryCount)
+                .conflictCount(conflictCount)
+                .lastConflictId(lastConflictId);
+    }
+
     private void appendNewOrder(LogonScope scope, NewOrderDecoder request) {
-        if (request.sendDeadlineNs() == 0) {
-            entries.claimMessage(newOrderEntry);
-        } else {
-            // A DeadlineOrderEntry starts with the fields of a NewOrderEntry.
+        ReferenceSnapshot names = pipeline.referenceData;
+        int accountOffset = request.offset() + NewOrderDecoder.accountEncodingOffset();
+        int accountId = names.accounts().findId(request.buffer(), accountOffset);
+        int symbolId =
+                names.symbols().findId(request.buffer(), request.offset() + NewOrderDecoder.symbolEncodingOffset());
+        // The two longer entries start with the fields of a NewOrderEntry.
+        if (accountId < 0 || symbolId < 0) {
+            entries.claimMessage(unknownNameEntry).sendDeadlineNs(request.sendDeadlineNs());
+            newOrderEntry.wrap(unknownNameEntry.buffer(), unknownNameEntry.offset());
+            int namesOffset = unknownNameEntry.offset() + UnknownNameOrderEntryEncoder.accountNameEncodingOffset();
+            entries.getBuffer().putBytes(namesOffset, request.buffer(), accountOffset, 2 * Names.LENGTH);
+        } else if (request.sendDeadlineNs() != 0) {
             entries.claimMessage(deadlineEntry).sendDeadlineNs(request.sendDeadlineNs());
             newOrderEntry.wrap(deadlineEntry.buffer(), deadlineEntry.offset());
+        } else {
+            entries.claimMessage(newOrderEntry);
         }
-        ReferenceSnapshot names = pipeline.referenceData;
         newOrderEntry
                 .clientOrderId(request.clientOrderId())
                 .strategyId(scope.strategyId())
                 .logonNumber(scope.logonNumber())
-                .accountId(names.accounts()
-                        .findId(request.buffer(), request.offset() + NewOrderDecoder.accountEncodingOffset()))
-                .symbolId(names.symbols()
-                        .findId(request.buffer(), request.offset() + NewOrderDecoder.symbolEncodingOffset()))
+                .accountId(accountId)
+                .symbolId(symbolId)
                 .quantity(request.quantity())
                 .price(request.price())
                 .venueId(request.venueId())

@@ -9,14 +9,19 @@ import java.util.Objects;
 import org.agrona.DirectBuffer;
 
 /** One accepted logon: admits its requests to the journal and delivers its events. */
-final class StrategyLogon {
+final class StrategyLogon implements RetryFilter.Journal {
+    /** 100 ms. */
+    private static final int TICKS_PER_RETRY_COUNTS_ENTRY = 4;
+
     private final StageState stage;
     private final LogonScope scope;
     private final FrameOutbox outbox;
     private final EventStream events;
-    private final OutcomePrefetch outcomePrefetch;
+    private final RetryResponder retryResponder;
+    private final RetryFilter retryFilter;
     private final EventFieldsDecoder eventFields = new EventFieldsDecoder();
     private final WritePacer writePacer;
+    private long tickCount;
 
     /** Events are sent from {@code resumeSequence + 1}. Those up to {@code accepted.lastSequence()} are in the history. */
     StrategyLogon(
@@ -31,7 +36,8 @@ final class StrategyLogon {
         writePacer = new WritePacer(stage.clock);
         HistoryAccess history = Objects.requireNonNull(stage.history);
         events = new EventStream(history, scope, outbox, resumeSequence, accepted.lastSequence());
-        outcomePrefetch = new OutcomePrefetch(history, scope, accepted.highestClientOrderId());
+        retryResponder = new RetryResponder(stage.journal, scope, outbox, events);
+        retryFilter = new RetryFilter(stage, scope, accepted.highestClientOrderId(), this, retryResponder);
     }
 
     boolean isObserver() {
@@ -43,17 +49,47 @@ final class StrategyLogon {
     }
 
     /** Returns false if this strategy must wait. Its later requests stay in the socket, in order. */
-    boolean offerRequest(int type, DirectBuffer buffer, int offset) {
-        if (writePacer.getInFlightCount() >= stage.inFlightLimit.getLimit()
-                || !outcomePrefetch.prepareLookup(RequestJournal.getClientOrderId(buffer, offset))) {
-            return false;
-        }
-        stage.journal.appendRequest(scope, type, buffer, offset);
-        writePacer.onRequests(1);
-        return true;
+    boolean offerRequest(int type, DirectBuffer buffer, int offset, int length) {
+        return retryFilter.offerRequest(type, buffer, offset, length);
     }
 
-    /** Each request has exactly one answer: a sequenced outcome, or an unsequenced answer to a retry. */
+    /** Returns the number of queued requests that it journaled or answered. */
+    int pollRequests() {
+        return retryFilter.pollRequests();
+    }
+
+    boolean hasUnjournaledRequest() {
+        return retryFilter.hasUnjournaledRequest();
+    }
+
+    /** Returns whether the next request may have to wait until the strategy has read more events. */
+    boolean isBlockedByUnreadEvents() {
+        return retryFilter.isFull() && events.isBehind();
+    }
+
+    @Override
+    public boolean hasCapacity() {
+        return writePacer.getInFlightCount() < stage.inFlightLimit.getLimit();
+    }
+
+    @Override
+    public void appendRequest(int type, DirectBuffer buffer, int offset) {
+        stage.journal.appendRequest(scope, type, buffer, offset);
+        writePacer.onRequests(1);
+    }
+
+    void onTick() {
+        if (++tickCount % TICKS_PER_RETRY_COUNTS_ENTRY == 0) {
+            retryResponder.journalCounts();
+        }
+    }
+
+    void close() {
+        retryFilter.cancelLookups();
+        retryResponder.journalCounts();
+    }
+
+    /** Each journaled request has exactly one answer: a sequenced outcome, or an unsequenced refusal of its ID. */
     void onEvent(DirectBuffer buffer, int frameOffset) {
         long sequence =
                 eventFields.wrap(buffer, frameOffset + Frame.HEADER_LENGTH).sequence();
@@ -67,6 +103,7 @@ final class StrategyLogon {
             outbox.sendFrame(buffer, frameOffset);
         }
         if (sequence == 0 || Event.isOutcome(eventFields.type())) {
+            retryFilter.onAnswer(eventFields.clientOrderId());
             writePacer.onAnswer();
             stage.inFlightLimit.setExcessLatency(writePacer.getExcessLatencyNs());
         }

@@ -58,9 +58,12 @@ final class StrategySession implements FrameHandler, AutoCloseable {
         return principal.id();
     }
 
-    /** A closed session is kept until its logon has an answer, so that an accepted one gets its Disconnect entry. */
+    /**
+     * A closed session is kept until its logon has an answer, so that an accepted one gets its Disconnect entry, and until
+     * its last requests are journaled.
+     */
     boolean isFinished() {
-        return !connection.isOpen() && (logonToken == NO_TOKEN || logon != null);
+        return !connection.isOpen() && (logon == null ? logonToken == NO_TOKEN : !logon.hasUnjournaledRequest());
     }
 
     boolean hasRequestedLogon() {
@@ -84,9 +87,9 @@ final class StrategySession implements FrameHandler, AutoCloseable {
         return connection.isOpen() && silenceTimer.hasRecentFrame();
     }
 
-    /** Returns the number of frames received, heartbeats excluded. */
+    /** Returns the number of frames received, heartbeats excluded, and of queued requests processed. */
     int receive() {
-        receivedCount = 0;
+        receivedCount = logon == null ? 0 : logon.pollRequests();
         silenceTimer.recordPoll();
         connection.poll(this, FRAME_LIMIT);
         return receivedCount;
@@ -103,7 +106,7 @@ final class StrategySession implements FrameHandler, AutoCloseable {
         }
         int byteCount = logon == null ? connection.flush() : logon.sendEvents(nowNs);
         hasSentSinceTick |= byteCount > 0;
-        if (byteCount > 0 && outbox.hasBacklog()) {
+        if (byteCount > 0 && isBlockedByUnreadFrames()) {
             // The strategy is reading, although its heartbeats may be waiting behind a request.
             silenceTimer.restart();
         }
@@ -113,7 +116,7 @@ final class StrategySession implements FrameHandler, AutoCloseable {
     @Override
     public boolean onFrame(int type, DirectBuffer buffer, int offset, int length) {
         boolean isHeartbeat = type == StrategyHeartbeatDecoder.TEMPLATE_ID;
-        if (!isHeartbeat && outbox.hasBacklog()) {
+        if (!isHeartbeat && isBlockedByUnreadFrames()) {
             // Every poll delivers this frame again, so it does not show that the strategy still runs.
             return false;
         }
@@ -123,7 +126,7 @@ final class StrategySession implements FrameHandler, AutoCloseable {
         }
         boolean isConsumed = true;
         if (RequestJournal.isRequest(type, length)) {
-            isConsumed = offerRequest(type, buffer, offset);
+            isConsumed = offerRequest(type, buffer, offset, length);
         } else if (type == LogonDecoder.TEMPLATE_ID && length >= LogonDecoder.BLOCK_LENGTH) {
             handleLogon(new LogonDecoder().wrap(buffer, offset, length, 0));
         } else {
@@ -153,6 +156,9 @@ final class StrategySession implements FrameHandler, AutoCloseable {
     void onTick() {
         isAnnouncementDue |= !hasSentSinceTick;
         hasSentSinceTick = false;
+        if (logon != null) {
+            logon.onTick();
+        }
         if (silenceTimer.countTick()) {
             connection.close("the strategy sends no heartbeat");
         } else if (image.countTick()) {
@@ -194,8 +200,12 @@ final class StrategySession implements FrameHandler, AutoCloseable {
         clearLogon();
     }
 
+    private boolean isBlockedByUnreadFrames() {
+        return outbox.hasBacklog() || (logon != null && logon.isBlockedByUnreadEvents());
+    }
+
     /** Returns false if the request must wait in the socket. */
-    private boolean offerRequest(int type, DirectBuffer buffer, int offset) {
+    private boolean offerRequest(int type, DirectBuffer buffer, int offset, int length) {
         if (logon == null) {
             // The request was sent before the client learned that its logon had ended.
             return true;
@@ -204,7 +214,7 @@ final class StrategySession implements FrameHandler, AutoCloseable {
             logOut(LogoutReason.PROTOCOL_ERROR, "an observer cannot send requests");
             return true;
         }
-        return logon.offerRequest(type, buffer, offset);
+        return logon.offerRequest(type, buffer, offset, length);
     }
 
     private void handleLogon(LogonDecoder request) {
@@ -271,6 +281,9 @@ final class StrategySession implements FrameHandler, AutoCloseable {
     }
 
     private void clearLogon() {
+        if (logon != null) {
+            logon.close();
+        }
         if (hasObserverPermit) {
             hasObserverPermit = false;
             stage.observerPermits.releasePermit(getStrategyId());

@@ -4,9 +4,11 @@ import static com.rakestone.gateway.pipeline.PipelineFixture.ADDRESS;
 import static com.rakestone.gateway.pipeline.PipelineFixture.BUFFER_SIZES;
 import static com.rakestone.gateway.pipeline.PipelineFixture.SECRET;
 import static com.rakestone.gateway.pipeline.PipelineFixture.filterByType;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.ReferenceSnapshot;
+import com.rakestone.engine.strategy.Fingerprints;
 import com.rakestone.eventstore.EventReader;
 import com.rakestone.eventstore.EventStore;
 import com.rakestone.eventstore.EventStoreContext;
@@ -23,6 +25,7 @@ import com.rakestone.protocol.EventCodec;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.NameTable;
 import com.rakestone.protocol.sbe.CancelAllEncoder;
+import com.rakestone.protocol.sbe.CancelAllEntryDecoder;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.ImageEndEncoder;
 import com.rakestone.protocol.sbe.LogonAcceptedEncoder;
@@ -39,8 +42,10 @@ import com.rakestone.transport.Dialer;
 import com.rakestone.transport.Principal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.junit.jupiter.api.function.Executable;
 
 /** A strategy stage with a real event store and one connected client. The test acts as the state machine. */
 final class StrategyFixture {
@@ -56,7 +61,9 @@ final class StrategyFixture {
     final StrategyChannel channel = pipeline.getChannel(STRATEGY_ID);
     final List<Long> receivedSequences = new ArrayList<>();
     final List<LogoutReason> logoutReasons = new ArrayList<>();
+    final List<Event> receivedEvents = new ArrayList<>();
     Connection client;
+    boolean areDiskLookupsStalled;
     boolean isSequencerStalled;
     boolean isClientReading = true;
     boolean isObserver;
@@ -69,6 +76,9 @@ final class StrategyFixture {
     private final EventStore eventStore = EventStore.openEmpty(new EventStoreContext(
             new MemoryDisk(), fileName -> {}, environment::getTimeNs, new EventStoreOptions(4096, 16, 1, 4, 4, 32)));
     private final HistoryAgent history = new HistoryAgent(pipeline);
+    private final Executable memoryLookups =
+            channel.lookups.createAgent(() -> eventStore, pipeline.diskLookups)::doWork;
+    private final Executable diskLookups = pipeline.diskLookups.createWorker(() -> {})::doWork;
     private final StrategyAgent stage =
             new StrategyAgent(pipeline, channel, environment.transport, MAX_IN_FLIGHT_REQUESTS);
     private final StrategyAcceptor acceptor =
@@ -135,6 +145,7 @@ final class StrategyFixture {
         new LogonAcceptedEncoder()
                 .wrap(buffer, bodyOffset)
                 .tradingDay(TRADING_DAY)
+                .highestClientOrderId(lastSequence)
                 .lastSequence(lastSequence);
         runCycles(5);
         return token;
@@ -162,20 +173,37 @@ final class StrategyFixture {
     }
 
     void sendRequests(int requestCount) {
-        for (int index = 1; index <= requestCount; index++) {
-            client.claimMessage(new CancelAllEncoder()).clientOrderId(lastSequence + index);
+        sendCancelAlls(LongStream.rangeClosed(lastSequence + 1, lastSequence + requestCount)
+                .toArray());
+    }
+
+    void sendCancelAlls(long... clientOrderIds) {
+        for (long clientOrderId : clientOrderIds) {
+            client.claimMessage(new CancelAllEncoder()).clientOrderId(clientOrderId);
         }
         client.flush();
     }
 
+    /** Returns the client order IDs of the journaled requests. */
+    List<Long> listJournaledIds() {
+        return entries.stream()
+                .filter(entry -> entry.type() <= CancelAllEntryDecoder.TEMPLATE_ID)
+                .map(entry -> RequestJournal.getClientOrderId(entry.body(), 0))
+                .toList();
+    }
+
     void publishOutcomes(int eventCount) {
         for (int index = 0; index < eventCount; index++) {
-            Event event = new Event().reset(EventType.ACKED, ++lastSequence);
-            event.sequence = lastSequence;
-            eventStore.append(STRATEGY_ID, event, lastSequence);
-            notifyStage(event);
-            history.doWork();
+            publishOutcome(lastSequence + 1, Fingerprints.CANCEL_ALL);
         }
+    }
+
+    void publishOutcome(long clientOrderId, long fingerprint) {
+        Event event = new Event().reset(EventType.ACKED, clientOrderId);
+        event.sequence = ++lastSequence;
+        eventStore.append(STRATEGY_ID, event, fingerprint);
+        notifyStage(event);
+        history.doWork();
     }
 
     void publishRetryAnswers(int eventCount) {
@@ -202,6 +230,10 @@ final class StrategyFixture {
             channel.notifications.publish();
             stage.doWork();
             history.doWork();
+            assertDoesNotThrow(memoryLookups);
+            if (!areDiskLookupsStalled) {
+                assertDoesNotThrow(diskLookups);
+            }
             if (!isSequencerStalled) {
                 entries.addAll(PipelineFixture.drainEntries(channel.entries));
             }
@@ -230,6 +262,7 @@ final class StrategyFixture {
         Event event = new Event();
         if (codec.decodeBody(type, buffer, offset, length, event)) {
             receivedSequences.add(event.sequence);
+            receivedEvents.add(event);
         } else if (type == LogoutDecoder.TEMPLATE_ID) {
             logoutReasons.add(new LogoutDecoder()
                     .wrap(buffer, offset, LogoutDecoder.BLOCK_LENGTH, 0)

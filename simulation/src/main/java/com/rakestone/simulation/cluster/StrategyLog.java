@@ -7,9 +7,11 @@ import com.rakestone.protocol.sbe.EventType;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** What one strategy sent and received in one trading day. It survives the strategy's restarts. */
 public final class StrategyLog {
@@ -20,6 +22,7 @@ public final class StrategyLog {
     private final Map<Integer, List<Event>> sequencedEventsByGroup = new HashMap<>();
     private final Map<RequestKey, TraceRow> unansweredRequests = new LinkedHashMap<>();
 
+    private final Set<Long> duplicatedIds = new HashSet<>();
     private final Map<Long, Long> sendDeadlinesById = new HashMap<>();
 
     public List<TraceRow> getRequests() {
@@ -46,6 +49,15 @@ public final class StrategyLog {
         }
     }
 
+    /** Lets {@code clientOrderId} have unsequenced answers after its outcome, with no request pending. */
+    void recordDuplicate(long clientOrderId) {
+        duplicatedIds.add(clientOrderId);
+    }
+
+    public boolean isDuplicated(long clientOrderId) {
+        return duplicatedIds.contains(clientOrderId);
+    }
+
     /** Returns the deadline that was first assigned to the ID, because a retry must repeat every field. */
     long assignSendDeadline(long clientOrderId, long deadlineNs) {
         return sendDeadlinesById.computeIfAbsent(clientOrderId, id -> deadlineNs);
@@ -63,7 +75,9 @@ public final class StrategyLog {
         }
         events.add(row);
         boolean isAnswer = event.isOutcome() || event.type == EventType.ID_CONFLICT;
-        if (isAnswer && unansweredRequests.remove(new RequestKey(row.groupId, event.clientOrderId)) == null) {
+        if (isAnswer
+                && unansweredRequests.remove(new RequestKey(row.groupId, event.clientOrderId)) == null
+                && !(event.sequence == 0 && isDuplicated(event.clientOrderId))) {
             throw new AssertionError("DUPLICATE_ANSWER: strategy " + row.strategyId + " received " + event
                     + " with no such request pending");
         }

@@ -83,6 +83,12 @@ public final class StrategyNode extends Node {
         queueRequest(row);
     }
 
+    /** Sends a new request a second time before it is answered. Its ID must not be used again. */
+    public void sendDuplicate(TraceRow request) {
+        log.recordDuplicate(request.clientOrderId);
+        unsentRequests.add(new TraceRow().copyFrom(request));
+    }
+
     /** Returns whether every logon is accepted and every request is answered. */
     public boolean isIdle() {
         return client != null && client.isReady() && log.getUnansweredRequests().isEmpty();

@@ -14,6 +14,7 @@ import com.rakestone.protocol.sbe.OrderEventDecoder;
 import com.rakestone.protocol.sbe.ReplaceEntryDecoder;
 import com.rakestone.protocol.sbe.ReplaceEventDecoder;
 import com.rakestone.protocol.sbe.StreamBatchDecoder;
+import com.rakestone.protocol.sbe.UnknownNameOrderEntryDecoder;
 import com.rakestone.protocol.sbe.VenueCancelOrderDecoder;
 import com.rakestone.protocol.sbe.VenueNewOrderDecoder;
 import com.rakestone.protocol.sbe.VenueReplaceOrderDecoder;
@@ -40,6 +41,7 @@ final class TwoCopies implements Invariant {
     private static final Set<Integer> REQUEST_ENTRY_TYPES = Set.of(
             NewOrderEntryDecoder.TEMPLATE_ID,
             DeadlineOrderEntryDecoder.TEMPLATE_ID,
+            UnknownNameOrderEntryDecoder.TEMPLATE_ID,
             CancelEntryDecoder.TEMPLATE_ID,
             ReplaceEntryDecoder.TEMPLATE_ID,
             CancelAllEntryDecoder.TEMPLATE_ID);

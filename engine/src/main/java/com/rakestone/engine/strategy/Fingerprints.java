@@ -1,0 +1,54 @@
+package com.rakestone.engine.strategy;
+
+import static com.rakestone.engine.table.Hashes.combineHash;
+
+import com.rakestone.protocol.EventHistory;
+import com.rakestone.protocol.NameTable;
+import com.rakestone.protocol.sbe.CancelAllEntryDecoder;
+import com.rakestone.protocol.sbe.CancelEntryDecoder;
+import com.rakestone.protocol.sbe.NewOrderEntryDecoder;
+import com.rakestone.protocol.sbe.ReplaceEntryDecoder;
+
+/**
+ * The 64-bit hash of a request's fields, which tells a retry from an ID conflict. It is stored with each outcome, so it
+ * must not change. Names enter by their hashes, not their IDs, so a retry still matches after its unknown name is added.
+ */
+public final class Fingerprints {
+    public static final long CANCEL_ALL = hashType(CancelAllEntryDecoder.TEMPLATE_ID);
+
+    private Fingerprints() {}
+
+    /** {@code accountHash} and {@code symbolHash} are results of {@link NameTable#computeLongHash}. */
+    public static long hashNewOrder(RequestEntry order, long accountHash, long symbolHash) {
+        return hashOrder(order, combineHash(combineHash(0, accountHash), symbolHash));
+    }
+
+    /** Version 1 used the 31 bits of {@link NameTable#computeHash}, which collide among some 50,000 names. */
+    public static long hashVersion1Order(RequestEntry order, int accountHash, int symbolHash) {
+        return hashOrder(order, ((long) accountHash << Integer.SIZE) | symbolHash);
+    }
+
+    public static long hashCancel(long origClientOrderId) {
+        return toFingerprint(combineHash(hashType(CancelEntryDecoder.TEMPLATE_ID), origClientOrderId));
+    }
+
+    public static long hashReplace(long origClientOrderId, long quantity, long price) {
+        long hash = combineHash(hashType(ReplaceEntryDecoder.TEMPLATE_ID), origClientOrderId);
+        return toFingerprint(combineHash(combineHash(hash, quantity), price));
+    }
+
+    private static long hashOrder(RequestEntry order, long namesHash) {
+        long codes = ((long) order.venueId << 16) | ((long) order.sideCode << 8) | order.timeInForceCode;
+        long hash = combineHash(combineHash(hashType(NewOrderEntryDecoder.TEMPLATE_ID), namesHash), codes);
+        return toFingerprint(
+                combineHash(combineHash(combineHash(hash, order.quantity), order.price), order.sendDeadlineNs));
+    }
+
+    private static long hashType(int entryType) {
+        return combineHash(0, entryType);
+    }
+
+    private static long toFingerprint(long hash) {
+        return hash == EventHistory.NOT_FOUND ? 1 : hash;
+    }
+}

@@ -1,0 +1,52 @@
+package com.rakestone.gateway.strategy;
+
+import com.rakestone.engine.strategy.Fingerprints;
+import com.rakestone.engine.strategy.RequestEntry;
+import com.rakestone.protocol.NameTable;
+import com.rakestone.protocol.sbe.CancelOrderDecoder;
+import com.rakestone.protocol.sbe.NewOrderDecoder;
+import com.rakestone.protocol.sbe.ReplaceOrderDecoder;
+import org.agrona.DirectBuffer;
+
+/** Compares a strategy's message with the stored fingerprint of an earlier request. */
+final class FingerprintMatcher {
+    private final NewOrderDecoder newOrder = new NewOrderDecoder();
+    private final CancelOrderDecoder cancel = new CancelOrderDecoder();
+    private final ReplaceOrderDecoder replace = new ReplaceOrderDecoder();
+    private final RequestEntry fields = new RequestEntry();
+
+    /** {@code type} and {@code body} must satisfy {@link RequestJournal#isRequest}. */
+    boolean matchesRequest(long fingerprint, int type, DirectBuffer body) {
+        return switch (type) {
+            case NewOrderDecoder.TEMPLATE_ID -> matchesNewOrder(fingerprint, body);
+            case CancelOrderDecoder.TEMPLATE_ID -> {
+                cancel.wrap(body, 0, CancelOrderDecoder.BLOCK_LENGTH, 0);
+                yield fingerprint == Fingerprints.hashCancel(cancel.origClientOrderId());
+            }
+            case ReplaceOrderDecoder.TEMPLATE_ID -> {
+                replace.wrap(body, 0, ReplaceOrderDecoder.BLOCK_LENGTH, 0);
+                yield fingerprint
+                        == Fingerprints.hashReplace(replace.origClientOrderId(), replace.quantity(), replace.price());
+            }
+            default -> fingerprint == Fingerprints.CANCEL_ALL;
+        };
+    }
+
+    /** An outcome does not record the version that stored it, so either version's fingerprint matches. */
+    private boolean matchesNewOrder(long fingerprint, DirectBuffer body) {
+        newOrder.wrap(body, 0, NewOrderDecoder.BLOCK_LENGTH, 0);
+        fields.venueId = newOrder.venueId();
+        fields.sideCode = newOrder.side().value();
+        fields.timeInForceCode = newOrder.timeInForce().value();
+        fields.quantity = newOrder.quantity();
+        fields.price = newOrder.price();
+        fields.sendDeadlineNs = newOrder.sendDeadlineNs();
+        int accountOffset = NewOrderDecoder.accountEncodingOffset();
+        int symbolOffset = NewOrderDecoder.symbolEncodingOffset();
+        long currentFingerprint = Fingerprints.hashNewOrder(
+                fields, NameTable.computeLongHash(body, accountOffset), NameTable.computeLongHash(body, symbolOffset));
+        long version1Fingerprint = Fingerprints.hashVersion1Order(
+                fields, NameTable.computeHash(body, accountOffset), NameTable.computeHash(body, symbolOffset));
+        return fingerprint == currentFingerprint || fingerprint == version1Fingerprint;
+    }
+}

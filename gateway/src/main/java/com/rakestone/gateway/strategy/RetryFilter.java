@@ -1,0 +1,158 @@
+package com.rakestone.gateway.strategy;
+
+import com.rakestone.eventstore.OutcomeLookup;
+import com.rakestone.gateway.lookup.MemoryLookups;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Objects;
+import java.util.Queue;
+import org.agrona.DirectBuffer;
+
+/**
+ * Separates one logon's new requests, which it journals in their order of arrival, from those with a used ID, which it
+ * answers. The state machine relies on this: it does not search the event history. See journal/retries.md.
+ *
+ * <p>The state machine ignores every request of an earlier logon once it has accepted this one. So an ID is used exactly
+ * if it is in the history or in {@link #pendingIds}, and it leaves the latter only when its outcome is in the history.
+ * After this logon has ended, a found outcome is still right, and a journaled request is ignored.
+ */
+final class RetryFilter {
+    /** Further requests wait in the socket. */
+    static final int MAX_QUEUED_REQUESTS = 512;
+
+    /** Receives the requests whose ID is unused. */
+    interface Journal {
+        boolean hasCapacity();
+
+        void appendRequest(int type, DirectBuffer buffer, int offset);
+    }
+
+    private final LogonScope scope;
+    private final Journal journal;
+    private final RetryResponder responder;
+    private final MemoryLookups lookups;
+    private final OutcomeLookup outcomes;
+    private final PendingIds pendingIds = new PendingIds();
+
+    /** A request with a pending lookup may be new, so those behind it wait. Their own lookups run meanwhile. */
+    private final Queue<QueuedRequest> orderedRequests = new ArrayDeque<>();
+
+    /** Retries that wait until their original outcome is sent. They delay no new request. */
+    private final Queue<QueuedRequest> unansweredRetries = new ArrayDeque<>();
+
+    private final Deque<QueuedRequest> freeRequests = new ArrayDeque<>();
+    private int queuedCount;
+
+    /** A local high-water mark. Reading the event store's own would take its cache line from the engine thread. */
+    private long highestId;
+
+    RetryFilter(StageState stage, LogonScope scope, long highestId, Journal journal, RetryResponder responder) {
+        this.scope = scope;
+        this.highestId = highestId;
+        this.journal = journal;
+        this.responder = responder;
+        lookups = stage.channel.lookups;
+        outcomes = Objects.requireNonNull(stage.history).outcomes;
+    }
+
+    boolean isFull() {
+        return queuedCount == MAX_QUEUED_REQUESTS;
+    }
+
+    /** Returns whether a request that may be new is not journaled yet. */
+    boolean hasUnjournaledRequest() {
+        return !orderedRequests.isEmpty();
+    }
+
+    /** Returns false if the request must wait in the socket. */
+    boolean offerRequest(int type, DirectBuffer buffer, int offset, int length) {
+        if (isFull() || !journal.hasCapacity()) {
+            return false;
+        }
+        long clientOrderId = RequestJournal.getClientOrderId(buffer, offset);
+        if (!pendingIds.tryAcquireId(clientOrderId)) {
+            pendingIds.addDuplicate(copyRequest(type, buffer, offset, length));
+            return true;
+        }
+        boolean needsLookup = clientOrderId <= highestId && outcomes.mayBeUsed(scope.strategyId(), clientOrderId);
+        highestId = Math.max(highestId, clientOrderId);
+        if (!needsLookup && orderedRequests.isEmpty()) {
+            journal.appendRequest(type, buffer, offset);
+        } else {
+            enqueueRequest(copyRequest(type, buffer, offset, length), needsLookup);
+        }
+        return true;
+    }
+
+    /** Journals and answers the requests that need not wait any longer. Returns their number. */
+    int pollRequests() {
+        int initialCount = queuedCount;
+        while (!orderedRequests.isEmpty() && tryDispatchRequest(orderedRequests.element())) {
+            orderedRequests.remove();
+        }
+        while (!unansweredRetries.isEmpty() && responder.isOutcomeSent(unansweredRetries.element().lookup)) {
+            answerRetries(unansweredRetries.remove());
+        }
+        return initialCount - queuedCount;
+    }
+
+    /** Reports the state machine's answer to a journaled request. An outcome must already be in the history. */
+    void onAnswer(long clientOrderId) {
+        QueuedRequest duplicate = pendingIds.releaseId(clientOrderId);
+        if (duplicate != null) {
+            enqueueRequest(duplicate, true);
+        }
+    }
+
+    /** Follows the end of the logon. The client resends the queued requests under its next one. */
+    void cancelLookups() {
+        orderedRequests.forEach(request -> request.lookup.cancel());
+    }
+
+    private boolean tryDispatchRequest(QueuedRequest request) {
+        if (request.isLookupPending()) {
+            return false;
+        }
+        if (request.isIdUsed()) {
+            unansweredRetries.add(request);
+            return true;
+        }
+        if (!journal.hasCapacity()) {
+            return false;
+        }
+        journal.appendRequest(request.type, request.body, 0);
+        freeRequest(request);
+        return true;
+    }
+
+    /** One lookup answers {@code first} and each duplicate that waits for its ID. */
+    private void answerRetries(QueuedRequest first) {
+        long clientOrderId = first.getClientOrderId();
+        for (QueuedRequest retry = first; retry != null; retry = pendingIds.releaseId(clientOrderId)) {
+            responder.sendAnswer(retry, first.lookup);
+            freeRequest(retry);
+        }
+    }
+
+    private void enqueueRequest(QueuedRequest request, boolean needsLookup) {
+        request.hasLookup = needsLookup;
+        if (needsLookup) {
+            lookups.submitLookup(request.lookup, request.getClientOrderId());
+        }
+        orderedRequests.add(request);
+    }
+
+    private QueuedRequest copyRequest(int type, DirectBuffer buffer, int offset, int length) {
+        queuedCount++;
+        QueuedRequest request = freeRequests.isEmpty()
+                ? new QueuedRequest(lookups.createLookup(scope.tradingDay(), scope.strategyId()))
+                : freeRequests.pop();
+        request.copyFrom(type, buffer, offset, length);
+        return request;
+    }
+
+    private void freeRequest(QueuedRequest request) {
+        queuedCount--;
+        freeRequests.push(request);
+    }
+}

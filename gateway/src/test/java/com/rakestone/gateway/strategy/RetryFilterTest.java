@@ -1,0 +1,150 @@
+package com.rakestone.gateway.strategy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rakestone.engine.strategy.Fingerprints;
+import com.rakestone.protocol.sbe.CancelOrderEncoder;
+import com.rakestone.protocol.sbe.DisconnectEntryDecoder;
+import com.rakestone.protocol.sbe.NewOrderEncoder;
+import com.rakestone.protocol.sbe.Side;
+import com.rakestone.protocol.sbe.TimeInForce;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** An earlier logon has used the IDs 1 to 3,000 for cancel-alls. The first outcomes are on the disk only. */
+class RetryFilterTest {
+    private static final int LAST_USED_ID = 3_000;
+
+    /** Stored by version 1 for a DAY order to buy 10 XYZ at 20 for MAIN at venue 1. */
+    private static final long VERSION_1_FINGERPRINT = 0x742EA964A1590107L;
+
+    private final StrategyFixture fixture = new StrategyFixture();
+
+    @BeforeEach
+    void logOn() {
+        fixture.publishOutcomes(LAST_USED_ID);
+        fixture.runCycles(200);
+        fixture.logOn(LAST_USED_ID);
+        assertThat(fixture.isOnDiskOnly(1)).isTrue();
+    }
+
+    @Test
+    void usedIdsAreAnsweredWithoutARequestEntry() {
+        sendCancel(1);
+        fixture.sendCancelAlls(1, LAST_USED_ID);
+        fixture.runCycles(10);
+
+        assertThat(listAnswers()).containsExactly("ID_CONFLICT 1 #0", "ACKED 1 #0", "ACKED 3000 #0");
+        assertThat(fixture.listJournaledIds()).isEmpty();
+    }
+
+    @Test
+    void duplicatesInFlightFollowTheOutcomeInOrderAndDelayNoOtherRequest() {
+        fixture.sendCancelAlls(5_000, 5_000);
+        sendCancel(5_000);
+        fixture.sendCancelAlls(5_000, 5_001);
+        fixture.runCycles(10);
+        assertThat(fixture.listJournaledIds()).containsExactly(5_000L, 5_001L);
+        assertThat(listAnswers()).isEmpty();
+
+        fixture.publishOutcome(5_000, Fingerprints.CANCEL_ALL);
+        fixture.runCycles(10);
+
+        assertThat(listAnswers())
+                .containsExactly("ACKED 5000 #3001", "ACKED 5000 #0", "ID_CONFLICT 5000 #0", "ACKED 5000 #0");
+        assertThat(fixture.listJournaledIds()).hasSize(2);
+    }
+
+    @Test
+    void newRequestsKeepTheirOrderAcrossADiskReadAndPrecedeTheDisconnect() {
+        LongStream.range(4_000, 7_000).forEach(id -> fixture.publishOutcome(id, Fingerprints.CANCEL_ALL));
+        fixture.runCycles(500);
+        fixture.areDiskLookupsStalled = true;
+
+        fixture.sendCancelAlls(7_000, 3_500, 8_000);
+        fixture.runCycles(1);
+        fixture.client.close();
+        fixture.runCycles(100);
+        assertThat(fixture.listJournaledIds()).containsExactly(7_000L);
+        assertThat(fixture.countEntries(DisconnectEntryDecoder.TEMPLATE_ID)).isZero();
+
+        fixture.areDiskLookupsStalled = false;
+        fixture.runCycles(100);
+
+        assertThat(fixture.listJournaledIds()).containsExactly(7_000L, 3_500L, 8_000L);
+        assertThat(fixture.countEntries(DisconnectEntryDecoder.TEMPLATE_ID)).isEqualTo(1);
+    }
+
+    @Test
+    void answerDoesNotOvertakeAnOutcomeThatIsStillToBeSent() {
+        freezeClientBeforeOutcome();
+        fixture.sendCancelAlls(3_200);
+        fixture.runCycles(10);
+
+        fixture.isClientFrozen = false;
+        fixture.runCycles(100);
+
+        assertThat(listAnswers()).endsWith("ACKED 3200 #3200", "ACKED 3200 #0");
+    }
+
+    @Test
+    void frozenClientWithAFullQueueOfRetriesIsDisconnected() {
+        freezeClientBeforeOutcome();
+        for (int count = 0; count <= RetryFilter.MAX_QUEUED_REQUESTS; count++) {
+            fixture.sendCancelAlls(3_200);
+            fixture.runCycles(1);
+        }
+
+        fixture.runCycles(6_000);
+
+        assertThat(fixture.countEntries(DisconnectEntryDecoder.TEMPLATE_ID)).isEqualTo(1);
+    }
+
+    @Test
+    void orderThatVersion1StoredIsStillComparedByItsFields() {
+        fixture.sendCancelAlls(9_000);
+        fixture.publishOutcome(5_000, VERSION_1_FINGERPRINT);
+        fixture.runCycles(5);
+
+        for (String symbol : List.of("XYZ", "ABC")) {
+            fixture.client
+                    .claimMessage(new NewOrderEncoder())
+                    .clientOrderId(5_000)
+                    .quantity(10)
+                    .price(20)
+                    .sendDeadlineNs(0)
+                    .account("MAIN")
+                    .symbol(symbol)
+                    .venueId(1)
+                    .side(Side.BUY)
+                    .timeInForce(TimeInForce.DAY);
+        }
+        fixture.runCycles(10);
+
+        assertThat(listAnswers()).endsWith("ACKED 5000 #0", "ID_CONFLICT 5000 #0");
+    }
+
+    /** Leaves the outcome of ID 3,200 unsent. */
+    private void freezeClientBeforeOutcome() {
+        fixture.sendCancelAlls(3_200);
+        fixture.runCycles(5);
+        fixture.isClientFrozen = true;
+        fixture.publishOutcomes(200);
+        fixture.runCycles(50);
+    }
+
+    private void sendCancel(long clientOrderId) {
+        fixture.client
+                .claimMessage(new CancelOrderEncoder())
+                .clientOrderId(clientOrderId)
+                .origClientOrderId(1);
+    }
+
+    private List<String> listAnswers() {
+        return fixture.receivedEvents.stream()
+                .map(event -> event.type + " " + event.clientOrderId + " #" + event.sequence)
+                .toList();
+    }
+}

@@ -1,0 +1,153 @@
+package com.rakestone.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rakestone.checker.history.TraceRow;
+import com.rakestone.config.Layout;
+import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.EngineSummary;
+import com.rakestone.gateway.pipeline.Stage;
+import com.rakestone.protocol.reference.AccountLimits;
+import com.rakestone.protocol.reference.SymbolDefinition;
+import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.simulation.cluster.ClusterOptions;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class RetryScenarioTest extends ClusterScenario {
+    // These two names have the same 31-bit hash.
+    private static final String NAME = "SYM12443";
+    private static final String COLLIDING_NAME = "SYM56112";
+
+    @Test
+    void retriesAreCountedOnEveryReplicaWithoutAnEntryEach() {
+        startCluster();
+        List<TraceRow> orders = sendOldOrders();
+        long initialIndex = primary.getEngine().getAppliedIndex();
+
+        orders.get(0).quantity++;
+        orders.forEach(strategy::sendRequest);
+        cluster.runFor(Duration.ofMillis(300));
+
+        EngineSummary summary = standbyA.getEngine().getSummary();
+        assertThat(summary.appliedIndex() - initialIndex).isLessThan(10);
+        assertThat(summary.counters().retryCount()).isEqualTo(orders.size() - 1);
+        assertThat(summary.counters().conflictCount()).isEqualTo(1);
+        invariants.settleAndCheck();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"LOOKUP", "DISK_LOOKUP"})
+    void stalledLookupsDelayNoOtherStrategyAndCauseAHandover(Stage stage) {
+        startCluster();
+        List<TraceRow> orders = sendOldOrders();
+
+        primary.setStageStalled(stage, true);
+        orders.forEach(strategy::sendRequest);
+        cluster.runFor(Duration.ofMillis(20));
+
+        assertThat(awaitEvent(sendOrder(otherStrategy, venue, RESTING_PRICE), EventType.ACKED))
+                .isLessThan(Duration.ofMillis(3));
+        assertThat(cluster.runUntil(strategy::isIdle)).isLessThan(Duration.ofMillis(900));
+        assertThat(primary.getPrimaryEpoch()).isZero();
+        primary.setStageStalled(stage, false);
+        invariants.settleAndCheck();
+    }
+
+    /** A primary whose sequencer is stalled does not learn that it is deposed, and its strategy stage keeps running. */
+    @Test
+    void deposedPrimaryRepeatsOldOutcomesAndDecidesNothing() {
+        startCluster();
+        TraceRow oldOrder = sendOrder();
+        awaitEvent(oldOrder, EventType.ACCEPTED);
+
+        primary.setStageStalled(Stage.SEQUENCER, true);
+        TraceRow newOrder = sendOrder();
+        strategy.sendDuplicate(newOrder);
+        assertThat(awaitAnswer(oldOrder)).isEqualTo(EventType.ACKED);
+        assertThat(listEvents(newOrder)).isEmpty();
+
+        awaitEvent(newOrder, EventType.ACCEPTED);
+        primary.setStageStalled(Stage.SEQUENCER, false);
+        invariants.settleAndCheck();
+        assertArrivedOrders(oldOrder, newOrder);
+    }
+
+    @Test
+    void duplicateOfOrderThatWaitsForAllocationGetsItsOutcomeAcrossAFailover() {
+        options.builder.layout(Layout.PER_VENUE);
+        options.limits = account -> new AccountLimits(account, 1L << 50, 2 * QUANTITY, 0, 1000, QUANTITY, 1L << 40);
+        startCluster();
+        awaitOutcome(sendOrder());
+        cluster.getGroup(2).replicas().forEach(replica -> replica.setPaused(true));
+        TraceRow waitingOrder = sendOrder();
+        strategy.sendDuplicate(waitingOrder);
+        cluster.runFor(Duration.ofMillis(20));
+        assertThat(listEvents(waitingOrder)).isEmpty();
+
+        primary.kill();
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(listEvents(waitingOrder))
+                .allMatch(event -> event.reason == Reason.ALLOCATION_UNAVAILABLE)
+                .map(event -> event.sequence == 0)
+                .containsExactly(false, true);
+    }
+
+    @Test
+    void changedNameWithTheSameShortHashIsAConflict() {
+        startCluster();
+        TraceRow order = sendOrder();
+        awaitOutcome(order);
+        String account = order.account;
+
+        assertThat(awaitAnswer(copyOrder(order, 10, account, NAME))).isEqualTo(EventType.DENIED);
+        assertThat(awaitAnswer(copyOrder(order, 10, account, COLLIDING_NAME))).isEqualTo(EventType.ID_CONFLICT);
+        assertThat(awaitAnswer(copyOrder(order, 11, NAME, order.symbol))).isEqualTo(EventType.DENIED);
+        assertThat(awaitAnswer(copyOrder(order, 11, COLLIDING_NAME, order.symbol)))
+                .isEqualTo(EventType.ID_CONFLICT);
+        assertThat(awaitAnswer(copyOrder(order, 11, NAME, order.symbol))).isEqualTo(EventType.DENIED);
+
+        executeCommand(new Command.ApplySymbols(Stream.of(NAME, COLLIDING_NAME)
+                .map(name ->
+                        new SymbolDefinition(name, ClusterOptions.REFERENCE_PRICE, ClusterOptions.TICK_SIZE, 1, 1000))
+                .toList()));
+
+        assertThat(awaitAnswer(copyOrder(order, 10, account, NAME))).isEqualTo(EventType.DENIED);
+        assertThat(awaitAnswer(copyOrder(order, 12, account, NAME))).isEqualTo(EventType.ACKED);
+        assertThat(awaitAnswer(copyOrder(order, 12, account, COLLIDING_NAME))).isEqualTo(EventType.ID_CONFLICT);
+    }
+
+    /** The first outcomes are then on the disk only. */
+    private List<TraceRow> sendOldOrders() {
+        List<TraceRow> orders =
+                IntStream.range(0, 300).mapToObj(index -> sendOrder()).toList();
+        cluster.runUntilSettled();
+        return orders;
+    }
+
+    private EventType awaitAnswer(TraceRow request) {
+        strategy.sendRequest(request);
+        cluster.runUntil(() -> strategy.getLog().getUnansweredRequests().stream()
+                .noneMatch(unanswered -> unanswered.clientOrderId == request.clientOrderId));
+        return listEvents(request).stream()
+                .filter(event -> event.isOutcome() || event.type == EventType.ID_CONFLICT)
+                .reduce((first, second) -> second)
+                .orElseThrow()
+                .type;
+    }
+
+    private static TraceRow copyOrder(TraceRow order, long clientOrderId, String account, String symbol) {
+        TraceRow copy = new TraceRow().copyFrom(order);
+        copy.clientOrderId = clientOrderId;
+        copy.account = account;
+        copy.symbol = symbol;
+        return copy;
+    }
+}
