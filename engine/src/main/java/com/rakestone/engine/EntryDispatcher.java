@@ -6,6 +6,7 @@ import com.rakestone.engine.admin.VersionActivation;
 import com.rakestone.engine.allocation.Allocations;
 import com.rakestone.engine.allocation.RequestProcessor;
 import com.rakestone.engine.allocation.WaitingRequests;
+import com.rakestone.engine.api.UnsupportedJournalException;
 import com.rakestone.engine.order.Components;
 import com.rakestone.engine.state.Alarms;
 import com.rakestone.engine.state.GroupTable;
@@ -19,6 +20,7 @@ import com.rakestone.engine.venue.OrderReport;
 import com.rakestone.engine.venue.OrderReportHandler;
 import com.rakestone.engine.venue.SessionHandler;
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.AllocationConfirmationEntryDecoder;
 import com.rakestone.protocol.sbe.AllocationEntryDecoder;
 import com.rakestone.protocol.sbe.AuthenticatedCommandEntryDecoder;
@@ -100,7 +102,7 @@ final class EntryDispatcher implements RequestProcessor {
 
     void dispatchEntry(DirectBuffer buffer, int frameOffset) {
         if (!decoders.wrapFrame(buffer, frameOffset)) {
-            alarms.raiseMalformedEntry(EntryDecoders.describeHeader(buffer, frameOffset));
+            handleUnknownEntry(EntryDecoders.describeHeader(buffer, frameOffset));
         } else if (!isRequest(Frame.getType(buffer, frameOffset))
                 || !heldRequests.tryHoldRequest(buffer, frameOffset)) {
             dispatchValidEntry(buffer, frameOffset);
@@ -132,6 +134,13 @@ final class EntryDispatcher implements RequestProcessor {
     @Override
     public long resolveOrderId(int strategyId, long targetId) {
         return requests.resolveOrderId(strategyId, targetId);
+    }
+
+    private void handleUnknownEntry(String problem) {
+        if (group.isVersionActive(Versions.V2)) {
+            throw new UnsupportedJournalException(group.get(GroupTable.APPLIED_INDEX), problem);
+        }
+        alarms.raiseMalformedEntry(problem);
     }
 
     private void dispatchWithAllocations(DirectBuffer buffer, int frameOffset) {

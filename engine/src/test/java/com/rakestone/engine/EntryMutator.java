@@ -7,6 +7,7 @@ import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.Topology;
+import com.rakestone.engine.api.UnsupportedJournalException;
 import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.reference.SymbolDefinition;
@@ -40,11 +41,23 @@ final class EntryMutator {
 
     void applyEntries() {
         while (input.available() > 0) {
-            switch (readChoice(5)) {
-                case 0, 1 -> applyStrategyEntry(readOrder());
-                case 2, 3 -> applyVenueEntry(readOrder());
-                default -> fixture.sendCommand(readChoice(256), readCommand());
+            try {
+                applyNextInput();
+            } catch (UnsupportedJournalException halt) {
+                // The entry must have had no effect, so a journal with a tick at its index gives the same state.
+                fixture.journal.remove(fixture.journal.size() - 1);
+                fixture.frameMutator = frame -> {};
+                fixture.advanceTime(0);
+                fixture.frameMutator = this::mutateFrame;
             }
+        }
+    }
+
+    private void applyNextInput() {
+        switch (readChoice(5)) {
+            case 0, 1 -> applyStrategyEntry(readOrder());
+            case 2, 3 -> applyVenueEntry(readOrder());
+            default -> fixture.sendCommand(readChoice(256), readCommand());
         }
     }
 

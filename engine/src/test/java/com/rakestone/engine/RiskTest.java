@@ -21,8 +21,6 @@ import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.reference.SymbolLimits;
 import com.rakestone.protocol.sbe.NewOrderEntryEncoder;
 import com.rakestone.protocol.sbe.Reason;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -131,19 +129,6 @@ class RiskTest {
         assertDenied(fixture.submitOrder(buy(0, 1, 20)), Reason.INVALID_ORDER);
         assertAcked(fixture.submitOrder(buy(5, Long.MAX_VALUE / 30, 20)));
         assertDenied(fixture.submitOrder(buy(6, Long.MAX_VALUE / 30, 20)), Reason.NOTIONAL_LIMIT);
-    }
-
-    /** An entry has a huge length or an unknown type. It is ignored with an alarm, and trading goes on. */
-    @ParameterizedTest
-    @ValueSource(ints = {0x01FFFFFF, 0x01000000, 0x1E000000, 0xEE000000})
-    void s7MalformedEntryIsIgnored(int header) {
-        assertThat(fixture.applyFrame(ByteBuffer.allocate(4)
-                        .order(ByteOrder.LITTLE_ENDIAN)
-                        .putInt(header)
-                        .array()))
-                .isEmpty();
-        assertThat(fixture.getActiveAlarms()).containsExactly(Alarm.Kind.MALFORMED_ENTRY);
-        assertAcked(fixture.submitOrder(buy(1, 1, 20)));
     }
 
     /** A limit is cut below current exposure. The cut is applied and alarmed, cancels pass, and nothing adds to it. */
