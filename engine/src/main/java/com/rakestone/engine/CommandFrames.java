@@ -54,7 +54,7 @@ public final class CommandFrames {
     }
 
     /** Returns how many bytes precede the CommandEntry in the body of a command. */
-    static int getKeyLength(int entryType) {
+    public static int getKeyLength(int entryType) {
         return entryType == AuthenticatedCommandEntryDecoder.TEMPLATE_ID ? KEY_LENGTH : 0;
     }
 }

@@ -1,7 +1,9 @@
 package com.rakestone.cli.inspect;
 
 import com.rakestone.admin.AdminJson;
+import com.rakestone.engine.CommandFrames;
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.sbe.CommandEntryDecoder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -9,7 +11,9 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 import uk.co.real_logic.sbe.ir.Ir;
 import uk.co.real_logic.sbe.ir.IrDecoder;
 import uk.co.real_logic.sbe.ir.Token;
@@ -34,7 +38,7 @@ final class EntryDecoder {
     }
 
     String getTypeName(int type) {
-        List<Token> tokens = schema.getMessage(type);
+        List<Token> tokens = findTokens(type);
         if (tokens != null) {
             return tokens.get(0).name();
         }
@@ -43,18 +47,26 @@ final class EntryDecoder {
 
     /** Returns the fields of the frame at {@code frameOffset}, under their names in the schema. */
     JsonNode decodeFields(DirectBuffer buffer, int frameOffset) {
-        List<Token> tokens = schema.getMessage(Frame.getType(buffer, frameOffset));
+        int type = Frame.getType(buffer, frameOffset);
+        List<Token> tokens = findTokens(type);
         if (tokens == null || Frame.getBodyLength(buffer, frameOffset) == 0) {
             return AdminJson.MAPPER.createObjectNode();
         }
         StringBuilder json = new StringBuilder();
         OtfMessageDecoder.decode(
                 buffer,
-                frameOffset + Frame.HEADER_LENGTH,
+                frameOffset + Frame.HEADER_LENGTH + CommandFrames.getKeyLength(type),
                 schema.version(),
                 tokens.get(0).encodedLength(),
                 tokens,
                 new JsonTokenListener(json));
-        return AdminJson.MAPPER.readTree(json.toString());
+        ObjectNode fields = (ObjectNode) AdminJson.MAPPER.readTree(json.toString());
+        CommandFrames.decodeKey(buffer, frameOffset).ifPresent(key -> fields.put("key", key.toString()));
+        return fields;
+    }
+
+    /** A command is shown as a CommandEntry, with or without a key. */
+    private @Nullable List<Token> findTokens(int type) {
+        return schema.getMessage(CommandFrames.isCommand(type) ? CommandEntryDecoder.TEMPLATE_ID : type);
     }
 }
