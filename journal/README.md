@@ -59,6 +59,8 @@ Each entry gives the problem, the options with their measurements, and what fail
 
 - [The command line: start-up time, child processes and input files](command-line.md)
 - [Monitoring and maintenance without slowing orders](monitoring.md)
+- [One derivation of the state, and unknown as a value](monitoring-state.md)
+- [An HTTP server that clients cannot block](http-server.md)
 - [Large commands in bounded steps](bulk-commands.md)
 - [Audit by replay](audit-replay.md)
 - [Revoking keys](key-revocation.md)

@@ -31,6 +31,7 @@ readers can subtract.
 
 The serving gateway could have collected the others' status, but the browser would still need another server when it dies, and a frozen
 peer would delay every reply. The browser polls each replica instead. The cost is that it must reach all of them.
+[A later decision](monitoring-state.md) reversed this.
 
 The other ports use a keyed challenge. Browsers offer HMAC only in a secure context, which plain HTTP to another host is not, so the page
 sends the key itself, and only a view key is accepted. The public view omits all free text, since an operator's reason can name an account.
