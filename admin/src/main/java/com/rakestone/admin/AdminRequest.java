@@ -61,8 +61,11 @@ public sealed interface AdminRequest {
      */
     record ForceJoin(CommandOrigin origin, boolean isConfirmed) implements AdminRequest {}
 
-    /** Changes, until the process ends, the replication address at which one replica connects to {@code peerId}. */
+    /** Makes one replica connect to {@code peerId} at {@code address} until it restarts, and always refuse others. */
     record SetPeerAddress(CommandOrigin origin, int peerId, Address address) implements AdminRequest {}
+
+    /** Makes one replica archive its committed entries. It answers UNKNOWN until {@code index} is archived. */
+    record ArchiveJournal(long index) implements AdminRequest {}
 
     default AdminRole getRequiredRole() {
         return AdminRole.OPERATE;

@@ -78,6 +78,11 @@ final class PipelineControl implements GatewayControl {
         return callReplica(target -> target.setPeerAddress(peerId, address.toSocketAddress()));
     }
 
+    @Override
+    public CompletableFuture<CommandReply> archiveJournal(long index) {
+        return callReplica(target -> target.archiveJournal(index));
+    }
+
     <T> CompletableFuture<T> callReplica(Function<Replica, T> call) {
         return pipeline.sequencerTasks.submitCall(() -> call.apply(replica));
     }

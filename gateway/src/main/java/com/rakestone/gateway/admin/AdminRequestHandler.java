@@ -45,6 +45,10 @@ final class AdminRequestHandler {
             return transferPrimary(transfer, key);
         } else if (request instanceof AdminRequest.ForceJoin forceJoin) {
             return forceJoin(forceJoin, key);
+        } else if (request instanceof AdminRequest.ArchiveJournal archive) {
+            return control.archiveJournal(archive.index())
+                    .thenApply(reply ->
+                            AdminReply.ofMessage(reply.isAccepted() ? Outcome.DONE : Outcome.UNKNOWN, reply.message()));
         } else if (request instanceof AdminRequest.SetPeerAddress move) {
             return setPeerAddress(move, key);
         }

@@ -43,4 +43,7 @@ public interface GatewayControl {
 
     /** Calls {@link com.rakestone.replication.Replica#setPeerAddress} on the replication thread. */
     CompletableFuture<CommandReply> setPeerAddress(int peerId, Address address);
+
+    /** Calls {@link com.rakestone.replication.Replica#archiveJournal} on the replication thread. */
+    CompletableFuture<CommandReply> archiveJournal(long index);
 }

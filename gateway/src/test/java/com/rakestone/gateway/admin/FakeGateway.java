@@ -114,6 +114,11 @@ final class FakeGateway implements GatewayControl, EngineOutput {
     }
 
     @Override
+    public CompletableFuture<CommandReply> archiveJournal(long index) {
+        return CompletableFuture.completedFuture(replicaReply);
+    }
+
+    @Override
     public CompletableFuture<CommandReply> setPeerAddress(int peerId, Address address) {
         replicaCalls.add("setPeerAddress " + peerId + " " + address);
         return CompletableFuture.completedFuture(replicaReply);
