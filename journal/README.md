@@ -30,6 +30,7 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [Deleting files beside a synced journal](file-deletion.md)
 - [Storing a day of events](event-store.md)
 - [Finding a request's outcome by client order ID](order-id-index.md)
+- [Answering retries without the state machine](retries.md)
 - [Restarting under load](restart-time.md)
 - [Keeping a gateway inside its heap](memory-bounds.md)
 
