@@ -21,7 +21,8 @@ A handler runs between two bytecodes. When it raised inside `poll`, bytes were r
 | Detect the interruption and reconnect | Designed first, not built. The disconnect can trigger cancel-on-disconnect, and a handler that calls the client and returns resumes code whose connections are gone. |
 | Replace the handlers during each update, and run them afterwards | Chosen. A handler sees a consistent client, and may raise or call it. |
 
-The replacement costs 1.4 µs per request and per poll with one handler installed. It covers the seven signals that programs commonly handle.
+The replacement costs 1.4 µs per request and per poll with one handler installed. In three alternating runs, a saturated client reached 66,000,
+89,000 and 75,000 requests/s before the change, and 73,000, 63,000 and 64,000 after it. It covers the seven signals that programs commonly handle.
 Any other exception inside an I/O step terminates the client with its cause. Restoring a handler also replaces a handler that a native library
 has chained in front of Python's for that signal.
 
