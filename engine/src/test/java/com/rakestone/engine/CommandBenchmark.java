@@ -4,6 +4,7 @@ import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.CommandResult;
 import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.engine.api.ImageSource;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.engine.state.StagingTable;
 import com.rakestone.protocol.reference.AccountLimits;
@@ -75,7 +76,16 @@ public final class CommandBenchmark {
         timeCommand("open orders of a kill", new Command.QueryOpenOrders(HaltTarget.ofStrategy(1)));
         LogonEntryEncoder logon = new LogonEntryEncoder().wrap(body, 0);
         logon.epoch(1).strategyId(1).flags().observer(true).stateImage(true);
-        timeEntries("state image", List.of(StagedRows.toFrame(logon)));
+        ImageSource images = load.engine.getImageSource();
+        images.setEnabled(true);
+        LongSummaryStatistics stepTimesNs = new LongSummaryStatistics();
+        stepTimesNs.accept(timeStep(List.of(StagedRows.toFrame(logon))));
+        for (boolean hasNextPart = true; hasNextPart; load.imageFrames.clear()) {
+            long startNs = THREADS.getCurrentThreadCpuTime();
+            hasNextPart = images.continueImage(0);
+            stepTimesNs.accept(THREADS.getCurrentThreadCpuTime() - startNs);
+        }
+        printSteps("state image", stepTimesNs);
     }
 
     private void timeCommand(String name, Command command) {
@@ -97,6 +107,10 @@ public final class CommandBenchmark {
         while (load.engine.getNextTimerNs() != Long.MAX_VALUE) {
             stepTimesNs.accept(timeStep(tick));
         }
+        printSteps(name, stepTimesNs);
+    }
+
+    private static void printSteps(String name, LongSummaryStatistics stepTimesNs) {
         System.out.printf(
                 "%-34s longest step %7.1f ms, %4d steps, %7.1f ms of CPU time in all%n",
                 name, stepTimesNs.getMax() / 1e6, stepTimesNs.getCount(), stepTimesNs.getSum() / 1e6);

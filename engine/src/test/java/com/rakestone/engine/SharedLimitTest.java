@@ -171,6 +171,35 @@ class SharedLimitTest {
         assertAcked(groups.submitOrder(2, buy(2, 4000, 20).withNames("MAIN", "ABC")));
     }
 
+    /** The home group has no position in these symbols, and the cut leaves the base row without a deficit. */
+    @Test
+    void cutReachesEveryGrantedSymbolInBoundedSteps() {
+        int symbolCount = 1500;
+        groups.applyCommand(new Command.ApplySymbols(IntStream.rangeClosed(1, symbolCount)
+                .mapToObj(id -> new SymbolDefinition("S" + id, 20, 1, 1, 5000))
+                .toList()));
+        groups.setLimit(MAX_LONG_POSITION, 400);
+        for (int id = 1; id <= symbolCount; id++) {
+            groups.sendOrder(2, buy(id, 150, 20).withNames("MAIN", "S" + id));
+            groups.exchangeMessages();
+        }
+        long previousNumber = groups.getGroup(HOME).engine.getAllocationOutbox().getLastNumber(2);
+
+        groups.setLimit(MAX_LONG_POSITION, 300);
+        assertThat(groups.getGroup(HOME).engine.getAllocationOutbox().getLastNumber(2))
+                .isLessThan(previousNumber + symbolCount);
+        while (groups.hasPendingCut()) {
+            groups.advanceTime(1);
+        }
+
+        for (String symbol : List.of("S1", "S" + symbolCount)) {
+            assertThat(groups.getAllocations(MAX_LONG_POSITION, symbol).stream()
+                            .mapToLong(row -> Math.max(0, row.allocation()))
+                            .sum())
+                    .isLessThanOrEqualTo(300);
+        }
+    }
+
     @Test
     void overrideReachesGroupBeforeItsSymbolDoes() {
         Command addSymbol = new Command.ApplySymbols(List.of(new SymbolDefinition("NEW", 20, 1, 1, 5000)));

@@ -6,7 +6,6 @@ import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.protocol.Event;
-import com.rakestone.protocol.EventHistory;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.sbe.CancelEntryEncoder;
@@ -30,7 +29,7 @@ import org.agrona.sbe.MessageEncoderFlyweight;
  * Batches of skewed order traffic over a constant number of working orders, with the venues' answers. It is its own
  * event history, which stores nothing. Only prefetching and applying are timed.
  */
-final class SyntheticLoad extends RecordingOutput implements EventHistory {
+final class SyntheticLoad extends DiscardingOutput {
     private static final int STRATEGY_COUNT = 60;
     private static final int SYMBOL_COUNT = 3000;
     private static final int ORDERS_PER_BATCH = 16;
@@ -135,18 +134,12 @@ final class SyntheticLoad extends RecordingOutput implements EventHistory {
     }
 
     @Override
-    public void append(int strategyId, Event event, long fingerprint) {}
-
-    @Override
     public long findOutcome(int strategyId, long clientOrderId, Event outcome) {
         if (!hasRandomIds) {
             throw new AssertionError("lookup of increasing clientOrderId " + clientOrderId);
         }
         return NOT_FOUND;
     }
-
-    @Override
-    public void startDay(int tradingDay) {}
 
     private long generateId(int strategyId) {
         lastIds[strategyId] = hasRandomIds ? random.nextLong(1, Long.MAX_VALUE) : lastIds[strategyId] + 1;

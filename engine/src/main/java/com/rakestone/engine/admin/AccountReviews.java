@@ -6,11 +6,14 @@ import com.rakestone.engine.allocation.Allocations;
 import com.rakestone.engine.order.Components;
 import com.rakestone.engine.risk.Exposure;
 import com.rakestone.engine.state.AccountTable;
+import com.rakestone.engine.state.AllocationTable;
+import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.Limits;
 import com.rakestone.engine.state.OutboxTable;
 import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.ReviewTable;
 import com.rakestone.engine.table.Column;
+import com.rakestone.protocol.Versions;
 import org.agrona.BitUtil;
 
 /**
@@ -18,12 +21,14 @@ import org.agrona.BitUtil;
  * positions, in bounded steps. This group's risk checks do not wait for it: they read the new values at once.
  */
 final class AccountReviews {
-    /** Work is counted in positions and allocation messages. */
+    /** Work is counted in positions, allocation rows and allocation messages. */
     private static final int MAX_WORK_PER_STEP = 2048;
 
     private static final int WORK_PER_ACCOUNT = 32;
 
     private final AccountTable accounts;
+    private final GroupTable group;
+    private final AllocationTable allocationRows;
     private final PositionTable positions;
     private final ReviewTable cursor;
     private final Limits limits;
@@ -33,6 +38,8 @@ final class AccountReviews {
 
     AccountReviews(Components components) {
         accounts = components.state().accounts;
+        group = components.state().group;
+        allocationRows = components.state().shared.allocations;
         positions = components.state().positions;
         cursor = components.state().review;
         limits = components.state().limits;
@@ -57,9 +64,13 @@ final class AccountReviews {
         int work = 0;
         while (work < MAX_WORK_PER_STEP && isPending()) {
             int position = cursor.getInt(ReviewTable.NEXT_POSITION);
-            if (position != NO_ROW) {
+            if (position != NO_ROW || cursor.isSet(ReviewTable.NEXT_SYMBOL_ALLOCATION)) {
                 int oldMessageCount = outbox.size();
-                reviewPosition(position);
+                if (position != NO_ROW) {
+                    reviewPosition(position);
+                } else {
+                    reviewSymbolAllocation();
+                }
                 work += 1 + outbox.size() - oldMessageCount;
             } else {
                 finishAccount();
@@ -75,15 +86,30 @@ final class AccountReviews {
         if (cursor.isSet(ReviewTable.HAS_NEW_POSITIONS)
                 || limits.getActiveOverrides().findOverride(position) != NO_ROW) {
             allocations.reviewPosition(position);
+        } else if (reviewsSymbols()) {
+            allocations.reviewDefaultLimits(position);
         }
         cursor.set(ReviewTable.NEXT_POSITION, positions.get(position, PositionTable.NEXT_POSITION));
+    }
+
+    private void reviewSymbolAllocation() {
+        int row = cursor.getInt(ReviewTable.NEXT_SYMBOL_ALLOCATION);
+        allocations.reviewSymbolRow(row);
+        cursor.set(
+                ReviewTable.NEXT_SYMBOL_ALLOCATION,
+                allocationRows.findNextSymbolRow(allocationRows.getAccountId(row), row));
+    }
+
+    /** Version 1 reviews all symbols of a shared account in the account's last step instead. */
+    private boolean reviewsSymbols() {
+        return cursor.isSet(ReviewTable.HAS_NEW_LIMITS) && group.isVersionActive(Versions.V2);
     }
 
     private void finishAccount() {
         int accountId = cursor.getInt(ReviewTable.ACCOUNT_ID);
         exposure.reviewAccount(accountId);
         if (cursor.isSet(ReviewTable.HAS_NEW_LIMITS)) {
-            allocations.reviewLimits(accountId);
+            allocations.reviewLimits(accountId, reviewsSymbols());
         }
     }
 
@@ -101,6 +127,9 @@ final class AccountReviews {
         cursor.setFlag(ReviewTable.IS_PENDING, isScheduled(accountId));
         moveFlag(accountId, AccountTable.HAS_NEW_LIMITS, ReviewTable.HAS_NEW_LIMITS);
         moveFlag(accountId, AccountTable.HAS_NEW_POSITIONS, ReviewTable.HAS_NEW_POSITIONS);
+        if (reviewsSymbols() && accounts.isSet(accountId, AccountTable.IS_SHARED)) {
+            cursor.set(ReviewTable.NEXT_SYMBOL_ALLOCATION, allocationRows.findNextSymbolRow(accountId, NO_ROW));
+        }
     }
 
     private boolean isScheduled(int accountId) {

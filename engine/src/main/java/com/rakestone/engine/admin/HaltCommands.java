@@ -11,7 +11,7 @@ import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.SlotTable;
 import com.rakestone.protocol.sbe.CommandEntryDecoder;
 import com.rakestone.protocol.sbe.HaltScope;
-import java.util.BitSet;
+import java.util.stream.IntStream;
 
 /** Halt, kill and resume, and the query for what a kill has left open. */
 final class HaltCommands {
@@ -53,13 +53,12 @@ final class HaltCommands {
     }
 
     OpenOrders findOpenOrders(CommandEntryDecoder entry) {
-        BitSet openOrders = state.orderScopes.findOpenOrders(entry.scope(), resolveTargetId(entry));
+        int targetId = resolveTargetId(entry);
+        int orderCount = state.orderScopes.countOpenOrders(entry.scope(), targetId);
+        int[] sample = new int[Math.min(orderCount, OpenOrders.MAX_SAMPLE_SIZE)];
+        state.orderScopes.findOpenOrders(entry.scope(), targetId, SlotTable.NO_ROW, sample);
         return new OpenOrders(
-                openOrders.cardinality(),
-                openOrders.stream()
-                        .limit(OpenOrders.MAX_SAMPLE_SIZE)
-                        .mapToObj(this::describeOrder)
-                        .toList());
+                orderCount, IntStream.of(sample).mapToObj(this::describeOrder).toList());
     }
 
     private int storeHalt(CommandEntryDecoder entry, Attribution attribution) {

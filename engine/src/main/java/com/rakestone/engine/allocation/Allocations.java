@@ -84,21 +84,43 @@ public final class Allocations {
         for (Topology.SharedAccount account : sharing.accounts()) {
             int accountId = state.accounts.internName(account.account());
             if (accounts.addGroups(accountId, account.groupIds())) {
-                reviewLimits(accountId);
+                reviewLimits(accountId, false);
             }
         }
     }
 
-    /** Follows a change of the account's limits. */
-    public void reviewLimits(int accountId) {
+    /** Follows a change of the limits of a position without an override. */
+    public void reviewDefaultLimits(int position) {
+        int accountId = state.positions.getInt(position, PositionTable.ACCOUNT_ID);
+        for (LimitType type : AllocationTable.TYPES) {
+            if (isShared(accountId) && type.isPerSymbol() && !hasBaseDeficit(accountId, type)) {
+                reviewUsage(accountId, type, state.positions.getInt(position, PositionTable.SYMBOL_ID));
+            }
+        }
+    }
+
+    /** Follows a change of the limits of an allocation row with a symbol. */
+    public void reviewSymbolRow(int row) {
+        if (!hasBaseDeficit(allocations.getAccountId(row), allocations.getType(row))) {
+            getRole(row).reviewAllocation(row);
+        }
+    }
+
+    /**
+     * Follows a change of the account's limits.
+     *
+     * @param areSymbolsReviewed whether the caller has reviewed each of its positions and symbol rows since the change
+     */
+    public void reviewLimits(int accountId, boolean areSymbolsReviewed) {
         if (!isShared(accountId)) {
             return;
         }
         for (LimitType type : AllocationTable.TYPES) {
             int row = allocations.findOrAddAllocation(accountId, type, NO_SYMBOL);
+            boolean isReviewedBaseRow = areSymbolsReviewed && type.isPerSymbol();
             if (context.balances().isHome(accountId)) {
-                home.redistributeLimit(row);
-            } else {
+                home.redistributeLimit(row, isReviewedBaseRow);
+            } else if (!isReviewedBaseRow) {
                 member.reviewAllocation(row);
             }
         }
@@ -185,6 +207,11 @@ public final class Allocations {
             int row = allocations.findOrAddAllocation(accountId, type, symbolId);
             getRole(row).reviewAllocation(row);
         }
+    }
+
+    /** Such a deficit freezes every symbol, and its end reviews them. */
+    private boolean hasBaseDeficit(int accountId, LimitType type) {
+        return context.balances().getUnused(accountId, type, NO_SYMBOL) < 0;
     }
 
     private boolean isShared(int accountId) {

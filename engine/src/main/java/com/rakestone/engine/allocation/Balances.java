@@ -95,18 +95,24 @@ final class Balances {
         IntStream positionSymbols = state.positions
                 .streamPositions(allocations.getAccountId(baseRow))
                 .map(position -> state.positions.getInt(position, PositionTable.SYMBOL_ID));
-        return IntStream.concat(
-                        positionSymbols, allocations.streamSymbolRows(baseRow).map(allocations::getSymbolId))
-                .distinct();
+        IntStream otherSymbols = allocations
+                .streamSymbolRows(baseRow)
+                .map(allocations::getSymbolId)
+                .filter(symbolId -> findPosition(allocations.getAccountId(baseRow), symbolId) == NO_ROW);
+        return IntStream.concat(positionSymbols, otherSymbols);
+    }
+
+    IntStream streamSymbolIdsBelow(int baseRow, long minUnused) {
+        int accountId = allocations.getAccountId(baseRow);
+        LimitType type = allocations.getType(baseRow);
+        return streamSymbolIds(baseRow).filter(symbolId -> getUnused(accountId, type, symbolId) < minUnused);
     }
 
     /** Returns the rows, added if necessary, of a base row's symbols with less than {@code minUnused} unused. */
     int[] findSymbolRowsBelow(int baseRow, long minUnused) {
         int accountId = allocations.getAccountId(baseRow);
         LimitType type = allocations.getType(baseRow);
-        int[] symbolIds = streamSymbolIds(baseRow)
-                .filter(symbolId -> getUnused(accountId, type, symbolId) < minUnused)
-                .toArray();
+        int[] symbolIds = streamSymbolIdsBelow(baseRow, minUnused).toArray();
         return IntStream.of(symbolIds)
                 .map(symbolId -> allocations.findOrAddAllocation(accountId, type, symbolId))
                 .toArray();

@@ -49,6 +49,14 @@ final class Deficits {
         return true;
     }
 
+    boolean hasFrozenMember(int row) {
+        int holder = holders.getFirstMember(row);
+        while (holder != NO_ROW && !holders.isSet(holder, IS_FROZEN)) {
+            holder = holders.getNext(holder);
+        }
+        return holder != NO_ROW;
+    }
+
     /** Unfreezes the members that have answered their recalls, and returns whether there was one. */
     boolean endDeficit(int row) {
         allocations.set(row, CUT_ROUND, 0);

@@ -5,7 +5,9 @@ import static com.rakestone.engine.table.SlotTable.NO_ROW;
 import com.rakestone.engine.risk.Amounts;
 import com.rakestone.engine.state.AccountGroupTable;
 import com.rakestone.engine.state.AllocationTable;
+import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.HolderTable;
+import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.AllocationKind;
 import java.util.stream.IntStream;
 
@@ -13,6 +15,11 @@ import java.util.stream.IntStream;
 final class EqualShares {
     /** Shares are optional, so a peer with this many unconfirmed messages gets none. */
     private static final int MAX_UNCONFIRMED_MESSAGES = 1 << 18;
+
+    /** A base row is not shared if that would exclude more symbols, each of which takes several messages in one entry. */
+    private static final int MAX_EXCLUDED_SYMBOLS = 4096;
+
+    private final GroupTable group;
 
     private final AllocationTable allocations;
     private final HolderTable holders;
@@ -23,6 +30,7 @@ final class EqualShares {
 
     EqualShares(AllocationContext shared, Transfers transfers) {
         this.transfers = transfers;
+        group = shared.state().group;
         allocations = shared.tables().allocations;
         holders = shared.tables().holders;
         accountGroups = shared.tables().accountGroups;
@@ -42,7 +50,11 @@ final class EqualShares {
             long amount = Math.min(unusedShare, Amounts.addSaturated(limitShare, -transfers.getGranted(holder)));
             if (amount > 0 && hasOutboxCapacity(groupId)) {
                 if (excludedRows == null) {
-                    excludedRows = findExcludedRows(row, Math.min(unusedShare, limitShare) * (groupCount - 1));
+                    long total = Math.min(unusedShare, limitShare) * (groupCount - 1);
+                    if (hasTooManyExclusions(row, total)) {
+                        break;
+                    }
+                    excludedRows = findExcludedRows(row, total);
                 }
                 // The exclusions come first, so that the member never has more than was granted.
                 for (int symbolRow : excludedRows) {
@@ -60,6 +72,15 @@ final class EqualShares {
     /** A share of a base row applies to every symbol, so it must exclude those that cannot spare {@code total}. */
     private int[] findExcludedRows(int row, long total) {
         return allocations.isBaseRow(row) ? balances.findSymbolRowsBelow(row, total) : new int[0];
+    }
+
+    private boolean hasTooManyExclusions(int row, long total) {
+        return allocations.isBaseRow(row)
+                && group.isVersionActive(Versions.V2)
+                && balances.streamSymbolIdsBelow(row, total)
+                        .skip(MAX_EXCLUDED_SYMBOLS)
+                        .findAny()
+                        .isPresent();
     }
 
     private boolean hasOutboxCapacity(int groupId) {

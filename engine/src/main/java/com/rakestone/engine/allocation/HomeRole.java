@@ -7,15 +7,19 @@ import com.rakestone.engine.state.AllocationTable;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.HolderTable;
+import com.rakestone.engine.state.ReviewTable;
 import com.rakestone.engine.table.KeyedTable;
+import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.AllocationEntryDecoder;
 import com.rakestone.protocol.sbe.AllocationKind;
-import java.util.function.IntConsumer;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /** The home group of an account: it owns the limits, and every transfer goes through it. */
 final class HomeRole implements GroupRole {
     private static final int REVIEWS_PER_WAIT = 8;
+    private static final int MAX_REVIEWS_PER_STEP = 512;
+    private static final long STEP_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(2);
 
     private final GroupTable group;
     private final AllocationTable allocations;
@@ -27,7 +31,7 @@ final class HomeRole implements GroupRole {
     private final Deficits deficits;
     private final Demands demands;
     private final EqualShares shares;
-    private final IntConsumer unsettledReviewer = this::reviewUnsettled;
+    private final ReviewTable cursor;
 
     HomeRole(AllocationContext shared) {
         group = shared.state().group;
@@ -35,6 +39,7 @@ final class HomeRole implements GroupRole {
         holders = shared.tables().holders;
         unsettled = shared.tables().unsettled;
         context = shared.entry();
+        cursor = shared.state().review;
         balances = shared.balances();
         transfers = new Transfers(shared);
         deficits = new Deficits(shared, transfers);
@@ -100,10 +105,15 @@ final class HomeRole implements GroupRole {
         return true;
     }
 
-    /** Reacts to a change of the account's limits or groups. */
-    void redistributeLimit(int row) {
+    /** Reacts to a change of the account's limits or groups. {@code areSymbolsReviewed} spares a settled base row its scan. */
+    void redistributeLimit(int row, boolean areSymbolsReviewed) {
         balances.resetWatermark(row);
-        reviewAllocation(row);
+        if (!areSymbolsReviewed
+                || balances.getUnused(row) < 0
+                || deficits.hasFrozenMember(row)
+                || allocations.isSet(row, AllocationTable.CUT_ROUND)) {
+            reviewAllocation(row);
+        }
         if (!demands.hasDemand(row) && !demands.isReserved(row)) {
             shares.distributeUnused(row);
         }
@@ -113,7 +123,7 @@ final class HomeRole implements GroupRole {
         long reviewTimeNs = group.get(GroupTable.NEXT_ALLOCATION_REVIEW_NS);
         if (reviewTimeNs != 0 && reviewTimeNs <= context.journalTimeNs) {
             group.set(GroupTable.NEXT_ALLOCATION_REVIEW_NS, 0);
-            unsettled.forEachRow(unsettledReviewer);
+            continueUnsettledReview();
         }
     }
 
@@ -145,10 +155,31 @@ final class HomeRole implements GroupRole {
 
     private void scheduleReview(int row) {
         unsettled.findOrInsertRow(0, row);
+        startReviewTimer();
+    }
+
+    private void startReviewTimer() {
         if (!group.isSet(GroupTable.NEXT_ALLOCATION_REVIEW_NS)) {
             group.set(
                     GroupTable.NEXT_ALLOCATION_REVIEW_NS,
                     context.journalTimeNs + group.getMaxAllocationWaitNs() / REVIEWS_PER_WAIT);
+        }
+    }
+
+    private void continueUnsettledReview() {
+        int remainingCount = group.isVersionActive(Versions.V2) ? MAX_REVIEWS_PER_STEP : Integer.MAX_VALUE;
+        int row = cursor.getInt(ReviewTable.NEXT_UNSETTLED_ROW);
+        for (; row < unsettled.getRowLimit() && remainingCount > 0; row++) {
+            if (unsettled.isAllocated(row)) {
+                reviewUnsettled(row);
+                remainingCount--;
+            }
+        }
+        cursor.set(ReviewTable.NEXT_UNSETTLED_ROW, remainingCount == 0 ? row : NO_ROW);
+        if (remainingCount == 0) {
+            group.set(GroupTable.NEXT_ALLOCATION_REVIEW_NS, context.journalTimeNs + STEP_INTERVAL_NS);
+        } else if (unsettled.size() > 0) {
+            startReviewTimer();
         }
     }
 

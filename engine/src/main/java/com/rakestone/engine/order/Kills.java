@@ -29,9 +29,8 @@ public final class Kills {
         if (!halts.isSet(halt, NEXT_ORDER)) {
             return cancelCount;
         }
-        int openOrderCount = state.orderScopes
-                .findOpenOrders(halts.getScope(halt), halts.getInt(halt, HaltTable.TARGET_ID))
-                .cardinality();
+        int openOrderCount =
+                state.orderScopes.countOpenOrders(halts.getScope(halt), halts.getInt(halt, HaltTable.TARGET_ID));
         return cancelCount + openOrderCount - MAX_ORDERS_PER_STEP;
     }
 

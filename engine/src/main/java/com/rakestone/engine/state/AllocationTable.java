@@ -93,6 +93,15 @@ public final class AllocationTable extends KeyedTable {
                 getInt(baseRow, NEXT_SYMBOL_ROW), row -> row != NO_ROW, row -> getInt(row, NEXT_SYMBOL_ROW));
     }
 
+    /** Iterates over an account's rows with a symbol, long ones first. {@code NO_ROW} precedes and follows them. */
+    public int findNextSymbolRow(int accountId, int row) {
+        int previous = row != NO_ROW ? row : findAllocation(accountId, LimitType.MAX_LONG_POSITION, NO_SYMBOL);
+        if (!isSet(previous, NEXT_SYMBOL_ROW) && getType(previous) != LimitType.MAX_SHORT_POSITION) {
+            previous = findAllocation(accountId, LimitType.MAX_SHORT_POSITION, NO_SYMBOL);
+        }
+        return getInt(previous, NEXT_SYMBOL_ROW);
+    }
+
     private static long toKey(LimitType type, int symbolId) {
         return (long) (symbolId - NO_SYMBOL) * TYPES.size() + type.getIndex();
     }

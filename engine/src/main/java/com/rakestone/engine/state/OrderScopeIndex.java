@@ -14,10 +14,14 @@ public final class OrderScopeIndex {
     static final int BYTES_PER_ORDER = Long.BYTES;
 
     private static final int ID_BITS = 16;
+    private static final int FIELD_COUNT = Long.SIZE / ID_BITS;
     private static final long ID_MASK = (1L << ID_BITS) - 1;
 
     private final State state;
     private long[] tagsByOrder;
+
+    /** The number of tags with each value of each field, at the index that {@link #getCountIndex} gives. */
+    private int[] tagCounts = {};
 
     OrderScopeIndex(State state, int initialCapacity) {
         this.state = state;
@@ -29,6 +33,7 @@ public final class OrderScopeIndex {
             tagsByOrder = Arrays.copyOf(tagsByOrder, order + order / 2 + 1);
         }
         tagsByOrder[order] = createTag(accountId, strategyId, venueId, symbolId);
+        countTag(tagsByOrder[order], 1);
     }
 
     /** Loads what finishing the orders of {@code batch} modifies outside their rows. */
@@ -37,7 +42,20 @@ public final class OrderScopeIndex {
     }
 
     public void removeOrder(int order) {
+        countTag(tagsByOrder[order], -1);
         tagsByOrder[order] = 0;
+    }
+
+    /** Takes constant time, unless there are more than 65,536 accounts or symbols. */
+    public int countOpenOrders(HaltScope scope, int targetId) {
+        if (scope == HaltScope.FIRM) {
+            return state.group.getInt(GroupTable.OPEN_ORDER_COUNT);
+        }
+        if (!hasExactTags()) {
+            return findOpenOrders(scope, targetId).cardinality();
+        }
+        int index = getCountIndex(toTag(scope, targetId), Long.numberOfTrailingZeros(toTag(scope, 1)) / ID_BITS);
+        return index < tagCounts.length ? tagCounts[index] : 0;
     }
 
     /** Returns the rows that match. */
@@ -84,6 +102,20 @@ public final class OrderScopeIndex {
         return matches;
     }
 
+    private void countTag(long tag, int increment) {
+        for (int field = 0; field < FIELD_COUNT; field++) {
+            int index = getCountIndex(tag, field);
+            if (index >= tagCounts.length) {
+                tagCounts = Arrays.copyOf(tagCounts, index + index / 2 + 1);
+            }
+            tagCounts[index] += increment;
+        }
+    }
+
+    private static int getCountIndex(long tag, int field) {
+        return (int) ((tag >>> (field * ID_BITS)) & ID_MASK) * FIELD_COUNT + field;
+    }
+
     /** Strategy and venue IDs always fit. */
     private boolean hasExactTags() {
         return Math.max(state.accounts.size(), state.symbols.size()) <= ID_MASK + 1;
@@ -91,6 +123,7 @@ public final class OrderScopeIndex {
 
     void clear() {
         Arrays.fill(tagsByOrder, 0);
+        Arrays.fill(tagCounts, 0);
     }
 
     private int getTargetId(int order, HaltScope scope) {

@@ -64,20 +64,27 @@ public final class RateWindowTable extends SlotTable {
 
     /** Removes the admissions that are at least one second older than {@code journalTimeNs}. */
     public void expireAdmissions(long journalTimeNs) {
-        while (getAdmissionCount() > 0) {
-            int row = group.getInt(OLDEST_ADMISSION_ROW);
-            long admission = getElement(row, ADMISSIONS, getSlot(group.get(EXPIRED_COUNT)));
-            long timeNs = group.get(LAST_EXPIRED_NS) + (admission >>> Integer.SIZE);
+        long admittedCount = group.get(ADMITTED_COUNT);
+        long expiredCount = group.get(EXPIRED_COUNT);
+        long lastExpiredNs = group.get(LAST_EXPIRED_NS);
+        int row = group.getInt(OLDEST_ADMISSION_ROW);
+        while (expiredCount < admittedCount) {
+            long admission = getElement(row, ADMISSIONS, getSlot(expiredCount));
+            long timeNs = lastExpiredNs + (admission >>> Integer.SIZE);
             if (journalTimeNs - timeNs < WINDOW_NS) {
-                return;
+                break;
             }
-            group.set(LAST_EXPIRED_NS, timeNs);
-            if (getSlot(group.add(EXPIRED_COUNT, 1)) == 0) {
-                group.set(OLDEST_ADMISSION_ROW, get(row, NEXT_ROW));
+            lastExpiredNs = timeNs;
+            if (getSlot(++expiredCount) == 0) {
+                int nextRow = getInt(row, NEXT_ROW);
                 freeRow(row);
+                row = nextRow;
             }
             accounts.add((int) admission, AccountTable.ORDERS_IN_WINDOW, -1);
         }
+        group.set(EXPIRED_COUNT, expiredCount);
+        group.set(LAST_EXPIRED_NS, lastExpiredNs);
+        group.set(OLDEST_ADMISSION_ROW, row);
     }
 
     private void appendRow() {

@@ -16,6 +16,12 @@ public final class ReviewTable extends ScalarTable {
 
     public static final Column HAS_NEW_POSITIONS = LAYOUT.addFlag("has_new_positions");
 
+    /** The shared account's next allocation row with a symbol. These rows are reviewed after its positions. */
+    public static final Column NEXT_SYMBOL_ALLOCATION = LAYOUT.addRowNumber("next_symbol_allocation");
+
+    /** The row of {@link AllocationState#unsettled} from which the periodic review continues; 0 between two reviews. */
+    public static final Column NEXT_UNSETTLED_ROW = LAYOUT.addRowNumber("next_unsettled_row");
+
     ReviewTable() {
         super(LAYOUT);
     }
