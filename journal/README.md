@@ -8,6 +8,8 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [Durability: how the journal is written](durability.md)
 - [Elections and epochs](elections.md)
 - [Recovery](recovery.md)
+- [Keeping a replaced or diverged replica out](exclusion.md)
+- [Measuring a replica's lag](lag.md)
 - [Venue reconciliation](reconciliation.md)
 - [Failover time](failover-time.md)
 - [Replication transport: TCP or Aeron UDP](replication-transport.md)

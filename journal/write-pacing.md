@@ -53,6 +53,16 @@ commits, so it still converges. The first row above has four runs with this chan
 difference: its gain alone is unmeasured. The first version also waited for commits on a source that was not committing, and left two
 replicas recovering for good. The simulator found that in 11 of 10,000 seeds (`uncommittedEntriesDoNotStopCatchUpOfBothPeers`).
 
+**5. Congestion is measured against the latency without the catch-up** (`CommitCongestion`). With a distant standby, over 4,096 entries are
+always uncommitted, so the previous rule never let a catch-up run faster. It now also needs a commit latency of 1.25 times the recent peak, or
+half of the window uncommitted. At 100,000 requests/s, one standby had a 25 ms round trip, and the other was killed and restarted after 6 s.
+The builds alternated on one machine that was shared with other work. The orders' waits were not recorded.
+
+| Congestion rule | From the start until `/readyz` (s) |
+|---|---|
+| Over 4,096 uncommitted entries | 21.3, 29.0, 28.8 |
+| Latency above the baseline as well | 3.9, 4.4, 4.5 |
+
 Nagle's algorithm was not tried. It would delay requests by a round trip on a fast network too. The pacer delays nothing below 2 ms.
 Above that it costs a busy strategy up to 10 ms in each direction, also when the latency is distance or a slow disk and not a queue.
 
