@@ -240,11 +240,10 @@
   <!-- The venue has no open order of the session, and all its reports precede this entry. Repeated until no reset is due. -->
   <sbe:message name="SessionResetEntry" id="16">
     <field name="lastRequestNumber" id="1" type="int64" description="The venue's"/>
-    <field name="lastReportSequence" id="2" type="int64" description="The venue's"/>
-    <field name="sessionId" id="3" type="uint16"/>
+    <field name="sessionId" id="2" type="uint16"/>
   </sbe:message>
 
-  <!-- A new order was omitted from the requests sent, because its send deadline had passed or it was killed. -->
+  <!-- A request was not sent: a new order that was killed or past its send deadline, or a cancel or replace of one. -->
   <sbe:message name="OrderWithheldEntry" id="17">
     <field name="requestNumber" id="1" type="int64"/>
     <field name="sessionId" id="2" type="uint16"/>

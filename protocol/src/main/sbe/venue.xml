@@ -15,8 +15,10 @@
   <sbe:message name="VenueLogon" id="1">
     <field name="epoch" id="1" type="int64"/>
     <field name="logonNumber" id="2" type="int64" description="Rises with each logon of one primary"/>
-    <field name="lastReportSequence" id="3" type="int64" description="Reports are sent from lastReportSequence + 1"/>
+    <field name="lastReportSequence" id="3" type="int64" description="Reports follow this sequence, or retainedReportSequence if that is lower"/>
     <field name="sessionId" id="4" type="uint16"/>
+    <field name="incarnation" id="5" type="int64" description="From the last VenueLogonAccepted in the journal; 0 for none"/>
+    <field name="cancelsOrders" id="6" type="uint8" description="1: the venue first cancels every open order of the session"/>
   </sbe:message>
 
   <!-- Gateway to venue. Answered by ACCEPTED or REJECTED. -->
@@ -72,7 +74,7 @@
     <field name="tradingDay" id="2" type="int32"/>
   </sbe:message>
 
-  <!-- Operator to the venue's cancel port. Cancels every open order. -->
+  <!-- Operator to the venue's cancel port. Cancels every open order, and blocks the session. -->
   <sbe:message name="VenueDirectCancel" id="8">
     <field name="sessionId" id="1" type="uint16" description="0 for every session"/>
   </sbe:message>
@@ -82,6 +84,9 @@
     <field name="lastRequestNumber" id="1" type="int64" description="The last request processed, rejects included"/>
     <field name="lastReportSequence" id="2" type="int64"/>
     <field name="maxRequestsPerSecond" id="3" type="int32" description="0 for no throttle"/>
+    <field name="incarnation" id="4" type="int64" description="Rises with each start of the venue, even without its ledger"/>
+    <field name="retainedReportSequence" id="5" type="int64" description="The last report that remains of the logon's incarnation or an earlier one"/>
+    <field name="venueName" id="6" type="Name"/>
   </sbe:message>
 
   <!-- Venue to gateway. Also sent on a connection when a later logon fences it. -->

@@ -4,6 +4,7 @@ import com.rakestone.config.CapacitySettings;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.Routes;
 import com.rakestone.config.SessionConfiguration;
+import com.rakestone.config.VenueConfiguration;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.KeyIdentity;
@@ -145,7 +146,8 @@ public final class GroupCommands {
     }
 
     private Topology.Session buildSession(SessionConfiguration session) {
+        VenueConfiguration venue = configuration.getVenue(session.venue());
         return new Topology.Session(
-                session.id(), configuration.getVenue(session.venue()).id(), session.venue());
+                session.id(), venue.id(), venue.name(), venue.address().toString(), venue.keyGeneration());
     }
 }

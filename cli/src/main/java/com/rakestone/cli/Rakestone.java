@@ -13,6 +13,7 @@ import com.rakestone.cli.admin.LimitsCommand;
 import com.rakestone.cli.admin.MoveReplicaCommand;
 import com.rakestone.cli.admin.PositionsCommand;
 import com.rakestone.cli.admin.ResumeCommand;
+import com.rakestone.cli.admin.SessionCommand;
 import com.rakestone.cli.admin.StatusCommand;
 import com.rakestone.cli.admin.SymbolsCommand;
 import com.rakestone.cli.admin.TransferPrimaryCommand;
@@ -69,6 +70,7 @@ public final class Rakestone {
             ExposureCommand.class,
             DayCommand.class,
             ClearBreaksCommand.class,
+            SessionCommand.class,
             ConfigCommand.class,
             KeysCommand.class,
             TransferPrimaryCommand.class,

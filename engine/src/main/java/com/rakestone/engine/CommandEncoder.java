@@ -175,6 +175,12 @@ public final class CommandEncoder {
             return encodeName(CommandType.REPLACE_KEY, key.name());
         } else if (command instanceof Command.ClearBreaks) {
             return CommandType.CLEAR_BREAKS;
+        } else if (command instanceof Command.ResyncSessions resync) {
+            entry.targetId(resync.venueId());
+            return CommandType.RESYNC_SESSIONS;
+        } else if (command instanceof Command.DetachSessions detach) {
+            entry.targetId(detach.venueId());
+            return CommandType.DETACH_SESSIONS;
         } else if (command instanceof Command.TakeSnapshot) {
             return CommandType.TAKE_SNAPSHOT;
         } else if (command instanceof Command.RecordReplicaAction action) {

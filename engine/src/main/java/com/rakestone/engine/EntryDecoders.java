@@ -16,11 +16,13 @@ import com.rakestone.protocol.sbe.ExecutionReportEntryDecoder;
 import com.rakestone.protocol.sbe.LogonEntryDecoder;
 import com.rakestone.protocol.sbe.NewOrderEntryDecoder;
 import com.rakestone.protocol.sbe.OrderReportEntryDecoder;
+import com.rakestone.protocol.sbe.OrderWithheldEntryDecoder;
 import com.rakestone.protocol.sbe.ReplaceEntryDecoder;
 import com.rakestone.protocol.sbe.RetryCountsEntryDecoder;
 import com.rakestone.protocol.sbe.SessionBreakEntryDecoder;
 import com.rakestone.protocol.sbe.SessionDownEntryDecoder;
 import com.rakestone.protocol.sbe.SessionReconciledEntryDecoder;
+import com.rakestone.protocol.sbe.SessionResetEntryDecoder;
 import com.rakestone.protocol.sbe.StageBeginEntryDecoder;
 import com.rakestone.protocol.sbe.StagePrepareEntryDecoder;
 import com.rakestone.protocol.sbe.StagedAccountGroupDecoder;
@@ -29,12 +31,14 @@ import com.rakestone.protocol.sbe.StagedLimitsDecoder;
 import com.rakestone.protocol.sbe.StagedPermissionDecoder;
 import com.rakestone.protocol.sbe.StagedPositionDecoder;
 import com.rakestone.protocol.sbe.StagedRouteDecoder;
+import com.rakestone.protocol.sbe.StagedSessionAddressDecoder;
 import com.rakestone.protocol.sbe.StagedSessionDecoder;
 import com.rakestone.protocol.sbe.StagedSettingsDecoder;
 import com.rakestone.protocol.sbe.StagedSharingDecoder;
 import com.rakestone.protocol.sbe.StagedSymbolDecoder;
 import com.rakestone.protocol.sbe.TickEntryDecoder;
 import com.rakestone.protocol.sbe.UnknownNameOrderEntryDecoder;
+import com.rakestone.protocol.sbe.VenueRestartEntryDecoder;
 import com.rakestone.protocol.sbe.VersionEntryDecoder;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -64,6 +68,9 @@ final class EntryDecoders {
     final SessionReconciledEntryDecoder reconciled = registerDecoder(new SessionReconciledEntryDecoder());
     final SessionDownEntryDecoder sessionDown = registerDecoder(new SessionDownEntryDecoder());
     final SessionBreakEntryDecoder sessionBreak = registerDecoder(new SessionBreakEntryDecoder());
+    final VenueRestartEntryDecoder venueRestart = registerDecoder(new VenueRestartEntryDecoder());
+    final SessionResetEntryDecoder sessionReset = registerDecoder(new SessionResetEntryDecoder());
+    final OrderWithheldEntryDecoder orderWithheld = registerDecoder(new OrderWithheldEntryDecoder());
     final DiskSpaceEntryDecoder diskSpace = registerDecoder(new DiskSpaceEntryDecoder());
     final VersionEntryDecoder version = registerDecoder(new VersionEntryDecoder());
 
@@ -88,6 +95,7 @@ final class EntryDecoders {
                         new AuthenticatedCommandEntryDecoder(),
                         new StagedSettingsDecoder(),
                         new StagedSessionDecoder(),
+                        new StagedSessionAddressDecoder(),
                         new StagedSharingDecoder(),
                         new StagedAccountGroupDecoder(),
                         new StagedRouteDecoder(),

@@ -18,6 +18,7 @@ import com.rakestone.protocol.sbe.StagedLimitsEncoder;
 import com.rakestone.protocol.sbe.StagedPermissionEncoder;
 import com.rakestone.protocol.sbe.StagedPositionEncoder;
 import com.rakestone.protocol.sbe.StagedRouteEncoder;
+import com.rakestone.protocol.sbe.StagedSessionAddressEncoder;
 import com.rakestone.protocol.sbe.StagedSessionEncoder;
 import com.rakestone.protocol.sbe.StagedSettingsEncoder;
 import com.rakestone.protocol.sbe.StagedSharingEncoder;
@@ -100,6 +101,14 @@ final class StagedRows {
                 .sessionId(requireId("sessionId", session.sessionId()))
                 .venueId(requireId("venueId", session.venueId()))
                 .venueName(requireName("venue", session.venue())));
+        String address = session.address();
+        for (int offset = 0; offset < address.length(); offset += Names.LENGTH) {
+            stageRow(new StagedSessionAddressEncoder()
+                    .wrap(buffer, 0)
+                    .addressPart(address.substring(offset, Math.min(address.length(), offset + Names.LENGTH)))
+                    .keyGeneration(session.keyGeneration())
+                    .sessionId(session.sessionId()));
+        }
     }
 
     private void stageRoute(Topology.Route route) {

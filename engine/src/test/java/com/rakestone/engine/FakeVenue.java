@@ -11,9 +11,11 @@ import com.rakestone.protocol.sbe.OrderReportEntryEncoder;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.SessionDownEntryEncoder;
 import com.rakestone.protocol.sbe.SessionReconciledEntryEncoder;
+import com.rakestone.protocol.sbe.SessionResetEntryEncoder;
 import com.rakestone.protocol.sbe.VenueCancelOrderDecoder;
 import com.rakestone.protocol.sbe.VenueNewOrderDecoder;
 import com.rakestone.protocol.sbe.VenueReplaceOrderDecoder;
+import com.rakestone.protocol.sbe.VenueRestartEntryEncoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -128,6 +130,27 @@ final class FakeVenue {
 
     List<Event> reconcileSession(long lastRequestNumber) {
         return fixture.applyEntry(prepareReconciled(lastRequestNumber));
+    }
+
+    /** Journals reset entries, as a primary does, until no reset is due. */
+    List<Event> resetSession(long lastRequestNumber) {
+        List<Event> events = new ArrayList<>();
+        do {
+            events.addAll(fixture.applyEntry(new SessionResetEntryEncoder()
+                    .wrap(fixture.body, 0)
+                    .sessionId(sessionId)
+                    .lastRequestNumber(lastRequestNumber)));
+        } while (queue.isResetDue());
+        return events;
+    }
+
+    void restartVenue(long retainedSequence) {
+        lastSequence = retainedSequence;
+        fixture.applyEntry(new VenueRestartEntryEncoder()
+                .wrap(fixture.body, 0)
+                .sessionId(sessionId)
+                .incarnation(queue.getIncarnation() + 1)
+                .retainedReportSequence(retainedSequence));
     }
 
     List<Event> markDown() {

@@ -130,16 +130,17 @@ class VenueSessionTest {
     }
 
     @Test
-    void reportGapDeniesOrdersUntilOperatorClearsIt() {
+    void reportGapDeniesOrdersUntilTheSessionIsResynchronized() {
         TestOrder order = fixture.openOrder(buy(1, 10, 20));
         assertThat(fixture.applyEntry(venue.prepareFill(order, 1, 20).sequence(3)))
                 .isEmpty();
-        assertDenied(fixture.submitOrder(buy(2, 10, 20).withVenue(2)), Reason.VENUE_BREAK);
+        assertDenied(fixture.submitOrder(buy(2, 10, 20)), Reason.VENUE_BREAK);
         assertThat(fixture.output.alarms.get(0).detail()).contains("session 1 (VENUE1): REPORT_GAP at number 2");
         venue.lastSequence = venue.queue.getLastReportSequence();
         assertEvents(venue.fillOrder(order, 1, 20), "FILLED 1");
         assertAcked(fixture.cancelOrder(3, 1));
-        fixture.applyCommand(new Command.ClearBreaks());
+        fixture.applyCommand(new Command.ResyncSessions(1));
+        venue.resetSession(1);
         assertAcked(fixture.submitOrder(buy(4, 10, 20)));
     }
 

@@ -99,7 +99,7 @@ class EndpointFuzzTest {
                 VenueSizes.MINIMAL);
         TransportContext context = createContext();
         MemoryDisk disk = new MemoryDisk();
-        VenueAgent venue = new VenueAgent(options, context, disk, context.random());
+        VenueAgent venue = new VenueAgent(options, context, disk, context.random(), 1);
         venue.updateSymbols(ClusterOptions.SYMBOLS);
         for (VenueOptions.Port port : List.of(options.tradePort(), options.cancelPort())) {
             new FakePeer(context, SECRET, venue::doWork)
@@ -108,7 +108,7 @@ class EndpointFuzzTest {
         }
         long expectedLength = disk.getUsedBytes();
         disk.crashProcess();
-        new VenueAgent(options, createContext(), disk, context.random()).doWork();
+        new VenueAgent(options, createContext(), disk, context.random(), 2).doWork();
         assertThat(disk.getUsedBytes()).isEqualTo(expectedLength);
     }
 

@@ -110,10 +110,9 @@ public final class Gateway implements AutoCloseable {
     /** Opens the data directory, loads the latest snapshot and binds the ports. */
     public static Gateway open(GatewayIdentity identity, GatewayOptions options, GatewayEnvironment environment) {
         HeapBudget heap = options.state().heap();
-        heap.findShortage(heap.preallocation(), identity.listSessionEndpoints().size())
-                .ifPresent(shortage -> {
-                    throw new InvalidInputException(shortage);
-                });
+        heap.findShortage(heap.preallocation(), identity.getSessionCount()).ifPresent(shortage -> {
+            throw new InvalidInputException(shortage);
+        });
         Deque<AutoCloseable> resources = new ArrayDeque<>();
         resources.push(environment.witness());
         SnapshotInvalidation invalidation = new SnapshotInvalidation();
@@ -195,7 +194,7 @@ public final class Gateway implements AutoCloseable {
                 pipeline.engineEntries,
                 options.replica().failureTimeoutNs(),
                 this::onVenueRefusal);
-        return addResource(new VenueSessions(context, identity.listSessionEndpoints(), pipeline));
+        return addResource(new VenueSessions(context, identity.createSessionEndpoints(), pipeline));
     }
 
     private Engine createEngineStage() {

@@ -4,10 +4,8 @@ import com.rakestone.config.Address;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.NodeTuning;
 import com.rakestone.config.ReplicaConfiguration;
-import com.rakestone.config.SessionConfiguration;
-import com.rakestone.config.VenueConfiguration;
 import com.rakestone.gateway.allocation.PeerGroup;
-import com.rakestone.gateway.session.SessionEndpoint;
+import com.rakestone.gateway.session.SessionEndpoints;
 import com.rakestone.protocol.sbe.Role;
 import com.rakestone.replication.Membership;
 import com.rakestone.storage.ReplicaIdentity;
@@ -47,10 +45,12 @@ public record GatewayIdentity(ClusterConfiguration configuration, ClusterSecret 
                 secret, groupId, replicaId, getBindAddress(ReplicaConfiguration::replicationAddress), addresses);
     }
 
-    List<SessionEndpoint> listSessionEndpoints() {
-        return configuration.getSessionsOfGroup(groupId).stream()
-                .map(this::toEndpoint)
-                .toList();
+    int getSessionCount() {
+        return configuration.getSessionsOfGroup(groupId).size();
+    }
+
+    SessionEndpoints createSessionEndpoints() {
+        return new SessionEndpoints(configuration.venues(), secret);
     }
 
     List<PeerGroup> listPeerGroups() {
@@ -74,14 +74,5 @@ public record GatewayIdentity(ClusterConfiguration configuration, ClusterSecret 
         return configuration.getGroup(id).replicas().stream()
                 .map(replica -> replica.replicationAddress().toSocketAddress())
                 .toList();
-    }
-
-    private SessionEndpoint toEndpoint(SessionConfiguration session) {
-        VenueConfiguration venue = configuration.getVenue(session.venue());
-        return new SessionEndpoint(
-                session.id(),
-                venue.name(),
-                venue.address().toSocketAddress(),
-                secret.deriveCredential(venue.getTradePrincipal()));
     }
 }

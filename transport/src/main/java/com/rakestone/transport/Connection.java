@@ -94,6 +94,11 @@ public final class Connection implements AutoCloseable {
         return outbound.size();
     }
 
+    /** Discards all but the first {@code byteCount} unsent bytes, which must end at a frame boundary. */
+    public void truncateUnsentBytes(int byteCount) {
+        outbound.tail = outbound.head + byteCount;
+    }
+
     /** Makes at most one socket write and returns the number of bytes written. Call it in every duty cycle. */
     public int flush() {
         try {

@@ -34,6 +34,7 @@ final class CancelConnection extends VenueConnection {
                 .wrap(buffer, offset, length, VenueDirectCancelDecoder.SCHEMA_VERSION)
                 .sessionId();
         int canceledCount = market.cancelOrders(sessionId, Reason.VENUE_DIRECT_CANCEL);
+        market.blockSessions(sessionId);
         new VenueDirectCancelReplyEncoder()
                 .wrap(connection.getSendBuffer(), replyOffset)
                 .canceledCount(canceledCount);

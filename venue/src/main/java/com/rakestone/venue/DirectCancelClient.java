@@ -39,7 +39,13 @@ public final class DirectCancelClient implements FrameHandler {
      */
     public static long cancelAll(InetSocketAddress address, Credential credential, int sessionId, Duration timeout)
             throws IOException {
-        TransportContext context = TransportContext.createTcp();
+        return cancelAll(TransportContext.createTcp(), address, credential, sessionId, timeout);
+    }
+
+    /** As the other overload, on the network of {@code context}, whose poller it closes. */
+    public static long cancelAll(
+            TransportContext context, InetSocketAddress address, Credential credential, int sessionId, Duration timeout)
+            throws IOException {
         DirectCancelClient client = new DirectCancelClient(sessionId);
         long deadlineNs = context.clock().nanoTime() + timeout.toNanos();
         try (Poller poller = context.poller();

@@ -42,17 +42,22 @@ final class TradeConnection extends VenueConnection {
     private final RequestPrefetcher prefetcher;
     private final VenueSwitches switches;
     private final Throttle throttle;
+    private final String venueName;
 
     private @Nullable Session session;
     private long epoch;
     private long logonCount = REFUSED;
 
+    /** The last report that the gateway had applied at its logon. */
+    private long confirmedSequence;
+
     /** Set from an accepted logon until the gateway has been told that it is fenced. */
     private @Nullable ReportCursor reportCursor;
 
-    TradeConnection(Connection connection, VenueState state, Market market, NanoClock clock, VenueSwitches switches) {
+    TradeConnection(Connection connection, VenueState state, Market market, NanoClock clock, VenueOptions options) {
         super(connection, state, market, clock);
-        this.switches = switches;
+        switches = options.switches();
+        venueName = options.name();
         requestDecoder = new RequestDecoder(state.getLedger());
         prefetcher = new RequestPrefetcher(state, market);
         throttle = new Throttle(switches.maxRequestsPerSecond(), clock.nanoTime());
@@ -81,7 +86,7 @@ final class TradeConnection extends VenueConnection {
         } else if (isQuery) {
             return statusResponder.answerQuery(session, buffer, offset, connection);
         } else {
-            processRequest(type, row);
+            processRequest(session, type, row);
         }
         return true;
     }
@@ -111,14 +116,17 @@ final class TradeConnection extends VenueConnection {
         return ownSession.getLogonCount() != logonCount;
     }
 
-    private void processRequest(int type, LedgerRow row) {
+    private void processRequest(Session ownSession, int type, LedgerRow row) {
         // A cancel uses the allowance, but is never rejected for exceeding it.
-        boolean isThrottled = !throttle.tryAcquire(getReadTimeNs());
+        Reason rejection = throttle.tryAcquire(getReadTimeNs()) ? Reason.NONE : Reason.VENUE_THROTTLE;
+        if (ownSession.getLastBlockSequence() > confirmedSequence) {
+            rejection = Reason.VENUE_DIRECT_CANCEL;
+        }
         switch (type) {
             case VenueNewOrderDecoder.TEMPLATE_ID ->
-                market.submitOrder(row, requestDecoder.isImmediateOrCancel(), isThrottled);
+                market.submitOrder(row, requestDecoder.isImmediateOrCancel(), rejection);
             case VenueCancelOrderDecoder.TEMPLATE_ID -> market.cancelOrder(row);
-            case VenueReplaceOrderDecoder.TEMPLATE_ID -> market.replaceOrder(row, isThrottled);
+            case VenueReplaceOrderDecoder.TEMPLATE_ID -> market.replaceOrder(row, rejection);
             case VenueEndOfDayDecoder.TEMPLATE_ID -> market.closeDay(row);
             default -> throw new IllegalStateException("frame type " + type + " is not a request");
         }
@@ -145,7 +153,7 @@ final class TradeConnection extends VenueConnection {
         state.beginRow(logon.sessionId(), logon.epoch()).setField(LedgerField.LOGON_NUMBER, logon.logonNumber());
         if (isFirstLogon && requestedSession.acceptsLogon(logon.epoch(), logon.logonNumber())) {
             state.recordRow(LedgerRowType.LOGON, Reason.NONE);
-            completeLogon(requestedSession, logon.lastReportSequence());
+            completeLogon(requestedSession, logon);
         } else {
             state.recordRow(LedgerRowType.LOGON_REFUSED, Reason.NONE);
             offerRefusal(requestedSession);
@@ -153,17 +161,25 @@ final class TradeConnection extends VenueConnection {
         return true;
     }
 
-    private void completeLogon(Session ownSession, long lastReportSequence) {
+    private void completeLogon(Session ownSession, VenueLogonDecoder logon) {
         // The logon ends the previous one, whose connection may never be seen to close.
         market.onDisconnect(ownSession.getId());
+        if (logon.cancelsOrders() != 0) {
+            market.cancelOrders(ownSession.getId(), Reason.VENUE_BREAK);
+        }
         logonCount = ownSession.getLogonCount();
+        long retainedSequence = state.getIncarnations().findRetainedSequence(ownSession, logon.incarnation());
+        confirmedSequence = Math.min(logon.lastReportSequence(), retainedSequence);
         reportCursor = new ReportCursor(
-                ownSession, lastReportSequence, TimeUnit.MICROSECONDS.toNanos(switches.reportLatencyUs()));
+                ownSession, confirmedSequence, TimeUnit.MICROSECONDS.toNanos(switches.reportLatencyUs()));
         connection
                 .claimMessage(acceptedEncoder)
                 .lastRequestNumber(ownSession.getLastRequestNumber())
                 .lastReportSequence(ownSession.getLastReportSequence())
-                .maxRequestsPerSecond(switches.maxRequestsPerSecond());
+                .maxRequestsPerSecond(switches.maxRequestsPerSecond())
+                .incarnation(state.getIncarnations().getLatestIncarnation())
+                .retainedReportSequence(retainedSequence)
+                .venueName(venueName);
     }
 
     private boolean offerRefusal(Session refusingSession) {

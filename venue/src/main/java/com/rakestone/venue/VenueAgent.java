@@ -44,8 +44,10 @@ public final class VenueAgent implements Agent {
      * Rebuilds the venue from the ledger on {@code disk} and listens. It lists no symbol until {@link #updateSymbols}.
      *
      * @param random decides the background orders and the switches
+     * @param startUnixTimeNs identifies this start to the gateways
      */
-    public VenueAgent(VenueOptions options, TransportContext context, Disk disk, RandomGenerator random) {
+    public VenueAgent(
+            VenueOptions options, TransportContext context, Disk disk, RandomGenerator random, long startUnixTimeNs) {
         clock = context.clock();
         VenueSizes sizes = options.sizes();
         LedgerHeader header = options.getLedgerHeader();
@@ -60,11 +62,12 @@ public final class VenueAgent implements Agent {
         }
         market = new Market(state, options.switches(), random, clock.nanoTime());
         tradeHandler = (principal, connection) ->
-                connections.add(new TradeConnection(connection, state, market, clock, options.switches()));
+                connections.add(new TradeConnection(connection, state, market, clock, options));
         cancelHandler =
                 (principal, connection) -> connections.add(new CancelConnection(connection, state, market, clock));
-        // A restart has ended every logon.
         state.setTimeNs(clock.nanoTime());
+        state.recordStart(startUnixTimeNs);
+        // A restart has ended every logon.
         market.onDisconnect(Market.ALL_SESSIONS);
     }
 

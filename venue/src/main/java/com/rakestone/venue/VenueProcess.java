@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.SystemEpochNanoClock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -89,7 +90,8 @@ public final class VenueProcess implements AutoCloseable {
                 options,
                 context,
                 disk,
-                new SplittableRandom(options.getLedgerHeader().venueId()));
+                new SplittableRandom(options.getLedgerHeader().venueId()),
+                new SystemEpochNanoClock().nanoTime());
         // The thread does not close an agent that never started or that threw.
         resources.push(agent::onClose);
         Agent watcher = new SymbolsFileWatcher(configuration.symbolsFile(), context.clock(), agent::updateSymbols);

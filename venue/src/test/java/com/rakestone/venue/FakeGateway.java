@@ -36,6 +36,7 @@ final class FakeGateway {
     final Connection connection;
     private final IntSupplier venueDutyCycle;
     long nextRequestNumber = 1;
+    long incarnation;
     String symbol = "ABC";
     TimeInForce timeInForce = TimeInForce.DAY;
 
@@ -50,7 +51,9 @@ final class FakeGateway {
                 .sessionId(sessionId)
                 .epoch(epoch)
                 .logonNumber(logonNumber)
-                .lastReportSequence(lastReportSequence);
+                .lastReportSequence(lastReportSequence)
+                .incarnation(incarnation)
+                .cancelsOrders((short) 0);
         return this;
     }
 

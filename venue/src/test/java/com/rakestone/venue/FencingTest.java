@@ -100,7 +100,7 @@ class FencingTest {
         standby.sendRestingOrder(1).receiveMessages();
 
         assertThat(standby.connection.getRefusalReason()).isEqualTo(RefusalReason.MALFORMED_FRAME);
-        assertThat(venue.readRows()).isEmpty();
+        assertThat(venue.readRows()).map(LedgerRow::getType).containsExactly(LedgerRowType.STARTED);
     }
 
     @Test
@@ -114,7 +114,7 @@ class FencingTest {
 
         assertThat(operator.connection.getRefusalReason()).isEqualTo(RefusalReason.MALFORMED_FRAME);
         assertThat(dialer.getLastRefusal()).isEqualTo(RefusalReason.NOT_AUTHORIZED);
-        assertThat(venue.readRows()).isEmpty();
+        assertThat(venue.readRows()).map(LedgerRow::getType).containsExactly(LedgerRowType.STARTED);
     }
 
     @Test

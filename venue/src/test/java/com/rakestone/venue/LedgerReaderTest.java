@@ -26,7 +26,8 @@ class LedgerReaderTest {
     void yieldsEveryColumnAndFollowsRunningVenue() {
         try (LedgerReader reader = LedgerReader.open(venue.disk)) {
             assertThat(reader.getHeader()).isEqualTo(new LedgerHeader(7, 3, "ALPHA"));
-            assertThat(readLines(reader)).containsExactly("0,2,3,LOGON,0,0,0,,,NULL_VAL,0,0,0");
+            assertThat(readLines(reader))
+                    .containsExactly("0,0,0,STARTED,0,0,0,,,NULL_VAL,0,0,0", "0,2,3,LOGON,0,0,0,,,NULL_VAL,0,0,0");
 
             venue.advanceMillis(1);
             gateway.sendRestingOrder(Long.MAX_VALUE).sendCancel(0, Long.MAX_VALUE);

@@ -84,7 +84,13 @@ class RestartTest {
                 .containsExactly("LOGON_ACCEPTED request=1 report=1 throttle=0");
         assertThat(venue.readRows())
                 .extracting(LedgerRow::getType)
-                .containsExactly(LedgerRowType.LOGON, LedgerRowType.NEW, LedgerRowType.ACCEPTED, LedgerRowType.LOGON);
+                .containsExactly(
+                        LedgerRowType.STARTED,
+                        LedgerRowType.LOGON,
+                        LedgerRowType.NEW,
+                        LedgerRowType.ACCEPTED,
+                        LedgerRowType.STARTED,
+                        LedgerRowType.LOGON);
     }
 
     @ParameterizedTest

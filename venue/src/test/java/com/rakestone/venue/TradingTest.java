@@ -149,7 +149,8 @@ class TradingTest {
                 .containsExactly("DIRECT_CANCEL count=2", "DIRECT_CANCEL count=1");
         assertThat(venue.connectGateway().sendLogon(1, 3, 2, 1).receiveMessages())
                 .containsExactly(
-                        "LOGON_ACCEPTED request=1 report=2 throttle=0",
-                        "#2 CANCELED order=1 request=0 VENUE_DIRECT_CANCEL");
+                        "LOGON_ACCEPTED request=1 report=3 throttle=0",
+                        "#2 CANCELED order=1 request=0 VENUE_DIRECT_CANCEL",
+                        "#3 SESSION_DOWN order=0 request=0 VENUE_DIRECT_CANCEL");
     }
 }

@@ -33,6 +33,7 @@ final class VenueFixture {
     private final RandomGenerator random = new SplittableRandom(2);
     final MemoryNetwork network = new MemoryNetwork(clock, 32 * 1024);
     VenueAgent agent;
+    private long startCount;
 
     VenueFixture(String... switches) {
         List<String> assignments = new ArrayList<>(List.of("background_orders_per_second=0"));
@@ -62,7 +63,7 @@ final class VenueFixture {
     void restartVenue(VenueOptions newOptions) {
         network.crashHost("venue");
         disk.crashProcess();
-        agent = new VenueAgent(newOptions, network.createContext("venue", random), disk, random);
+        agent = new VenueAgent(newOptions, network.createContext("venue", random), disk, random, ++startCount);
         agent.updateSymbols(List.of(SYMBOL));
     }
 
@@ -85,8 +86,10 @@ final class VenueFixture {
     }
 
     FakeGateway connectTo(String host, VenueOptions.Port port) {
-        return new FakeGateway(
+        FakeGateway gateway = new FakeGateway(
                 dialPort(host, port.address(), port.credential()).poll(clock.nanoTime()), () -> agent.doWork());
+        gateway.incarnation = startCount;
+        return gateway;
     }
 
     FakeGateway connectGateway() {

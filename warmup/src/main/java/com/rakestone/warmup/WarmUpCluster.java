@@ -126,7 +126,7 @@ final class WarmUpCluster implements StageThreads, AutoCloseable {
                 secret.deriveCredential(venue.getTradePrincipal()),
                 secret.deriveCredential(venue.getCancelPrincipal()),
                 new VenueSizes(4096, 1024, 32 * 1024));
-        VenueAgent agent = new VenueAgent(options, transport, new MemoryDisk(), new SplittableRandom(venue.id()));
+        VenueAgent agent = new VenueAgent(options, transport, new MemoryDisk(), new SplittableRandom(venue.id()), 1);
         agent.updateSymbols(WarmUpMarket.SYMBOLS);
         return agent;
     }

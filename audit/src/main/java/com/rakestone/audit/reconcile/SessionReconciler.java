@@ -38,7 +38,8 @@ final class SessionReconciler implements AutoCloseable {
         venue = ledger.venue();
         queue = replay.getEngine().getVenueQueue(sessionId);
         lastArrivalNumber = queue.getLastRequestNumber();
-        rows = new SessionRows(ledger, sessionId, queue.getLastReportSequence(), replay::isDaySelected);
+        rows = new SessionRows(
+                ledger, sessionId, queue.getLastReportSequence(), queue::getIncarnation, replay::isDaySelected);
         comparator = new RowComparator(rows.getNames());
     }
 
@@ -61,6 +62,7 @@ final class SessionReconciler implements AutoCloseable {
     void finishSession() {
         handleEarlyArrival();
         if (!replay.isPastSelectedDay()) {
+            rows.releaseLaterIncarnations();
             for (LedgerRow row = rows.peekRow(); row != null && rows.isRowSettled(); row = rows.advanceRow()) {
                 handleUnmatchedRow(row);
             }
@@ -145,18 +147,20 @@ final class SessionReconciler implements AutoCloseable {
         }
     }
 
-    /** Requests are sent in order, so each one below {@code endNumber} must have arrived. */
+    /** Requests are sent in order, so each one below {@code endNumber} must have arrived, unless it was withheld. */
     private void reportMissingArrivals(long endNumber) {
         while (lastArrivalNumber + 1 < endNumber) {
             long number = queue.findNextRequestNumber(lastArrivalNumber);
             if (number == VenueQueue.NO_REQUEST || number >= endNumber) {
                 return;
             }
-            addBreak(
-                    Kind.REQUEST_MISSING_AT_VENUE,
-                    queue.getStrategyId(number),
-                    queue.getClientOrderId(number),
-                    "request " + number);
+            if (!queue.isWithheld(number, Long.MAX_VALUE)) {
+                addBreak(
+                        Kind.REQUEST_MISSING_AT_VENUE,
+                        queue.getStrategyId(number),
+                        queue.getClientOrderId(number),
+                        "request " + number);
+            }
             lastArrivalNumber = number;
         }
     }

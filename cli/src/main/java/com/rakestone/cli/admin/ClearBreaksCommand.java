@@ -1,13 +1,17 @@
 package com.rakestone.cli.admin;
 
+import com.rakestone.cli.ExitCodes;
 import com.rakestone.cli.Report;
 import com.rakestone.config.AdminRole;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
+import java.util.List;
 import picocli.CommandLine;
 
 /** {@code rakestone clear-breaks}. */
-@CommandLine.Command(name = "clear-breaks", description = "Admit orders again after a venue break has been reconciled.")
+@CommandLine.Command(
+        name = "clear-breaks",
+        description = "Acknowledge alarms. Exits with 1 if a venue break remains, which needs 'session resync'.")
 public final class ClearBreaksCommand extends ChangeCommand {
     ClearBreaksCommand() {
         super(AdminRole.OPERATE);
@@ -15,6 +19,15 @@ public final class ClearBreaksCommand extends ChangeCommand {
 
     @Override
     protected int runRequests(AdminSession session, Report report) {
-        return executeAndReport(session, HaltTarget.FIRM, new Command.ClearBreaks(), report);
+        int exitCode = executeAndReport(session, HaltTarget.FIRM, new Command.ClearBreaks(), report);
+        List<String> brokenVenues = SessionCommand.listBrokenVenues(session.getStatus());
+        if (brokenVenues.isEmpty()) {
+            return exitCode;
+        }
+        report.addValue(
+                "warning",
+                "a venue break remains at " + String.join(", ", brokenVenues)
+                        + "; only 'session resync --venue NAME' ends it");
+        return Math.max(exitCode, ExitCodes.REFUSED);
     }
 }

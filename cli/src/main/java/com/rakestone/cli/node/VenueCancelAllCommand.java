@@ -24,7 +24,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "cancel-all",
         description =
-                "Cancel every order at the venues without a gateway. The gateways book the cancels when they return.")
+                "Cancel every order at the venues without a gateway. The venues stay killed until 'resume --venue'.")
 final class VenueCancelAllCommand extends ReportingCommand {
     private static final int EVERY_SESSION = 0;
 
@@ -77,7 +77,8 @@ final class VenueCancelAllCommand extends ReportingCommand {
                     keys.loadVenueCancelKey(venue.id()),
                     EVERY_SESSION,
                     timeout);
-            return new VenueResult(venue.name(), Outcome.DONE, canceledCount, "");
+            return new VenueResult(
+                    venue.name(), Outcome.DONE, canceledCount, "blocked until 'resume --venue " + venue.name() + "'");
         } catch (IOException | InvalidInputException failure) {
             return new VenueResult(
                     venue.name(),

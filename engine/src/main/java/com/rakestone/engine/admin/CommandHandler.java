@@ -35,6 +35,7 @@ public final class CommandHandler {
     private final PositionCommands positions;
     private final HaltCommands halts;
     private final DayCommands days;
+    private final SessionCommands sessions;
     private final AccountMoveCommands moves;
     private final QueryCommands queryCommands;
 
@@ -59,6 +60,7 @@ public final class CommandHandler {
                         limits,
                         StagedPositionDecoder.TEMPLATE_ID,
                         positions));
+        sessions = new SessionCommands(components);
         halts = new HaltCommands(components);
         moves = new AccountMoveCommands(components);
         queryCommands = new QueryCommands(components.state(), queries, halts);
@@ -155,12 +157,18 @@ public final class CommandHandler {
             case HALT -> CommandEffect.ofCount(halts.haltOrders(entry, attribution));
             case KILL -> CommandEffect.ofCount(halts.killOrders(entry, attribution));
             case RESUME -> CommandEffect.ofCount(halts.resumeOrders(entry));
-            case CLOSE_DAY -> CommandEffect.ofCount(days.closeDay());
+            case CLOSE_DAY -> {
+                long sessionCount = days.closeDay();
+                sessions.closeDetachedSessions();
+                yield CommandEffect.ofCount(sessionCount);
+            }
             case OPEN_DAY -> CommandEffect.ofCount(days.openDay(entry.targetId(), false));
             case OPEN_CONFIRMED_DAY -> CommandEffect.ofCount(days.openDay(entry.targetId(), true));
             case REOPEN_DAY -> CommandEffect.ofCount(days.reopenDay(entry.targetId()));
             case BEGIN_ACCOUNT_IMPORT -> CommandEffect.ofCount(moves.beginImport(entry.targetName()));
             case END_ACCOUNT_EXPORT -> CommandEffect.ofCount(moves.endExport(entry.targetName()));
+            case RESYNC_SESSIONS -> CommandEffect.ofCount(sessions.resyncSessions(entry.targetId()));
+            case DETACH_SESSIONS -> CommandEffect.ofCount(sessions.detachSessions(entry.targetId()));
             case CLEAR_BREAKS -> CommandEffect.ofCount(components.alarms().clearAlarms());
             case TAKE_SNAPSHOT -> {
                 components.output().onSnapshotRequested();

@@ -18,7 +18,6 @@ import com.rakestone.protocol.sbe.LogoutReason;
 import com.rakestone.protocol.sbe.StagedAccountGroupDecoder;
 import com.rakestone.protocol.sbe.StagedPermissionDecoder;
 import com.rakestone.protocol.sbe.StagedRouteDecoder;
-import com.rakestone.protocol.sbe.StagedSessionDecoder;
 import com.rakestone.protocol.sbe.StagedSettingsDecoder;
 import com.rakestone.protocol.sbe.StagedSharingDecoder;
 import java.util.ArrayList;
@@ -46,8 +45,7 @@ final class TopologyCommands {
     }
 
     long applyTopology(boolean isDryRun) {
-        List<Topology.Session> sessions =
-                state.staging.decodeRows(new StagedSessionDecoder(), TopologyCommands::decodeSession);
+        List<Topology.Session> sessions = SessionChanges.decodeSessions(state.staging);
         List<Topology.Route> routes = decodeRoutes();
         List<Topology.Strategy> strategies = decodeStrategies();
         Topology.Sharing sharing = decodeSharing();
@@ -93,11 +91,7 @@ final class TopologyCommands {
 
     private void replaceSessions(List<Topology.Session> sessions) {
         state.sessions.streamIds().forEach(state.sessions::removeId);
-        for (Topology.Session session : sessions) {
-            state.sessions.addId(session.sessionId());
-            state.sessions.set(session.sessionId(), SessionTable.VENUE_ID, session.venueId());
-            state.sessions.setText(session.sessionId(), SessionTable.VENUE_NAME, session.venue());
-        }
+        sessions.forEach(session -> state.sessions.addSession(session, state.group.getTradingDay() == 0));
     }
 
     private void replaceRoutes(List<Topology.Route> routes) {
@@ -161,13 +155,6 @@ final class TopologyCommands {
                 row -> new Topology.Strategy(
                         requireId("strategyId", row.strategyId()),
                         row.account().isEmpty() ? List.of() : List.of(requireName("account", row.account()))));
-    }
-
-    private static Topology.Session decodeSession(StagedSessionDecoder row) {
-        return new Topology.Session(
-                requireId("sessionId", row.sessionId()),
-                requireId("venueId", row.venueId()),
-                requireName("venue", row.venueName()));
     }
 
     private static Capacities decodeCapacities(StagedSettingsDecoder row) {

@@ -30,6 +30,7 @@ final class TopologyValidator {
         Validation.requireRange("rulesVersion", topology.rulesVersion(), 1, Topology.RULES_VERSION);
         validateRoutes();
         validateCounts();
+        SessionChanges.validateChange(state, current, topology);
         boolean isDayClosed = state.getDayState() == EngineSummary.DayState.CLOSED;
         SharingValidator.validateChange(current, topology.sharing(), isDayClosed);
         if (!isDayClosed) {

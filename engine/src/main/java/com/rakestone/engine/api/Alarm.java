@@ -2,7 +2,10 @@ package com.rakestone.engine.api;
 
 /** A condition that needs an operator. */
 public record Alarm(Kind kind, String detail) {
-    /** The first three kinds stay active until {@link Command.ClearBreaks}; the others end with their cause. */
+    /**
+     * A break ends after {@link Command.ResyncSessions}, the next two kinds with {@link Command.ClearBreaks}, and the
+     * others with their cause.
+     */
     public enum Kind {
         VENUE_BREAK,
         MALFORMED_ENTRY,

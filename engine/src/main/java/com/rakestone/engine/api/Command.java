@@ -88,8 +88,14 @@ public sealed interface Command {
     /** Reverts {@link RegisterGroup}. */
     record UnregisterGroup(int groupId) implements Command {}
 
-    /** Admits orders again after a venue break, and clears the alarms that wait for an operator. */
+    /** Clears the alarms that wait for an acknowledgement. A venue break is not one of them. */
     record ClearBreaks() implements Command {}
+
+    /** Resets the venue's sessions that have a break, which cancels their orders. Each break ends with its reset. */
+    record ResyncSessions(int venueId) implements Command {}
+
+    /** Ends the closing day without the venue's answer. Its sessions' exposure stays reserved until their reset. */
+    record DetachSessions(int venueId) implements Command {}
 
     /** Makes every replica take a snapshot. */
     record TakeSnapshot() implements Command {}

@@ -13,7 +13,17 @@ public record Topology(
     /** The version of the order and risk rules that this build implements. */
     public static final int RULES_VERSION = 1;
 
-    public record Session(int sessionId, int venueId, String venue) {}
+    /**
+     * A session ID belongs to one venue for the life of the group.
+     *
+     * @param address the venue's host:port; empty in a topology of version 1
+     * @param keyGeneration of the venue's trade key; 0 without an address
+     */
+    public record Session(int sessionId, int venueId, String venue, String address, int keyGeneration) {
+        public Session(int sessionId, int venueId, String venue) {
+            this(sessionId, venueId, venue, "", 0);
+        }
+    }
 
     /** The account reaches the session's venue through this session. */
     public record Route(String account, int sessionId) {}

@@ -25,6 +25,15 @@ public interface VenueQueue {
     /** Returns the strategy of an unanswered request; 0 for VenueEndOfDay. */
     int getStrategyId(long requestNumber);
 
+    /**
+     * Returns whether an unanswered request must not be sent at this Unix time: a new order that is killed or past its
+     * send deadline, a request of an order that ended unsent or, during a break, any new order or replace.
+     */
+    boolean isWithheld(long requestNumber, long wallClockNs);
+
+    /** Returns a value that only the unanswered requests of one order share; 0 for any other request. */
+    int getOrderHandle(long requestNumber);
+
     int getUnansweredCount();
 
     /** Returns the highest request number assigned so far. */
@@ -35,4 +44,16 @@ public interface VenueQueue {
 
     /** Returns whether a SessionDownEntry was applied after the last SessionReconciledEntry. */
     boolean isDown();
+
+    /** Returns whether the state machine waits for a SessionResetEntry. */
+    boolean isResetDue();
+
+    /** Returns the incarnation in the last VenueRestartEntry, or 0. */
+    long getIncarnation();
+
+    /** Returns how many direct cancels the state machine has turned into kills. */
+    long getDirectCancelCount();
+
+    /** Returns whether the journaled address was set after the group's initial topology. */
+    boolean isAddressChanged();
 }

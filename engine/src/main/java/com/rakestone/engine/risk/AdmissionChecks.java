@@ -64,7 +64,12 @@ public final class AdmissionChecks {
                 && !state.sessions.isSet(candidate.sessionId, SessionTable.IS_CLOSING);
         return (isOpen || outcome.deny(Reason.DAY_CLOSED))
                 && (!isHalted(candidate) || outcome.deny(Reason.HALTED))
-                && (!group.isSet(GroupTable.HAS_BREAK) || outcome.deny(Reason.VENUE_BREAK));
+                && (!hasBreak(candidate.sessionId) || outcome.deny(Reason.VENUE_BREAK));
+    }
+
+    /** Only version 1 sets the group's flag. */
+    private boolean hasBreak(int sessionId) {
+        return state.sessions.isSet(sessionId, SessionTable.HAS_BREAK) || group.isSet(GroupTable.HAS_BREAK);
     }
 
     private boolean isHalted(Candidate candidate) {

@@ -5,29 +5,41 @@ import com.rakestone.engine.table.BytesColumn;
 import com.rakestone.engine.table.KeyedTable;
 import com.rakestone.engine.table.RowLayout;
 import java.util.List;
+import java.util.Optional;
 
-/** The alarms that stay active until an operator clears them, in the order raised; at most one of each kind. */
+/** The alarms that stay active until an operator acts, keyed by (kind, session ID). Only a break has a session ID. */
 public final class AlarmTable extends KeyedTable {
     private static final int MAX_DETAIL_BYTES = 192;
     private static final RowLayout LAYOUT = createKeyedLayout();
     private static final BytesColumn DETAIL = LAYOUT.addBytes("detail", MAX_DETAIL_BYTES);
 
     /** An alarm's owner is the index of its kind in this list. */
-    private static final List<Alarm.Kind> KINDS =
+    static final List<Alarm.Kind> KINDS =
             List.of(Alarm.Kind.VENUE_BREAK, Alarm.Kind.MALFORMED_ENTRY, Alarm.Kind.PREVIOUS_DAY_EXECUTION);
 
     AlarmTable() {
         super(LAYOUT, KINDS.size());
     }
 
-    /** Returns false, and keeps the earlier detail, if an alarm of this kind is already active. */
-    public boolean latchAlarm(Alarm alarm) {
+    /** Returns false, and keeps the earlier detail, if this alarm is already active. */
+    public boolean latchAlarm(Alarm alarm, int sessionId) {
         int kindIndex = KINDS.indexOf(alarm.kind());
-        if (findRow(kindIndex, 0) != NO_ROW) {
+        if (findRow(kindIndex, sessionId) != NO_ROW) {
             return false;
         }
-        setText(insertRow(kindIndex, 0), DETAIL, alarm.detail());
+        setText(insertRow(kindIndex, sessionId), DETAIL, alarm.detail());
         return true;
+    }
+
+    /** Returns the detail of the removed alarm, or nothing if it was not active. */
+    Optional<String> removeAlarm(Alarm.Kind kind, int sessionId) {
+        int row = findRow(KINDS.indexOf(kind), sessionId);
+        if (row == NO_ROW) {
+            return Optional.empty();
+        }
+        String detail = getText(row, DETAIL);
+        deleteRow(row);
+        return Optional.of(detail);
     }
 
     public List<Alarm> listAlarms() {

@@ -2,6 +2,7 @@ package com.rakestone.engine.state;
 
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.EngineOutput;
+import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.BreakCause;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,23 +30,46 @@ public final class Alarms {
     /** Emits the alarm unless one of its kind is already active. */
     public void raiseOnce(Alarm.Kind kind, String problem) {
         Alarm alarm = createEntryAlarm(kind, problem);
-        if (state.alarms.latchAlarm(alarm)) {
+        if (state.alarms.latchAlarm(alarm, 0)) {
             output.onAlarm(alarm);
         }
     }
 
-    /** Denies the group's new orders until {@link #clearAlarms}. */
+    /** Denies the session's new orders until {@link #endBreak}; in version 1, the group's until {@link #clearAlarms}. */
     public void raiseBreak(int sessionId, BreakCause cause, long number) {
         if (state.sessions.isSet(sessionId, SessionTable.HAS_BREAK)) {
             return;
         }
         state.sessions.setFlag(sessionId, SessionTable.HAS_BREAK, true);
-        state.group.setFlag(GroupTable.HAS_BREAK, true);
+        boolean stopsGroup = !state.group.isVersionActive(Versions.V2);
+        state.group.setFlag(GroupTable.HAS_BREAK, stopsGroup);
         Alarm alarm = createEntryAlarm(
                 Alarm.Kind.VENUE_BREAK,
                 state.sessions.describeSession(sessionId) + ": " + cause + " at number " + number);
-        state.alarms.latchAlarm(alarm);
+        state.alarms.latchAlarm(alarm, stopsGroup ? 0 : sessionId);
         output.onAlarm(alarm);
+    }
+
+    public void endBreak(int sessionId) {
+        state.sessions.setFlag(sessionId, SessionTable.HAS_BREAK, false);
+        state.alarms.removeAlarm(Alarm.Kind.VENUE_BREAK, sessionId);
+    }
+
+    /** Replaces the group's break of version 1 with an alarm for each session that has a break. */
+    public void assignBreakToSessions() {
+        state.group.setFlag(GroupTable.HAS_BREAK, false);
+        String firstDetail = state.alarms.removeAlarm(Alarm.Kind.VENUE_BREAK, 0).orElse("");
+        streamBrokenSessions().forEach(sessionId -> {
+            String session = state.sessions.describeSession(sessionId);
+            String detail = firstDetail.contains(session) ? firstDetail : session + ": raised before the upgrade";
+            state.alarms.latchAlarm(new Alarm(Alarm.Kind.VENUE_BREAK, detail), sessionId);
+        });
+    }
+
+    /** Emits an alarm for each execution, so that the log and {@code reconcile} list them all. */
+    public void raiseUnbookedExecution(String execution) {
+        raiseMalformedEntry(execution);
+        output.onAlarm(createEntryAlarm(Alarm.Kind.VENUE_BREAK, "not booked: " + execution));
     }
 
     public void raiseOverLimit(int accountId) {
@@ -63,15 +87,15 @@ public final class Alarms {
         state.group.setFlag(GroupTable.IS_DISK_LOW, isLow);
     }
 
-    /** Ends every break and returns the number of alarms cleared. */
+    /** Clears the latched alarms that belong to no session, and returns their number. */
     public int clearAlarms() {
-        int alarmCount = state.alarms.size();
-        state.alarms.deleteAllRows();
-        state.group.setFlag(GroupTable.HAS_BREAK, false);
-        for (int sessionId = 0; sessionId < state.sessions.getRowLimit(); sessionId++) {
-            state.sessions.setFlag(sessionId, SessionTable.HAS_BREAK, false);
+        int previousCount = state.alarms.size();
+        AlarmTable.KINDS.forEach(kind -> state.alarms.removeAlarm(kind, 0));
+        if (!state.group.isVersionActive(Versions.V2)) {
+            state.group.setFlag(GroupTable.HAS_BREAK, false);
+            streamBrokenSessions().forEach(this::endBreak);
         }
-        return alarmCount;
+        return previousCount - state.alarms.size();
     }
 
     public List<Alarm> listActiveAlarms() {
@@ -92,6 +116,11 @@ public final class Alarms {
                 .filter(accountId -> state.accounts.isSet(accountId, AccountTable.IS_OVER_LIMIT));
     }
 
+    private IntStream streamBrokenSessions() {
+        return IntStream.range(0, state.sessions.getRowLimit())
+                .filter(sessionId -> state.sessions.isSet(sessionId, SessionTable.HAS_BREAK));
+    }
+
     private Alarm createEntryAlarm(Alarm.Kind kind, String problem) {
         return new Alarm(kind, "journal index " + context.index + ": " + problem);
     }
@@ -101,6 +130,9 @@ public final class Alarms {
     }
 
     private Alarm createSessionDownAlarm(int sessionId) {
-        return new Alarm(Alarm.Kind.SESSION_DOWN, state.sessions.describeSession(sessionId) + " is down");
+        String condition = state.sessions.isSet(sessionId, SessionTable.IS_DETACHED)
+                ? " is detached; its exposure stays reserved until the venue answers"
+                : " is down";
+        return new Alarm(Alarm.Kind.SESSION_DOWN, state.sessions.describeSession(sessionId) + condition);
     }
 }

@@ -59,7 +59,7 @@ public final class PositionTable extends KeyedTable {
             accounts.set(accountId, AccountTable.FIRST_POSITION, NO_ROW);
         }
         forEachRow(position -> {
-            if (isSet(position, NET_QUANTITY) || overrides.findOverride(position) != NO_ROW) {
+            if (hasExposure(position) || overrides.findOverride(position) != NO_ROW) {
                 set(position, OPENING_QUANTITY, get(position, NET_QUANTITY));
                 linkPosition(position);
             } else {

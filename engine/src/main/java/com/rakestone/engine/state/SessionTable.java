@@ -38,6 +38,19 @@ public final class SessionTable extends TopologyTable {
     /** The cancels among UNANSWERED_COUNT. */
     public static final Column UNANSWERED_CANCEL_COUNT = LAYOUT.addBits("unanswered_cancel_count", Integer.SIZE);
 
+    /** Identifies the venue's start from which the last reports came; 0 before the first logon. */
+    public static final Column INCARNATION = LAYOUT.addLong("incarnation");
+
+    /** The next reset ends the break. */
+    public static final Column IS_RESYNC_REQUESTED = LAYOUT.addFlag("is_resync_requested");
+
+    /** A day closed without the venue. The session has no order, and its exposure is in {@link CarriedExposureTable}. */
+    public static final Column IS_DETACHED = LAYOUT.addFlag("is_detached");
+
+    public static final Column DIRECT_CANCEL_COUNT = LAYOUT.addLong("direct_cancel_count");
+
+    public final SessionAddressTable addresses = new SessionAddressTable();
+
     SessionTable() {
         super(LAYOUT, IS_CONFIGURED, 0);
     }
@@ -46,8 +59,27 @@ public final class SessionTable extends TopologyTable {
         return streamIds().anyMatch(sessionId -> isSet(sessionId, IS_CLOSING));
     }
 
+    /** Returns whether the session waits for a SessionResetEntry. A break keeps carried exposure until a resync. */
+    public boolean isResetDue(int sessionId) {
+        return isSet(sessionId, HAS_BREAK)
+                ? isSet(sessionId, IS_RESYNC_REQUESTED) || isSet(sessionId, IS_CLOSING)
+                : isSet(sessionId, IS_DETACHED);
+    }
+
+    public void addSession(Topology.Session session, boolean isInitialTopology) {
+        addId(session.sessionId());
+        set(session.sessionId(), VENUE_ID, session.venueId());
+        setText(session.sessionId(), VENUE_NAME, session.venue());
+        addresses.storeAddress(session, isInitialTopology);
+    }
+
     private Topology.Session getSession(int sessionId) {
-        return new Topology.Session(sessionId, getInt(sessionId, VENUE_ID), getText(sessionId, VENUE_NAME));
+        return new Topology.Session(
+                sessionId,
+                getInt(sessionId, VENUE_ID),
+                getText(sessionId, VENUE_NAME),
+                addresses.getAddress(sessionId),
+                addresses.getKeyGeneration(sessionId));
     }
 
     public List<Topology.Session> listSessions() {

@@ -16,6 +16,7 @@ public final class State {
     public final GroupTable group = new GroupTable();
     public final CounterTable counters = new CounterTable();
     public final SessionTable sessions = new SessionTable();
+    public final CarriedExposureTable carriedExposure = new CarriedExposureTable();
     public final RouteTable routes = new RouteTable();
     public final PermissionTable permissions = new PermissionTable();
     public final RevocationTable revocations = new RevocationTable();
@@ -61,6 +62,8 @@ public final class State {
         tables.addTable("group", group)
                 .addTable("counters", counters)
                 .addTable("sessions", sessions)
+                .addTable("session_addresses", sessions.addresses)
+                .addTable("carried_exposure", carriedExposure)
                 .addTable("routes", routes)
                 .addTable("permissions", permissions)
                 .addTable("revocations", revocations)

@@ -6,6 +6,7 @@ import com.rakestone.engine.risk.Amounts;
 import com.rakestone.engine.state.CounterTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.PositionTable;
+import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.protocol.Event;
@@ -20,6 +21,7 @@ import com.rakestone.protocol.sbe.Side;
 public final class ExecutionHandler {
     private final Components components;
     private final State state;
+    private final CarriedExposure carriedExposure;
     private final OrderTable orders;
     private final SessionHandler sessionHandler;
 
@@ -28,6 +30,7 @@ public final class ExecutionHandler {
         this.sessionHandler = sessionHandler;
         state = components.state();
         orders = state.orders;
+        carriedExposure = new CarriedExposure(components);
     }
 
     public void applyReport(ExecutionReportEntryDecoder report) {
@@ -43,6 +46,7 @@ public final class ExecutionHandler {
         int symbolId = state.symbols.findId(
                 report.buffer(), report.offset() + ExecutionReportEntryDecoder.symbolEncodingOffset());
         if (accountId < 0 || symbolId < 0 || !hasValidFields(report)) {
+            reportUnbookedExecution(report);
             return false;
         }
         int position = state.positions.findOrAddPosition(accountId, symbolId);
@@ -50,6 +54,9 @@ public final class ExecutionHandler {
         boolean isCurrentDay = report.tradingDay() == state.group.getTradingDay();
         // The reservation is released first, so that the fill is never counted twice in the over-limit review.
         boolean isConsistent = !isFill || !isCurrentDay || fillOrder(report, position);
+        if (isFill && state.sessions.isSet(report.sessionId(), SessionTable.IS_DETACHED)) {
+            carriedExposure.releaseFill(report.sessionId(), position, report.side(), report.quantity());
+        }
         long sign = isFill ? 1 : -1;
         long quantity = report.side() == Side.BUY ? report.quantity() : -report.quantity();
         long notional = isCurrentDay ? Amounts.multiplySaturated(report.quantity(), report.price()) : 0;
@@ -69,7 +76,7 @@ public final class ExecutionHandler {
                             report.type() + " with executionId " + report.executionId() + " for tradingDay "
                                     + report.tradingDay());
         }
-        return isConsistent;
+        return isConsistent && isKnownDay(report);
     }
 
     private boolean hasValidFields(ExecutionReportEntryDecoder report) {
@@ -78,7 +85,27 @@ public final class ExecutionHandler {
                 && report.quantity() > 0
                 && report.price() > 0
                 && report.tradingDay() > 0
-                && (report.tradingDay() <= state.group.getTradingDay());
+                && state.group.getTradingDay() > 0
+                && (isKnownDay(report) || state.group.isVersionActive(Versions.V2));
+    }
+
+    /** A journal that was restored from a backup may lack days on which the venue traded. */
+    private boolean isKnownDay(ExecutionReportEntryDecoder report) {
+        return report.tradingDay() <= state.group.getTradingDay();
+    }
+
+    /** No position can take the execution, so the operator and the strategy must learn of it. */
+    private void reportUnbookedExecution(ExecutionReportEntryDecoder report) {
+        if (!state.group.isVersionActive(Versions.V2)) {
+            return;
+        }
+        String execution = report.type() + " with executionId " + report.executionId() + ": " + report.side() + " "
+                + report.quantity() + " of symbol '" + report.symbol() + "' for account '" + report.account() + "'";
+        components.alarms().raiseUnbookedExecution(execution.replaceAll("\\P{Print}", "?"));
+        if (hasValidFields(report)) {
+            publishExecution(
+                    report, report.tradingDay() == state.group.getTradingDay() ? Reason.NONE : Reason.PREVIOUS_DAY);
+        }
     }
 
     /** Returns false if the fill does not match its order or exceeds it. A fill of a finished order is merely late. */

@@ -9,12 +9,12 @@ import com.rakestone.engine.order.OrderLifecycle;
 import com.rakestone.engine.order.StateImages;
 import com.rakestone.engine.state.Alarms;
 import com.rakestone.engine.state.AliasTable;
-import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.RequestTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.BreakCause;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
@@ -29,6 +29,7 @@ public final class OrderReportHandler {
     private final OrderLifecycle lifecycle;
     private final StateImages images;
     private final Alarms alarms;
+    private final SessionOrders sessionOrders;
 
     public OrderReportHandler(Components components, SessionHandler sessionHandler) {
         this.sessionHandler = sessionHandler;
@@ -39,6 +40,7 @@ public final class OrderReportHandler {
         lifecycle = components.lifecycle();
         images = components.images();
         alarms = components.alarms();
+        sessionOrders = new SessionOrders(components);
     }
 
     public void applyReport(OrderReport report) {
@@ -48,6 +50,15 @@ public final class OrderReportHandler {
         boolean isConsistent = report.tradingDay == state.group.getTradingDay()
                 && (report.requestNumber == 0 ? bookUnsolicitedCancel(report) : bookAnswer(report));
         if (!isConsistent) {
+            handleUnmatchedReport(report);
+        }
+    }
+
+    /** A direct cancel's report names no order, and a detached session's reports name deleted ones. */
+    private void handleUnmatchedReport(OrderReport report) {
+        if (report.getType() == EventType.SESSION_DOWN && state.group.isVersionActive(Versions.V2)) {
+            sessionHandler.applyDirectCancel(report.sessionId);
+        } else if (!state.sessions.isSet(report.sessionId, SessionTable.IS_DETACHED)) {
             alarms.raiseBreak(report.sessionId, BreakCause.CONTRADICTORY_REPORT, report.sequence);
         }
     }
@@ -129,25 +140,11 @@ public final class OrderReportHandler {
 
     /** The venue has nothing left of the day, so orders and requests that it left unreported end here. */
     private boolean confirmEndOfDay(int sessionId, long requestNumber) {
-        for (long number = requests.findNextNumber(sessionId, 0);
-                number < requestNumber;
-                number = requests.findNextNumber(sessionId, number)) {
-            lifecycle.retireRequest(requests.findRow(sessionId, number));
-        }
-        long openOrderCount = state.group.get(GroupTable.OPEN_ORDER_COUNT);
-        orders.forEachRow(order -> {
-            if (orders.getInt(order, OrderTable.SESSION_ID) == sessionId) {
-                endOrder(order, EventType.CANCELED, Reason.DAY_EXPIRED);
-            }
-        });
-        state.sessions.setFlag(sessionId, SessionTable.IS_CLOSING, false);
-        if (!state.sessions.isAnyClosing()) {
-            state.strategies
-                    .streamIds()
-                    .forEach(strategyId ->
-                            events.publishEvent(strategyId, events.prepareEvent(EventType.DAY_CLOSED, 0, Reason.NONE)));
-        }
-        return openOrderCount == state.group.get(GroupTable.OPEN_ORDER_COUNT);
+        sessionOrders.retireRequests(sessionId, requestNumber, Integer.MAX_VALUE);
+        int unreportedCount = sessionOrders.finishOrders(
+                sessionId, Integer.MAX_VALUE, order -> endOrder(order, EventType.CANCELED, Reason.DAY_EXPIRED));
+        sessionOrders.finishClosing(sessionId);
+        return unreportedCount == 0;
     }
 
     /** Returns the kind of request that a report of this type answers, or 0. */

@@ -4,22 +4,30 @@ import static com.rakestone.engine.state.SessionTable.IS_DOWN;
 import static com.rakestone.engine.state.SessionTable.LAST_REPORT_SEQUENCE;
 import static com.rakestone.engine.state.SessionTable.LAST_REQUEST_NUMBER;
 
+import com.rakestone.engine.api.Attribution;
 import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.engine.order.Components;
 import com.rakestone.engine.order.EventPublisher;
 import com.rakestone.engine.state.Alarms;
+import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
+import com.rakestone.engine.state.HaltTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.PermissionTable;
 import com.rakestone.engine.state.RequestTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.BreakCause;
 import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.HaltScope;
+import com.rakestone.protocol.sbe.OrderWithheldEntryDecoder;
 import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.protocol.sbe.Role;
 import com.rakestone.protocol.sbe.SessionBreakEntryDecoder;
 import com.rakestone.protocol.sbe.SessionReconciledEntryDecoder;
+import com.rakestone.protocol.sbe.VenueRestartEntryDecoder;
 
 /** The journaled state of venue sessions: reconciliation, outages, breaks and the report sequence. */
 public final class SessionHandler {
@@ -54,11 +62,10 @@ public final class SessionHandler {
         } else if (venueRequestNumber < sessions.get(sessionId, SessionTable.LAST_ANSWERED_NUMBER)) {
             // A venue that has forgotten requests cannot prove that it lacks the later ones.
             alarms.raiseBreak(sessionId, BreakCause.VENUE_STATE_LOST, venueRequestNumber);
-            venueRequestNumber = sessions.get(sessionId, LAST_REQUEST_NUMBER);
-        } else {
+        } else if (!sessions.isSet(sessionId, SessionTable.HAS_BREAK) || !state.group.isVersionActive(Versions.V2)) {
             dropUnsentRequests(sessionId, venueRequestNumber, entry.wallClockNs());
         }
-        if (sessions.isSet(sessionId, IS_DOWN)) {
+        if (sessions.isSet(sessionId, IS_DOWN) && !sessions.isSet(sessionId, SessionTable.IS_DETACHED)) {
             sessions.setFlag(sessionId, IS_DOWN, false);
             notifyStrategies(sessionId, EventType.SESSION_UP);
         }
@@ -74,9 +81,60 @@ public final class SessionHandler {
     }
 
     public void applyBreak(SessionBreakEntryDecoder entry) {
-        if (checkSessionId(entry.sessionId())) {
-            alarms.raiseBreak(entry.sessionId(), entry.cause(), entry.number());
+        int sessionId = entry.sessionId();
+        if (!checkSessionId(sessionId)) {
+            return;
         }
+        alarms.raiseBreak(sessionId, entry.cause(), entry.number());
+        if (entry.cause() == BreakCause.REPORTS_UNAVAILABLE
+                && entry.number() > sessions.get(sessionId, LAST_REPORT_SEQUENCE)) {
+            sessions.set(sessionId, LAST_REPORT_SEQUENCE, entry.number());
+        }
+    }
+
+    /** A venue that has lost reports uses their sequences again, so the new reports must not be taken for duplicates. */
+    public void applyVenueRestart(VenueRestartEntryDecoder entry) {
+        int sessionId = entry.sessionId();
+        if (!checkSessionId(sessionId)) {
+            return;
+        }
+        sessions.set(sessionId, SessionTable.INCARNATION, entry.incarnation());
+        long retainedSequence = Math.max(0, entry.retainedReportSequence());
+        if (retainedSequence < sessions.get(sessionId, LAST_REPORT_SEQUENCE)) {
+            alarms.raiseBreak(sessionId, BreakCause.VENUE_STATE_LOST, retainedSequence + 1);
+            sessions.set(sessionId, LAST_REPORT_SEQUENCE, retainedSequence);
+        }
+    }
+
+    /** After a break an earlier connection may have sent the order, so it remains until the reset. */
+    public void applyOrderWithheld(OrderWithheldEntryDecoder entry) {
+        OrderTable orders = state.orders;
+        int request = state.requests.findRow(entry.sessionId(), entry.requestNumber());
+        int order = state.requests.getInt(request, RequestTable.ORDER);
+        if (state.requests.getInt(request, RequestTable.KIND) == RequestTable.NEW
+                && orders.isSet(order, OrderTable.IS_OPEN)
+                && !sessions.isSet(entry.sessionId(), SessionTable.HAS_BREAK)) {
+            Reason reason = orders.isCancelable(order) ? Reason.SEND_DEADLINE : orders.getCancelReason(order);
+            orders.setFlag(order, OrderTable.IS_ENDED_UNSENT, true);
+            components.lifecycle().endOrder(order, EventType.CANCELED, reason);
+        }
+        if (orders.isSet(order, OrderTable.IS_ENDED_UNSENT)) {
+            components.lifecycle().retireRequest(request);
+        }
+    }
+
+    /** A direct cancel stands in for a kill, so it becomes one: orders that wait anywhere must not trade afterwards. */
+    void applyDirectCancel(int sessionId) {
+        sessions.add(sessionId, SessionTable.DIRECT_CANCEL_COUNT, 1);
+        EntryContext context = components.context();
+        int halt = state.halts.findOrInsertRow(HaltScope.VENUE.value(), sessions.get(sessionId, SessionTable.VENUE_ID));
+        HaltTable.ATTRIBUTION.writeAttribution(
+                state.halts,
+                halt,
+                new Attribution(
+                        context.index, context.wallClockNs, "", "venue cancel-all --direct", Role.VENUE_CANCEL.name()));
+        state.halts.setFlag(halt, HaltTable.IS_KILL, true);
+        components.kills().startKill(halt);
     }
 
     /** Returns true for the next report in sequence. After a gap the sequence stays, so that a replay can fill it. */

@@ -14,6 +14,7 @@ import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.Column;
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.VenueCancelOrderEncoder;
 import com.rakestone.protocol.sbe.VenueEndOfDayEncoder;
 import com.rakestone.protocol.sbe.VenueNewOrderEncoder;
@@ -66,6 +67,25 @@ public final class SessionQueue implements VenueQueue {
     }
 
     @Override
+    public boolean isWithheld(long requestNumber, long wallClockNs) {
+        int request = requireRequest(requestNumber);
+        boolean hasBreak = state.sessions.isSet(sessionId, SessionTable.HAS_BREAK);
+        int kind = requests.getInt(request, RequestTable.KIND);
+        int order = requests.getInt(request, RequestTable.ORDER);
+        if (kind != RequestTable.NEW) {
+            return orders.isSet(order, OrderTable.IS_ENDED_UNSENT) || (hasBreak && kind == RequestTable.REPLACE);
+        }
+        return hasBreak
+                || RequestTable.isExpired(requests.get(request, RequestTable.ARGUMENT), wallClockNs)
+                || orders.get(order, OrderTable.CANCEL_REASON) == Reason.KILL_SWITCH.value();
+    }
+
+    @Override
+    public int getOrderHandle(long requestNumber) {
+        return requests.getInt(requests.findRow(sessionId, requestNumber), RequestTable.ORDER);
+    }
+
+    @Override
     public int getUnansweredCount() {
         return (int) getSessionValue(SessionTable.UNANSWERED_COUNT);
     }
@@ -83,6 +103,26 @@ public final class SessionQueue implements VenueQueue {
     @Override
     public boolean isDown() {
         return getSessionValue(SessionTable.IS_DOWN) != 0;
+    }
+
+    @Override
+    public boolean isResetDue() {
+        return state.sessions.isConfigured(sessionId) && state.sessions.isResetDue(sessionId);
+    }
+
+    @Override
+    public long getIncarnation() {
+        return getSessionValue(SessionTable.INCARNATION);
+    }
+
+    @Override
+    public long getDirectCancelCount() {
+        return getSessionValue(SessionTable.DIRECT_CANCEL_COUNT);
+    }
+
+    @Override
+    public boolean isAddressChanged() {
+        return state.sessions.addresses.isChanged(sessionId);
     }
 
     private int encodeNewOrder(int request, byte[] frame) {

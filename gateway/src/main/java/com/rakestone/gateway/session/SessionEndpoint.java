@@ -2,6 +2,16 @@ package com.rakestone.gateway.session;
 
 import com.rakestone.transport.Credential;
 import java.net.InetSocketAddress;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** Where and as whom one venue session connects. */
-public record SessionEndpoint(int sessionId, String venueName, InetSocketAddress address, Credential credential) {}
+/** Where and as whom one venue session connects. {@code address} is null if neither journal nor file has one. */
+public record SessionEndpoint(
+        int sessionId, String venueName, @Nullable InetSocketAddress address, Credential credential) {
+    boolean isEquivalentTo(SessionEndpoint other) {
+        return sessionId == other.sessionId
+                && venueName.equals(other.venueName)
+                && Objects.equals(address, other.address)
+                && credential.getPrincipal().equals(other.credential.getPrincipal());
+    }
+}

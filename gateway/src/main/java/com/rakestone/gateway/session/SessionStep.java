@@ -13,9 +13,11 @@ enum SessionStep {
     QUERYING,
     /** This connection's SessionReconciled entry is being committed. */
     RECORDING,
-    SENDING;
+    SENDING,
+    /** Instead of QUERYING: the venue has canceled the session's orders, and the state machine is ending its own. */
+    RESETTING;
 
     boolean hasRecorded() {
-        return this == RECORDING || this == SENDING;
+        return this == RECORDING || this == SENDING || this == RESETTING;
     }
 }

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.agrona.concurrent.EpochNanoClock;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -16,7 +17,7 @@ final class TakeoverLog {
     private static final Logger LOG = LoggerFactory.getLogger(TakeoverLog.class);
     private static final int MAX_REPORT_COUNT = 16;
 
-    private final VenueSession[] sessions;
+    private final Supplier<VenueSession[]> sessions;
     private final EpochNanoClock wallClock;
     private final Deque<TakeoverReport> reports = new ArrayDeque<>();
     private @Nullable Takeover pendingTakeover;
@@ -24,7 +25,7 @@ final class TakeoverLog {
     private long servingWallClockTimeNs;
     private long inDoubtCount;
 
-    TakeoverLog(VenueSession[] sessions, EpochNanoClock wallClock) {
+    TakeoverLog(Supplier<VenueSession[]> sessions, EpochNanoClock wallClock) {
         this.sessions = sessions;
         this.wallClock = wallClock;
     }
@@ -34,7 +35,7 @@ final class TakeoverLog {
         servingTimeNs = nowNs;
         servingWallClockTimeNs = wallClock.nanoTime();
         inDoubtCount = 0;
-        for (VenueSession session : sessions) {
+        for (VenueSession session : sessions.get()) {
             inDoubtCount += session.getUnansweredCount();
         }
     }
@@ -44,7 +45,7 @@ final class TakeoverLog {
             return;
         }
         long resentCount = 0;
-        for (VenueSession session : sessions) {
+        for (VenueSession session : sessions.get()) {
             if (!session.isSendingOrDown()) {
                 return;
             }

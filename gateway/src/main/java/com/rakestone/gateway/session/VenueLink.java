@@ -4,6 +4,7 @@ import com.rakestone.protocol.sbe.VenueHeartbeatEncoder;
 import com.rakestone.transport.Connection;
 import com.rakestone.transport.Dialer;
 import com.rakestone.transport.IntervalTimer;
+import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a connection to a venue open, and measures with heartbeats whether the venue answers on it. */
@@ -13,15 +14,21 @@ final class VenueLink implements AutoCloseable {
     /** A silent connection is replaced, rather than left to TCP's retransmission backoff. */
     private static final int TICKS_PER_CONNECTION_TIMEOUT = 10 * TICKS_PER_SILENCE_TIMEOUT;
 
-    private final Dialer dialer;
+    private final @Nullable Dialer dialer;
     private final IntervalTimer heartbeatTimer;
     private @Nullable Connection connection;
     private int silentTickCount;
 
     VenueLink(SessionContext context, SessionEndpoint endpoint) {
         long intervalNs = context.silenceTimeoutNs() / TICKS_PER_SILENCE_TIMEOUT;
-        dialer = new Dialer(
-                context.transport(), endpoint.address(), endpoint.credential(), context.bufferSizes(), intervalNs);
+        dialer = endpoint.address() == null
+                ? null
+                : new Dialer(
+                        context.transport(),
+                        endpoint.address(),
+                        endpoint.credential(),
+                        context.bufferSizes(),
+                        intervalNs);
         heartbeatTimer =
                 new IntervalTimer(intervalNs, context.transport().clock().nanoTime());
     }
@@ -29,7 +36,7 @@ final class VenueLink implements AutoCloseable {
     /** Returns the open connection, or null. Between two connections it returns null at least once. */
     @Nullable
     Connection poll(long nowNs) {
-        connection = dialer.poll(nowNs);
+        connection = dialer == null ? null : dialer.poll(nowNs);
         if (connection == null) {
             silentTickCount = 0;
         } else if (heartbeatTimer.pollTick(nowNs)) {
@@ -54,12 +61,12 @@ final class VenueLink implements AutoCloseable {
     }
 
     String getLastFailure() {
-        return dialer.getLastFailure();
+        return dialer == null ? "the venue's address is unknown; run 'config apply'" : dialer.getLastFailure();
     }
 
     /** Closes the connection. The next {@link #poll} starts to reconnect. */
     @Override
     public void close() {
-        dialer.close();
+        CloseHelper.close(dialer);
     }
 }

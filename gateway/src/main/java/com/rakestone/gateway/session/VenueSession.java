@@ -8,6 +8,7 @@ import com.rakestone.transport.Connection;
 import com.rakestone.transport.FrameHandler;
 import com.rakestone.transport.IntervalTimer;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,20 +23,27 @@ final class VenueSession implements FrameHandler, AutoCloseable {
     private static final int FRAME_LIMIT = 4096;
 
     private final SessionContext context;
-    private final SessionEndpoint endpoint;
-    private final VenueLink link;
     private final IntervalTimer downTimer;
-    private @Nullable VenueQueue queue;
+    private final LongSupplier logonNumbers;
+    private final VenueQueue queue;
+    private SessionEndpoint endpoint;
+    private VenueLink link;
     private @Nullable Connection connection;
     private @Nullable VenueLogon logon;
+
+    /** The latest logon of this epoch, even if it has ended. */
+    private @Nullable VenueLogon latestLogon;
+
     private long servingEpoch;
-    private long logonCount;
     private long retriedReportSequence;
     private int downTickCount;
     private int stalledTickCount;
     private int receivedCount;
 
-    VenueSession(SessionContext context, SessionEndpoint endpoint) {
+    /** {@code logonNumbers} must keep rising if the session is removed and added again. */
+    VenueSession(SessionContext context, SessionEndpoint endpoint, VenueQueue queue, LongSupplier logonNumbers) {
+        this.queue = queue;
+        this.logonNumbers = logonNumbers;
         this.context = context;
         this.endpoint = endpoint;
         link = new VenueLink(context, endpoint);
@@ -48,30 +56,42 @@ final class VenueSession implements FrameHandler, AutoCloseable {
         return endpoint.sessionId();
     }
 
-    /** {@code journaledQueue} is null while the journaled topology lacks this session. */
-    void setQueue(@Nullable VenueQueue journaledQueue) {
-        // Every view of one session is equivalent, so a new one is no reason to end the logon.
-        if ((queue == null) != (journaledQueue == null)) {
-            queue = journaledQueue;
-            endLogon();
+    /** Reconnects only if the address or the key differs. */
+    void setEndpoint(SessionEndpoint newEndpoint) {
+        if (!endpoint.isEquivalentTo(newEndpoint)) {
+            logon = null;
+            link.close();
+            endpoint = newEndpoint;
+            link = new VenueLink(context, endpoint);
         }
     }
 
     void setServingEpoch(long epoch) {
         servingEpoch = epoch;
+        latestLogon = null;
         downTickCount = 0;
         endLogon();
     }
 
     /** Logs on if necessary, and sends what the current step allows. Returns the work count. */
     int send(long nowNs) {
+        if (logon != null && logon.isOutdated()) {
+            endLogon();
+        }
         connection = link.poll(nowNs);
         if (connection == null) {
             logon = null;
             return 0;
         }
-        if (logon == null && servingEpoch != 0 && queue != null) {
-            logon = new VenueLogon(context, new LogonId(getSessionId(), servingEpoch, ++logonCount), connection, queue);
+        if (logon == null && servingEpoch != 0 && (latestLogon == null || latestLogon.isIncarnationApplied())) {
+            logon = new VenueLogon(
+                    context,
+                    new LogonId(getSessionId(), servingEpoch, logonNumbers.getAsLong()),
+                    connection,
+                    queue,
+                    endpoint.venueName());
+            logon.skipGapAt(retriedReportSequence);
+            latestLogon = logon;
         }
         int workCount = logon == null ? 0 : logon.send(nowNs);
         connection.flush();
@@ -88,8 +108,8 @@ final class VenueSession implements FrameHandler, AutoCloseable {
             stalledTickCount = 0;
             checkReportGap();
         }
-        if (servingEpoch != 0 && queue != null && downTimer.pollTick(nowNs)) {
-            checkSessionDown(queue);
+        if (servingEpoch != 0 && downTimer.pollTick(nowNs)) {
+            checkSessionDown();
             checkLogonStall();
         }
         return receivedCount;
@@ -121,11 +141,11 @@ final class VenueSession implements FrameHandler, AutoCloseable {
 
     /** Returns whether a takeover has nothing more to wait for on this session. */
     boolean isSendingOrDown() {
-        return queue == null || queue.isDown() || getStep() == SessionStep.SENDING;
+        return queue.isDown() || getStep() == SessionStep.SENDING;
     }
 
     int getUnansweredCount() {
-        return queue == null ? 0 : queue.getUnansweredCount();
+        return queue.getUnansweredCount();
     }
 
     int getNotReceivedCount() {
@@ -150,11 +170,11 @@ final class VenueSession implements FrameHandler, AutoCloseable {
     }
 
     /**
-     * The state machine ignores reports after a gap, and only a new logon replays them. Each gap is retried once: if the
-     * venue cannot fill it, the logon stays, so that cancels are still sent.
+     * The state machine ignores reports after a gap, and only a new logon replays them. If that replay has the same gap,
+     * the logon skips it, so that the later fills are booked.
      */
     private void checkReportGap() {
-        if (logon != null && logon.getFirstMissingSequence() > retriedReportSequence) {
+        if (logon != null && logon.getFirstMissingSequence() != 0) {
             retriedReportSequence = logon.getFirstMissingSequence();
             LOG.warn("Session {} lacks report {}, so it logs on again", getSessionId(), retriedReportSequence);
             endLogon();
@@ -172,9 +192,9 @@ final class VenueSession implements FrameHandler, AutoCloseable {
         }
     }
 
-    private void checkSessionDown(VenueQueue journaledQueue) {
+    private void checkSessionDown() {
         boolean hasRecorded = getStep().hasRecorded();
-        if (journaledQueue.isDown() || (hasRecorded && isReachable())) {
+        if (queue.isDown() || (hasRecorded && isReachable())) {
             downTickCount = 0;
         } else if (++downTickCount >= TICKS_PER_DOWN_TIMEOUT) {
             downTickCount = 0;

@@ -4,39 +4,47 @@ import com.rakestone.admin.status.SessionStatus;
 import com.rakestone.admin.status.TakeoverReport;
 import com.rakestone.engine.Engine;
 import com.rakestone.engine.api.ReferenceSnapshot;
+import com.rakestone.engine.api.Topology;
+import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.gateway.pipeline.Pipeline;
 import com.rakestone.replication.Takeover;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 
-/** The venue sessions of one group. They advance independently, so an unreachable venue delays no other. */
+/** The group's journaled venue sessions. They advance independently, so an unreachable venue delays no other. */
 public final class VenueSessions implements AutoCloseable {
-    private final VenueSession[] sessions;
+    private final SessionContext context;
+    private final SessionEndpoints endpoints;
     private final Pipeline pipeline;
     private final TakeoverLog takeoverLog;
+    private final Map<Integer, Long> logonCountsBySession = new TreeMap<>();
     private ReferenceSnapshot referenceData = ReferenceSnapshot.EMPTY;
+    private VenueSession[] sessions = {};
+    private long servingEpoch;
 
-    public VenueSessions(SessionContext context, List<SessionEndpoint> endpoints, Pipeline pipeline) {
+    public VenueSessions(SessionContext context, SessionEndpoints endpoints, Pipeline pipeline) {
         this.pipeline = pipeline;
-        sessions = endpoints.stream()
-                .map(endpoint -> new VenueSession(context, endpoint))
-                .toArray(VenueSession[]::new);
-        takeoverLog = new TakeoverLog(sessions, context.wallClock());
+        this.context = context;
+        this.endpoints = endpoints;
+        takeoverLog = new TakeoverLog(() -> sessions, context.wallClock());
     }
 
     /** Starts to serve the epoch of {@code takeover}, or stops serving if it is null. */
     public void setTakeover(@Nullable Takeover takeover, long nowNs) {
+        servingEpoch = takeover == null ? 0 : takeover.epoch();
         for (VenueSession session : sessions) {
-            session.setServingEpoch(takeover == null ? 0 : takeover.epoch());
+            session.setServingEpoch(servingEpoch);
         }
         takeoverLog.setTakeover(takeover, nowNs);
     }
 
     /** Sends on every session before it reads any, since requests are more urgent than reports. */
     public int poll(Engine engine, long nowNs) {
-        updateQueues(engine);
+        updateSessions(engine);
         int workCount = 0;
         for (VenueSession session : sessions) {
             workCount += session.send(nowNs);
@@ -76,15 +84,29 @@ public final class VenueSessions implements AutoCloseable {
     }
 
     @SuppressWarnings("ReferenceEquality") // Each change publishes a new instance.
-    private void updateQueues(Engine engine) {
+    private void updateSessions(Engine engine) {
         if (referenceData == pipeline.referenceData) {
             return;
         }
         referenceData = pipeline.referenceData;
-        for (VenueSession session : sessions) {
-            boolean isJournaled = referenceData.sessions().stream()
-                    .anyMatch(journaled -> journaled.sessionId() == session.getSessionId());
-            session.setQueue(isJournaled ? engine.getVenueQueue(session.getSessionId()) : null);
+        Map<Integer, VenueSession> previousSessions = new TreeMap<>();
+        Arrays.stream(sessions).forEach(session -> previousSessions.put(session.getSessionId(), session));
+        sessions = referenceData.sessions().stream()
+                .map(journaled -> updateSession(previousSessions.remove(journaled.sessionId()), journaled, engine))
+                .toArray(VenueSession[]::new);
+        CloseHelper.closeAll(previousSessions.values());
+    }
+
+    private VenueSession updateSession(@Nullable VenueSession previous, Topology.Session journaled, Engine engine) {
+        VenueQueue queue = engine.getVenueQueue(journaled.sessionId());
+        SessionEndpoint endpoint = endpoints.resolveEndpoint(journaled, queue.isAddressChanged());
+        if (previous != null) {
+            previous.setEndpoint(endpoint);
+            return previous;
         }
+        VenueSession added = new VenueSession(
+                context, endpoint, queue, () -> logonCountsBySession.merge(journaled.sessionId(), 1L, Long::sum));
+        added.setServingEpoch(servingEpoch);
+        return added;
     }
 }

@@ -3,12 +3,15 @@ package com.rakestone.gateway.session;
 import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.VenueNewOrderEncoder;
+import java.util.HashMap;
+import java.util.Map;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Unanswered requests numbered from 1 to {@link #lastRequestNumber}. A request's body is its number. */
 final class FakeVenueQueue implements VenueQueue {
     static final int REQUEST_TYPE = VenueNewOrderEncoder.TEMPLATE_ID;
 
+    final Map<Long, Long> sendDeadlinesByNumber = new HashMap<>();
     long lastRequestNumber;
 
     @Override
@@ -46,6 +49,36 @@ final class FakeVenueQueue implements VenueQueue {
     @Override
     public long getLastReportSequence() {
         return 0;
+    }
+
+    @Override
+    public boolean isWithheld(long requestNumber, long wallClockNs) {
+        return wallClockNs > sendDeadlinesByNumber.getOrDefault(requestNumber, Long.MAX_VALUE);
+    }
+
+    @Override
+    public int getOrderHandle(long requestNumber) {
+        return (int) requestNumber;
+    }
+
+    @Override
+    public boolean isResetDue() {
+        return false;
+    }
+
+    @Override
+    public long getIncarnation() {
+        return 0;
+    }
+
+    @Override
+    public long getDirectCancelCount() {
+        return 0;
+    }
+
+    @Override
+    public boolean isAddressChanged() {
+        return false;
     }
 
     @Override

@@ -25,6 +25,7 @@ import com.rakestone.transport.Principal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 
@@ -38,6 +39,8 @@ final class SessionFixture {
     final List<Long> sentNumbers = new ArrayList<>();
     final VenueSession session;
     long logonNumber;
+    String venueName = "VENUE";
+    boolean isVenueReading = true;
 
     /** Status replies say that the requests up to this number were received. */
     long lastReceivedNumber;
@@ -58,9 +61,12 @@ final class SessionFixture {
                 TimeUnit.MILLISECONDS.toNanos(100),
                 refusingEpochs::add);
         Credential credential = SECRET.deriveCredential(new Principal(Role.GROUP, 1, 1));
-        session = new VenueSession(context, new SessionEndpoint(1, "VENUE", ADDRESS, credential));
+        session = new VenueSession(
+                context,
+                new SessionEndpoint(1, "VENUE", ADDRESS, credential),
+                queue,
+                new AtomicLong()::incrementAndGet);
         queue.lastRequestNumber = inDoubtCount;
-        session.setQueue(queue);
         session.setServingEpoch(EPOCH);
         runUntilIdle();
     }
@@ -69,7 +75,10 @@ final class SessionFixture {
         venue.claimMessage(new VenueLogonAcceptedEncoder())
                 .lastRequestNumber(lastRequestNumber)
                 .lastReportSequence(lastReportSequence)
-                .maxRequestsPerSecond(maxRequestsPerSecond);
+                .maxRequestsPerSecond(maxRequestsPerSecond)
+                .incarnation(0)
+                .retainedReportSequence(lastReportSequence)
+                .venueName(venueName);
         runUntilIdle();
     }
 
@@ -117,7 +126,7 @@ final class SessionFixture {
             session.receive(environment.getTimeNs());
             entries.addAll(PipelineFixture.drainEntries(environment.pipeline.engineEntries));
             acceptor.poll((principal, connection) -> venue = connection);
-            if (venue != null) {
+            if (venue != null && isVenueReading) {
                 venue.poll(this::onVenueFrame);
                 venue.flush();
             }

@@ -2,8 +2,11 @@ package com.rakestone.gateway.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rakestone.gateway.pipeline.PipelineFixture;
+import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.BreakCause;
 import com.rakestone.protocol.sbe.OrderReportEntryDecoder;
+import com.rakestone.protocol.sbe.OrderWithheldEntryDecoder;
 import com.rakestone.protocol.sbe.SessionDownEntryDecoder;
 import com.rakestone.protocol.sbe.SessionReconciledEntryDecoder;
 import com.rakestone.protocol.sbe.VenueExecutionReportDecoder;
@@ -45,7 +48,6 @@ class VenueSessionTest {
         assertThat(fixture.sentNumbers).isEmpty();
     }
 
-    /** Only the state machine knows that the venue's number is below one that it has already answered. */
     @Test
     void requestsThatTheStateMachineCountsAsReceivedAreNotResent() {
         SessionFixture fixture = new SessionFixture(5);
@@ -96,6 +98,7 @@ class VenueSessionTest {
         fixture.applyReconciliation(0);
         assertThat(fixture.logonNumber).isEqualTo(2);
         assertThat(fixture.sentNumbers).containsExactly(1L);
+        assertThat(fixture.getBreakCauses()).containsExactly(BreakCause.REPORTS_UNAVAILABLE);
     }
 
     @Test
@@ -165,6 +168,41 @@ class VenueSessionTest {
         fixture.runCycles(1_000);
 
         assertThat(fixture.sentNumbers).hasSizeBetween(1_900, 2_000);
+    }
+
+    @Test
+    void venueWithAnotherNameGetsNoRequest() {
+        SessionFixture fixture = new SessionFixture(1);
+        fixture.venueName = "OTHER";
+
+        fixture.acceptLogon(0, 0, 0);
+        fixture.runCycles(1_500);
+
+        assertThat(fixture.getEntries(SessionReconciledEntryDecoder.TEMPLATE_ID))
+                .isEmpty();
+        assertThat(fixture.getEntries(SessionDownEntryDecoder.TEMPLATE_ID)).isNotEmpty();
+    }
+
+    @Test
+    void ordersThatExpireWhileTheSocketIsFullAreWithheld() {
+        SessionFixture fixture = new SessionFixture(0);
+        fixture.acceptLogon(0, 0, 0);
+        fixture.applyReconciliation(0);
+        fixture.isVenueReading = false;
+        fixture.queue.lastRequestNumber = 2_000;
+        fixture.runUntilIdle();
+
+        listNumbers(1, 1_999).forEach(number -> fixture.queue.sendDeadlinesByNumber.put(number, 0L));
+        fixture.isVenueReading = true;
+        fixture.runUntilIdle();
+
+        int writtenCount = fixture.sentNumbers.size() - 1;
+        assertThat(writtenCount)
+                .isBetween(1, PipelineFixture.BUFFER_SIZES.sendCapacity() / (Frame.HEADER_LENGTH + Long.BYTES) + 1);
+        assertThat(fixture.sentNumbers)
+                .containsSequence(listNumbers(1, writtenCount))
+                .endsWith(2_000L);
+        assertThat(fixture.getEntries(OrderWithheldEntryDecoder.TEMPLATE_ID)).hasSize(1_999 - writtenCount);
     }
 
     private static List<Long> listNumbers(long first, long last) {

@@ -7,7 +7,9 @@ import com.rakestone.eventstore.EventStore;
 import com.rakestone.eventstore.EventStoreContext;
 import com.rakestone.eventstore.EventStoreOptions;
 import com.rakestone.gateway.pipeline.Pipeline;
+import com.rakestone.gateway.pipeline.PipelineFixture;
 import com.rakestone.gateway.session.SessionContext;
+import com.rakestone.gateway.session.SessionEndpoints;
 import com.rakestone.gateway.session.VenueSessions;
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.disk.FileSystemDisk;
@@ -62,7 +64,9 @@ final class EngineStageBenchmark {
         this.eventStore = eventStore;
         BufferSizes sizes = new BufferSizes(QUEUE_CAPACITY, QUEUE_CAPACITY);
         SessionContext context = new SessionContext(transport, () -> 0, sizes, pipeline.engineEntries, 1, epoch -> {});
-        router = new OutputRouter(pipeline, new VenueSessions(context, List.of(), pipeline));
+        router = new OutputRouter(
+                pipeline,
+                new VenueSessions(context, new SessionEndpoints(List.of(), PipelineFixture.SECRET), pipeline));
         router.setServingEpoch(1);
         engine = new Engine(Capacities.DEFAULTS, eventStore, router);
         venueQueues = IntStream.rangeClosed(1, SESSION_COUNT)

@@ -6,6 +6,7 @@ import com.rakestone.eventstore.EventStoreOptions;
 import com.rakestone.gateway.pipeline.Pipeline;
 import com.rakestone.gateway.pipeline.PipelineFixture;
 import com.rakestone.gateway.session.SessionContext;
+import com.rakestone.gateway.session.SessionEndpoints;
 import com.rakestone.gateway.session.VenueSessions;
 import com.rakestone.protocol.sbe.TickEntryEncoder;
 import com.rakestone.storage.ReplicaIdentity;
@@ -118,6 +119,9 @@ class ReplicatedStateTest {
                 new StateContext(pipeline, storage, environment::getTimeNs, (index, digest) -> {}),
                 new StateOptions(
                         HeapBudget.UNCHECKED, EventStoreOptions.small(), Long.MAX_VALUE, SNAPSHOT_INTERVAL_ENTRIES, 0),
-                new OutputRouter(pipeline, new VenueSessions(sessionContext, List.of(), pipeline)));
+                new OutputRouter(
+                        pipeline,
+                        new VenueSessions(
+                                sessionContext, new SessionEndpoints(List.of(), PipelineFixture.SECRET), pipeline)));
     }
 }

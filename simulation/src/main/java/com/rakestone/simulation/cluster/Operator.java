@@ -16,13 +16,14 @@ import java.util.List;
 public final class Operator {
     private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(30);
 
+    private final TransportContext transport;
     private final AdminClient client;
     private final SimulatedCluster cluster;
 
     Operator(SimulatedCluster cluster) {
         this.cluster = cluster;
         AdminKeyConfiguration key = cluster.getConfiguration().getAdminKey("operate");
-        TransportContext transport = new TransportContext(
+        transport = new TransportContext(
                 cluster.getNetwork().getHost("operator"),
                 new SteppingPoller(cluster),
                 cluster::getTimeNs,
@@ -35,6 +36,10 @@ public final class Operator {
 
     public AdminClient getClient() {
         return client;
+    }
+
+    TransportContext getTransport() {
+        return transport;
     }
 
     /** Executes a command in one group, retrying across failovers. Throws unless it is done. */

@@ -7,11 +7,16 @@ import com.rakestone.config.VenueConfiguration;
 import com.rakestone.protocol.TradingDays;
 import com.rakestone.storage.memory.MemoryDisk;
 import com.rakestone.storage.memory.SimulatedCrashException;
+import com.rakestone.venue.DirectCancelClient;
 import com.rakestone.venue.VenueAgent;
 import com.rakestone.venue.VenueOptions;
 import com.rakestone.venue.ledger.LedgerReader;
 import com.rakestone.venue.ledger.LedgerRow;
 import com.rakestone.venue.ledger.LedgerRowType;
+import com.rakestone.venue.market.Market;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +61,32 @@ public final class VenueNode extends Node {
         disk.crashAtOperation(1);
     }
 
+    public MemoryDisk copyDisk() {
+        return disk.copy();
+    }
+
+    /** Stops the process, and loses every ledger row that {@code backup} lacks. */
+    public void restoreDisk(MemoryDisk backup) {
+        kill();
+        disk.rollBackTo(backup);
+        rows.clear();
+    }
+
+    /** Does what {@code venue cancel-all --direct} does. The cluster runs until the venue has answered. */
+    public void cancelOrdersDirectly() {
+        VenueOptions.Port port = options.cancelPort();
+        try {
+            DirectCancelClient.cancelAll(
+                    cluster.getOperator().getTransport(),
+                    port.address(),
+                    port.credential(),
+                    Market.ALL_SESSIONS,
+                    Duration.ofSeconds(5));
+        } catch (IOException cause) {
+            throw new UncheckedIOException(cause);
+        }
+    }
+
     @Override
     public boolean isRunning() {
         return run != null;
@@ -64,7 +95,8 @@ public final class VenueNode extends Node {
     @Override
     void startProcess() {
         disk.cancelScheduledFaults();
-        VenueAgent agent = new VenueAgent(options, createTransport(), disk, cluster.getRandom());
+        VenueAgent agent =
+                new VenueAgent(options, createTransport(), disk, cluster.getRandom(), cluster.getWallClockTimeNs());
         agent.updateSymbols(ClusterOptions.SYMBOLS);
         LedgerReader ledger = LedgerReader.open(disk);
         rows.forEach(knownRow -> ledger.readRow());

@@ -50,9 +50,23 @@ abstract class ClusterScenario {
     private long lastClientOrderId;
 
     void startCluster(String... venueSwitches) {
+        createCluster(venueSwitches);
+        invariants = new Invariants(cluster);
+        awaitRoles();
+    }
+
+    /** Starts without the invariants, which assume that every ledger is complete and every order gets its last report. */
+    void startUncheckedCluster(String... venueSwitches) {
+        createCluster(venueSwitches);
+        awaitRoles();
+    }
+
+    private void createCluster(String... venueSwitches) {
         options.builder.venueSwitches(ClusterOptions.WITHOUT_BACKGROUND_ORDERS.withOverrides(List.of(venueSwitches)));
         cluster = new SimulatedCluster(1, options);
-        invariants = new Invariants(cluster);
+    }
+
+    private void awaitRoles() {
         cluster.runUntilSettled();
         group = cluster.getGroup(1);
         primary = group.findPrimary().orElseThrow();

@@ -29,6 +29,9 @@ public final class LedgerField {
     public static final int LOGON_NUMBER = 18;
     public static final int TRADING_DAY = 19;
 
+    /** Only in STARTED, which has no logon number. */
+    public static final int INCARNATION = LOGON_NUMBER;
+
     static final int COUNT = 20;
 
     private LedgerField() {}

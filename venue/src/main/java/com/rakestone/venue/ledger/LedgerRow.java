@@ -68,6 +68,10 @@ public final class LedgerRow {
         return getType() == LedgerRowType.LOGON ? fields[LedgerField.LOGON_NUMBER] : 0;
     }
 
+    public long getIncarnation() {
+        return getType() == LedgerRowType.STARTED ? fields[LedgerField.INCARNATION] : 0;
+    }
+
     /** Returns the number of the request that this row records or answers. */
     public long getRequestNumber() {
         return fields[LedgerField.REQUEST_NUMBER];

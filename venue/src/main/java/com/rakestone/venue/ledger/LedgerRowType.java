@@ -20,7 +20,11 @@ public enum LedgerRowType {
     REPLACE_REJECTED(13, EventType.REPLACE_REJECTED),
     CANCEL_REJECTED(14, EventType.CANCEL_REJECTED),
     END_OF_DAY(15),
-    DAY_CLOSED(16, EventType.DAY_CLOSED);
+    DAY_CLOSED(16, EventType.DAY_CLOSED),
+    /** The venue's process started. The row belongs to no session. */
+    STARTED(17),
+    /** A direct cancel blocked the session's orders, until a logon confirms this report. */
+    BLOCKED(18, EventType.SESSION_DOWN);
 
     private static final LedgerRowType[] TYPES_IN_CODE_ORDER = values();
 

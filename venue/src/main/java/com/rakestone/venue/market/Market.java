@@ -59,11 +59,12 @@ public final class Market {
         return instruments;
     }
 
-    public void submitOrder(LedgerRow row, boolean isImmediateOrCancel, boolean isThrottled) {
+    /** {@code sessionRejection} is why the session may not trade now, or NONE. */
+    public void submitOrder(LedgerRow row, boolean isImmediateOrCancel, Reason sessionRejection) {
         state.recordRow(LedgerRowType.NEW, Reason.NONE);
         int order = state.getBook().getNewestOrder();
         Reason rejection =
-                orders.size() > OrderBook.MAX_ORDER_COUNT ? Reason.VENUE_REJECTED : checkOrder(row, isThrottled);
+                orders.size() > OrderBook.MAX_ORDER_COUNT ? Reason.VENUE_REJECTED : checkOrder(row, sessionRejection);
         row.setField(LedgerField.ORDER_INDEX, order);
         if (rejection != Reason.NONE) {
             state.recordRow(LedgerRowType.REJECTED, rejection);
@@ -96,11 +97,11 @@ public final class Market {
         }
     }
 
-    public void replaceOrder(LedgerRow row, boolean isThrottled) {
+    public void replaceOrder(LedgerRow row, Reason sessionRejection) {
         int order = findTarget(row);
         state.recordRow(LedgerRowType.REPLACE, Reason.NONE);
         boolean isTooLate = order == OrderTable.NO_ORDER || row.getQuantity() <= orders.getFilledQuantity(order);
-        Reason rejection = isTooLate ? Reason.TOO_LATE : checkOrder(row, isThrottled);
+        Reason rejection = isTooLate ? Reason.TOO_LATE : checkOrder(row, sessionRejection);
         if (rejection != Reason.NONE) {
             state.recordRow(LedgerRowType.REPLACE_REJECTED, rejection);
             return;
@@ -130,6 +131,14 @@ public final class Market {
         return previousOrderCount - orders.size();
     }
 
+    /** Records a BLOCKED report for a session, or for {@link #ALL_SESSIONS}. */
+    public void blockSessions(int sessionId) {
+        for (int blockedId : sessionId == ALL_SESSIONS ? state.listSessionIds() : List.of(sessionId)) {
+            state.beginRow(blockedId, 0);
+            state.recordRow(LedgerRowType.BLOCKED, Reason.VENUE_DIRECT_CANCEL);
+        }
+    }
+
     /** Applies the cancel-on-disconnect switch to a session whose logon has ended. */
     public void onDisconnect(int sessionId) {
         if (switches.cancelOnDisconnect()) {
@@ -149,9 +158,9 @@ public final class Market {
         delayedReports.recordDueReports(nowNs);
     }
 
-    private Reason checkOrder(LedgerRow row, boolean isThrottled) {
-        if (isThrottled) {
-            return Reason.VENUE_THROTTLE;
+    private Reason checkOrder(LedgerRow row, Reason sessionRejection) {
+        if (sessionRejection != Reason.NONE) {
+            return sessionRejection;
         }
         Instrument instrument = instruments.findInstrument(row.getSymbolId());
         if (instrument == null || chance.drawEvent(switches.rejectProbability())) {

@@ -7,7 +7,9 @@ import com.rakestone.venue.ledger.Ledger;
 import com.rakestone.venue.ledger.LedgerField;
 import com.rakestone.venue.ledger.LedgerRow;
 import com.rakestone.venue.ledger.LedgerRowType;
+import com.rakestone.venue.session.Incarnations;
 import com.rakestone.venue.session.Session;
+import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
@@ -22,6 +24,7 @@ public final class VenueState {
 
     private final LedgerRow row = new LedgerRow();
     private final Int2ObjectHashMap<Session> sessions = new Int2ObjectHashMap<>();
+    private final Incarnations incarnations = new Incarnations();
     private final Ledger ledger;
     private final OrderBook book;
     private final int historyCapacity;
@@ -43,6 +46,21 @@ public final class VenueState {
 
     public OrderBook getBook() {
         return book;
+    }
+
+    public Incarnations getIncarnations() {
+        return incarnations;
+    }
+
+    /** The start time is the incarnation, so that it also exceeds those that the ledger has lost. */
+    public void recordStart(long startUnixTimeNs) {
+        beginRow(0, 0)
+                .setField(LedgerField.INCARNATION, Math.max(startUnixTimeNs, incarnations.getLatestIncarnation() + 1));
+        recordRow(LedgerRowType.STARTED, Reason.NONE);
+    }
+
+    List<Integer> listSessionIds() {
+        return sessions.keySet().stream().sorted().toList();
     }
 
     /** Returns a session, which exists from its first use. */
@@ -113,6 +131,10 @@ public final class VenueState {
     }
 
     private void applyRow(LedgerRow appliedRow) {
+        if (appliedRow.getType() == LedgerRowType.STARTED) {
+            incarnations.addIncarnation(appliedRow.getIncarnation(), sessions.values());
+            return;
+        }
         getSession(appliedRow.getSessionId()).applyRow(appliedRow);
         book.applyRow(appliedRow);
         lastExecutionId = Math.max(lastExecutionId, appliedRow.getExecutionId());

@@ -14,6 +14,7 @@ public final class Session {
     private long logonCount;
     private long lastRequestNumber;
     private long lastReportSequence;
+    private long lastBlockSequence;
 
     final RecentReports recentReports;
     final RecentRequests recentRequests;
@@ -32,6 +33,7 @@ public final class Session {
         LedgerRowType type = row.getType();
         if (type.isReport()) {
             lastReportSequence = row.getSequence();
+            lastBlockSequence = type == LedgerRowType.BLOCKED ? lastReportSequence : lastBlockSequence;
             recentReports.putReport(row);
             ledgerIndex.addReport(lastReportSequence, lastRequestNumber, ledger.getBlockOffset());
         } else if (type.isArrival() && row.getRequestNumber() > lastRequestNumber) {
@@ -67,6 +69,11 @@ public final class Session {
 
     public long getLastReportSequence() {
         return lastReportSequence;
+    }
+
+    /** Returns the sequence of the latest BLOCKED report, or 0. */
+    public long getLastBlockSequence() {
+        return lastBlockSequence;
     }
 
     Ledger getLedger() {

@@ -1,0 +1,87 @@
+package com.rakestone.cli.admin;
+
+import com.rakestone.admin.status.ClusterStatus;
+import com.rakestone.admin.status.ReplicaStatus;
+import com.rakestone.cli.ExitCodes;
+import com.rakestone.cli.Report;
+import com.rakestone.config.AdminRole;
+import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.EngineSummary;
+import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.supervisor.Polling;
+import java.util.List;
+import java.util.function.IntFunction;
+import picocli.CommandLine;
+
+/** {@code rakestone session}. */
+@CommandLine.Command(
+        name = "session",
+        description = "Recover from a venue break or a dead venue.",
+        subcommands = {SessionCommand.Resync.class, SessionCommand.Detach.class})
+public final class SessionCommand {
+    /** Returns the venues that have a session with a break, according to the primaries that answered. */
+    static List<String> listBrokenVenues(ClusterStatus status) {
+        return status.streamPrimaryEngines()
+                .flatMap(engine -> engine.sessions().stream())
+                .filter(EngineSummary.Session::hasBreak)
+                .map(EngineSummary.Session::venue)
+                .distinct()
+                .toList();
+    }
+
+    private abstract static class VenueChange extends ChangeCommand {
+        @CommandLine.Option(names = "--venue", required = true, paramLabel = "NAME", description = "The venue.")
+        String venue = "";
+
+        VenueChange() {
+            super(AdminRole.OPERATE);
+        }
+
+        final GroupResults executeForVenue(AdminSession session, IntFunction<Command> commandFactory, Report report) {
+            int venueId = configuration.get().getVenue(venue).id();
+            return session.execute(
+                    HaltTarget.ofVenue(venueId), createOrigin(report), group -> commandFactory.apply(venueId));
+        }
+    }
+
+    @CommandLine.Command(
+            name = "resync",
+            description =
+                    "End a venue's breaks: cancel all orders of those sessions, book their fills, and agree on the numbering.")
+    static final class Resync extends VenueChange {
+        @Override
+        protected int runRequests(AdminSession session, Report report) {
+            GroupResults results = executeForVenue(session, Command.ResyncSessions::new, report);
+            if (results.getExitCode() != ExitCodes.DONE) {
+                return results.reportOutcomes(report);
+            }
+            boolean isResynchronized =
+                    Polling.pollUntil(() -> isResynchronized(session.getStatus(), results), isDone -> isDone, timeout);
+            report.addValue("resynchronized", isResynchronized);
+            if (!isResynchronized) {
+                report.addValue(
+                        "warning", "the break stays until venue " + venue + " answers; the request remains in force");
+            }
+            results.reportOutcomes(report);
+            return isResynchronized ? ExitCodes.DONE : ExitCodes.UNKNOWN_OUTCOME;
+        }
+
+        private boolean isResynchronized(ClusterStatus status, GroupResults results) {
+            return !listBrokenVenues(status).contains(venue)
+                    && results.results().stream()
+                            .allMatch(result -> status.findPrimary(result.groupId())
+                                    .flatMap(ReplicaStatus::engine)
+                                    .isPresent());
+        }
+    }
+
+    @CommandLine.Command(
+            name = "detach",
+            description = "Finish 'day close' without a venue. Its exposure stays reserved until it answers.")
+    static final class Detach extends VenueChange {
+        @Override
+        protected int runRequests(AdminSession session, Report report) {
+            return executeForVenue(session, Command.DetachSessions::new, report).reportOutcomes(report);
+        }
+    }
+}

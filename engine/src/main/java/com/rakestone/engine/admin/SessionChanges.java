@@ -1,0 +1,96 @@
+package com.rakestone.engine.admin;
+
+import com.rakestone.engine.api.Topology;
+import com.rakestone.engine.state.SessionAddressTable;
+import com.rakestone.engine.state.SessionTable;
+import com.rakestone.engine.state.StagingTable;
+import com.rakestone.engine.state.State;
+import com.rakestone.protocol.Versions;
+import com.rakestone.protocol.sbe.StagedSessionAddressDecoder;
+import com.rakestone.protocol.sbe.StagedSessionDecoder;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes the sessions of a staged topology, and refuses changes that would separate a session from its history. */
+final class SessionChanges {
+    private static final Pattern ADDRESS_SYNTAX = Pattern.compile("\\p{Graph}+:(\\d{1,5})");
+    private static final int MAX_PORT = 65_535;
+
+    private record AddressPart(int sessionId, String text, int keyGeneration) {
+        AddressPart appendPart(AddressPart next) {
+            Validation.requireRange(
+                    "address length",
+                    (long) text.length() + next.text.length(),
+                    1,
+                    SessionAddressTable.MAX_ADDRESS_LENGTH);
+            return new AddressPart(sessionId, text + next.text, keyGeneration);
+        }
+    }
+
+    private SessionChanges() {}
+
+    static List<Topology.Session> decodeSessions(StagingTable staging) {
+        Map<Integer, AddressPart> addresses = staging
+                .decodeRows(
+                        new StagedSessionAddressDecoder(),
+                        row -> new AddressPart(row.sessionId(), row.addressPart(), row.keyGeneration()))
+                .stream()
+                .collect(Collectors.toMap(AddressPart::sessionId, part -> part, AddressPart::appendPart));
+        return staging.decodeRows(
+                new StagedSessionDecoder(), row -> decodeSession(row, addresses.get(row.sessionId())));
+    }
+
+    static void validateChange(State state, Topology current, Topology planned) {
+        if (!state.group.isVersionActive(Versions.V2)) {
+            return;
+        }
+        SessionTable sessions = state.sessions;
+        planned.sessions().forEach(session -> requireSameVenue(sessions, session));
+        Set<Topology.Route> plannedRoutes = Set.copyOf(planned.routes());
+        for (Topology.Route route : current.routes()) {
+            if (sessions.isSet(route.sessionId(), SessionTable.IS_DETACHED)
+                    && !plannedRoutes.contains(route)
+                    && state.carriedExposure
+                            .streamSessionRows(route.sessionId())
+                            .findAny()
+                            .isPresent()) {
+                throw new CommandRefusal(sessions.describeSession(route.sessionId())
+                        + " is detached with reserved exposure, so the route of account '" + route.account()
+                        + "' must stay until the venue answers");
+            }
+        }
+    }
+
+    /** Request numbers and report sequences belong to the pair of session and venue, even after a removal. */
+    private static void requireSameVenue(SessionTable sessions, Topology.Session session) {
+        int sessionId = session.sessionId();
+        if (sessionId < sessions.getRowLimit()
+                && sessions.isSet(sessionId, SessionTable.VENUE_ID)
+                && (sessions.get(sessionId, SessionTable.VENUE_ID) != session.venueId()
+                        || !sessions.getText(sessionId, SessionTable.VENUE_NAME).equals(session.venue()))) {
+            throw new CommandRefusal(sessions.describeSession(sessionId) + " cannot change to venue " + session.venue()
+                    + " with ID " + session.venueId() + "; add a session with an unused ID instead");
+        }
+    }
+
+    private static Topology.Session decodeSession(StagedSessionDecoder row, @Nullable AddressPart address) {
+        int sessionId = Validation.requireId("sessionId", row.sessionId());
+        int venueId = Validation.requireId("venueId", row.venueId());
+        String venue = Validation.requireName("venue", row.venueName());
+        if (address == null) {
+            return new Topology.Session(sessionId, venueId, venue);
+        }
+        Matcher matcher = ADDRESS_SYNTAX.matcher(address.text());
+        if (!matcher.matches()) {
+            throw new CommandRefusal("address '" + address.text() + "' of venue " + venue + " is not host:port");
+        }
+        Validation.requireRange("port", Integer.parseInt(matcher.group(1)), 1, MAX_PORT);
+        Validation.requireRange("keyGeneration", address.keyGeneration(), 1, Integer.MAX_VALUE);
+        return new Topology.Session(sessionId, venueId, venue, address.text(), address.keyGeneration());
+    }
+}

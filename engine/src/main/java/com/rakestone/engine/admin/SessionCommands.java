@@ -1,0 +1,40 @@
+package com.rakestone.engine.admin;
+
+import com.rakestone.engine.order.Components;
+import com.rakestone.engine.state.GroupTable;
+import com.rakestone.engine.state.State;
+import com.rakestone.engine.venue.SessionResets;
+
+/** Resynchronizes or detaches the sessions of one venue. */
+final class SessionCommands {
+    private final State state;
+    private final SessionResets resets;
+
+    SessionCommands(Components components) {
+        state = components.state();
+        resets = new SessionResets(components);
+    }
+
+    long resyncSessions(int venueId) {
+        return resets.requestResync(requireVenue(venueId));
+    }
+
+    long detachSessions(int venueId) {
+        if (state.group.isSet(GroupTable.IS_DAY_OPEN)) {
+            throw new CommandRefusal(
+                    "trading day " + state.group.getTradingDay() + " is open; close it before detaching a venue");
+        }
+        return resets.detachSessions(requireVenue(venueId));
+    }
+
+    void closeDetachedSessions() {
+        resets.closeDetachedSessions();
+    }
+
+    private int requireVenue(int venueId) {
+        if (state.sessions.listSessions().stream().noneMatch(session -> session.venueId() == venueId)) {
+            throw new CommandRefusal("unknown venue " + venueId);
+        }
+        return venueId;
+    }
+}

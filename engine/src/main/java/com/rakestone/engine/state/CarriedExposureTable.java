@@ -1,0 +1,38 @@
+package com.rakestone.engine.state;
+
+import com.rakestone.engine.table.Column;
+import com.rakestone.engine.table.KeyedTable;
+import com.rakestone.engine.table.RowLayout;
+import com.rakestone.protocol.sbe.Side;
+import java.util.stream.IntStream;
+
+/**
+ * The reservations of detached sessions, summed by (session ID, position and side). They are part of the working totals
+ * of their accounts and positions. Orders cannot be kept instead, because their IDs are used again on the next day.
+ */
+public final class CarriedExposureTable extends KeyedTable {
+    private static final RowLayout LAYOUT = createKeyedLayout();
+
+    public static final Column QUANTITY = LAYOUT.addLong("quantity");
+    public static final Column NOTIONAL = LAYOUT.addLong("notional");
+
+    CarriedExposureTable() {
+        super(LAYOUT, 0);
+    }
+
+    public static long toKey(int position, Side side) {
+        return 2L * position + (side == Side.SELL ? 1 : 0);
+    }
+
+    public IntStream streamSessionRows(int sessionId) {
+        return streamRows().filter(row -> getInt(row, OWNER) == sessionId);
+    }
+
+    public int getPosition(int row) {
+        return (int) (get(row, KEY) / 2);
+    }
+
+    public boolean isSell(int row) {
+        return get(row, KEY) % 2 == 1;
+    }
+}

@@ -1,0 +1,75 @@
+package com.rakestone.engine.venue;
+
+import static com.rakestone.engine.state.CarriedExposureTable.NOTIONAL;
+import static com.rakestone.engine.state.CarriedExposureTable.QUANTITY;
+
+import com.rakestone.engine.order.Components;
+import com.rakestone.engine.state.AccountTable;
+import com.rakestone.engine.state.CarriedExposureTable;
+import com.rakestone.engine.state.OrderTable;
+import com.rakestone.engine.state.PositionTable;
+import com.rakestone.engine.state.State;
+import com.rakestone.engine.table.SlotTable;
+import com.rakestone.protocol.sbe.Side;
+import java.util.stream.IntStream;
+
+/** Keeps the exposure of a detached session reserved after its orders are deleted. */
+final class CarriedExposure {
+    private final Components components;
+    private final State state;
+    private final CarriedExposureTable rows;
+
+    CarriedExposure(Components components) {
+        this.components = components;
+        state = components.state();
+        rows = state.carriedExposure;
+    }
+
+    /** Finishes an open order without an event, because its outcome is unknown, and keeps its reservation. */
+    void carryOrder(int order) {
+        OrderTable orders = state.orders;
+        int row = rows.findOrInsertRow(
+                orders.getInt(order, OrderTable.SESSION_ID),
+                CarriedExposureTable.toKey(orders.getInt(order, OrderTable.POSITION), orders.getSide(order)));
+        long quantity = orders.get(order, OrderTable.RESERVED_QUANTITY);
+        long notional = quantity * orders.get(order, OrderTable.VALUATION_PRICE);
+        components.lifecycle().finishOrder(order);
+        addAmounts(row, quantity, notional);
+    }
+
+    /** Releases the quantity of a fill, which its position is about to count, at the average valuation price. */
+    void releaseFill(int sessionId, int position, Side side, long fillQuantity) {
+        int row = rows.findRow(sessionId, CarriedExposureTable.toKey(position, side));
+        long quantity = rows.get(row, QUANTITY);
+        if (fillQuantity < quantity) {
+            addAmounts(row, -fillQuantity, -fillQuantity * (rows.get(row, NOTIONAL) / quantity));
+        } else if (row != SlotTable.NO_ROW) {
+            releaseRow(row);
+        }
+    }
+
+    /** Returns whether the session has no row left. */
+    boolean releaseSession(int sessionId, int maxRowCount) {
+        int[] releasedRows =
+                rows.streamSessionRows(sessionId).limit(maxRowCount).toArray();
+        IntStream.of(releasedRows).forEach(this::releaseRow);
+        return releasedRows.length < maxRowCount;
+    }
+
+    private void releaseRow(int row) {
+        addAmounts(row, -rows.get(row, QUANTITY), -rows.get(row, NOTIONAL));
+        rows.deleteRow(row);
+    }
+
+    private void addAmounts(int row, long quantity, long notional) {
+        int position = rows.getPosition(row);
+        int accountId = state.positions.getInt(position, PositionTable.ACCOUNT_ID);
+        rows.add(row, QUANTITY, quantity);
+        rows.add(row, NOTIONAL, notional);
+        state.accounts.add(accountId, AccountTable.WORKING_NOTIONAL, notional);
+        state.positions.add(
+                position, rows.isSell(row) ? PositionTable.WORKING_SELLS : PositionTable.WORKING_BUYS, quantity);
+        components.exposure().reviewPosition(position);
+        components.exposure().reviewAccount(accountId);
+    }
+}

@@ -1,0 +1,58 @@
+package com.rakestone.engine.venue;
+
+import com.rakestone.engine.api.VenueQueue;
+import com.rakestone.engine.order.Components;
+import com.rakestone.engine.order.EventPublisher;
+import com.rakestone.engine.state.OrderTable;
+import com.rakestone.engine.state.SessionTable;
+import com.rakestone.engine.state.State;
+import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.HaltScope;
+import com.rakestone.protocol.sbe.Reason;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+
+/** Operations on all orders and requests of one session. */
+final class SessionOrders {
+    private final Components components;
+    private final State state;
+
+    SessionOrders(Components components) {
+        this.components = components;
+        state = components.state();
+    }
+
+    /** Removes the oldest unanswered requests below {@code endNumber}, at most {@code maxCount}. */
+    void retireRequests(int sessionId, long endNumber, int maxCount) {
+        for (int count = 0; count < maxCount; count++) {
+            long number = state.requests.findNextNumber(sessionId, 0);
+            if (number == VenueQueue.NO_REQUEST || number >= endNumber) {
+                return;
+            }
+            components.lifecycle().retireRequest(state.requests.findRow(sessionId, number));
+        }
+    }
+
+    /** Passes at most {@code maxCount} open orders to {@code finisher}, in row order, and returns their number. */
+    int finishOrders(int sessionId, int maxCount, IntConsumer finisher) {
+        int venueId = state.sessions.getInt(sessionId, SessionTable.VENUE_ID);
+        int[] orders = state.orderScopes.findOpenOrders(HaltScope.VENUE, venueId).stream()
+                .filter(order -> state.orders.getInt(order, OrderTable.SESSION_ID) == sessionId)
+                .limit(maxCount)
+                .toArray();
+        IntStream.of(orders).forEach(finisher);
+        return orders.length;
+    }
+
+    /** Ends the day of a closing session. The last one tells the strategies. */
+    void finishClosing(int sessionId) {
+        state.sessions.setFlag(sessionId, SessionTable.IS_CLOSING, false);
+        if (!state.sessions.isAnyClosing()) {
+            EventPublisher events = components.events();
+            state.strategies
+                    .streamIds()
+                    .forEach(strategyId ->
+                            events.publishEvent(strategyId, events.prepareEvent(EventType.DAY_CLOSED, 0, Reason.NONE)));
+        }
+    }
+}

@@ -1,0 +1,121 @@
+package com.rakestone.engine.venue;
+
+import static com.rakestone.engine.state.SessionTable.HAS_BREAK;
+import static com.rakestone.engine.state.SessionTable.IS_CLOSING;
+import static com.rakestone.engine.state.SessionTable.IS_DETACHED;
+import static com.rakestone.engine.state.SessionTable.IS_RESYNC_REQUESTED;
+import static com.rakestone.engine.state.SessionTable.LAST_REQUEST_NUMBER;
+
+import com.rakestone.engine.order.Components;
+import com.rakestone.engine.state.SessionTable;
+import com.rakestone.engine.state.State;
+import com.rakestone.engine.table.Column;
+import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.protocol.sbe.SessionResetEntryDecoder;
+import java.util.stream.IntStream;
+
+/**
+ * Ends a session's orders when the venue's answers cannot: after a break, or after a day that closed without the venue.
+ * A reset makes both sides agree on no open order and on the numbering. See journal/venue-breaks.md.
+ */
+public final class SessionResets {
+    private static final int MAX_ROWS_PER_STEP = 4096;
+
+    /** Leaves room to count on without an overflow. */
+    private static final long MAX_VENUE_NUMBER = Long.MAX_VALUE / 2;
+
+    private final Components components;
+    private final State state;
+    private final SessionTable sessions;
+    private final SessionOrders sessionOrders;
+    private final CarriedExposure carriedExposure;
+
+    public SessionResets(Components components) {
+        this.components = components;
+        state = components.state();
+        sessions = state.sessions;
+        sessionOrders = new SessionOrders(components);
+        carriedExposure = new CarriedExposure(components);
+    }
+
+    /** Returns the number of the venue's sessions that have a break. */
+    public long requestResync(int venueId) {
+        int[] sessionIds = findSessions(venueId, HAS_BREAK);
+        IntStream.of(sessionIds).forEach(sessionId -> sessions.setFlag(sessionId, IS_RESYNC_REQUESTED, true));
+        return sessionIds.length;
+    }
+
+    /** Returns the number of the venue's sessions that had not confirmed the end of the day. */
+    public long detachSessions(int venueId) {
+        int[] sessionIds = findSessions(venueId, IS_CLOSING);
+        IntStream.of(sessionIds).forEach(this::detachSession);
+        return sessionIds.length;
+    }
+
+    /** A session that is still detached does not delay the end of a later day. */
+    public void closeDetachedSessions() {
+        sessions.streamIds()
+                .filter(sessionId -> sessions.isSet(sessionId, IS_DETACHED) && sessions.isSet(sessionId, IS_CLOSING))
+                .forEach(this::detachSession);
+    }
+
+    /** Takes one bounded step. The primary repeats the entry while a reset is due. */
+    public void applyReset(SessionResetEntryDecoder entry) {
+        int sessionId = entry.sessionId();
+        if (!sessions.isConfigured(sessionId) || !sessions.isResetDue(sessionId)) {
+            return;
+        }
+        if (entry.lastRequestNumber() < 0 || entry.lastRequestNumber() > MAX_VENUE_NUMBER) {
+            components
+                    .alarms()
+                    .raiseMalformedEntry("lastRequestNumber " + entry.lastRequestNumber() + " is out of range");
+            return;
+        }
+        sessionOrders.retireRequests(sessionId, Long.MAX_VALUE, MAX_ROWS_PER_STEP);
+        if (!sessions.isSet(sessionId, SessionTable.UNANSWERED_COUNT)
+                && sessionOrders.finishOrders(sessionId, MAX_ROWS_PER_STEP, this::cancelOrder) < MAX_ROWS_PER_STEP
+                && carriedExposure.releaseSession(sessionId, MAX_ROWS_PER_STEP)) {
+            completeReset(sessionId, entry);
+        }
+    }
+
+    private void cancelOrder(int order) {
+        components.lifecycle().endOrder(order, EventType.CANCELED, Reason.VENUE_BREAK);
+    }
+
+    /** No request number is assigned twice, so the numbering continues after the higher of the two sides' numbers. */
+    private void completeReset(int sessionId, SessionResetEntryDecoder entry) {
+        sessions.set(
+                sessionId,
+                LAST_REQUEST_NUMBER,
+                Math.max(sessions.get(sessionId, LAST_REQUEST_NUMBER), entry.lastRequestNumber()));
+        sessions.set(sessionId, SessionTable.LAST_ANSWERED_NUMBER, entry.lastRequestNumber());
+        sessions.setFlag(sessionId, IS_DETACHED, false);
+        if (sessions.isSet(sessionId, IS_RESYNC_REQUESTED)) {
+            sessions.setFlag(sessionId, IS_RESYNC_REQUESTED, false);
+            components.alarms().endBreak(sessionId);
+        }
+        if (sessions.isSet(sessionId, IS_CLOSING)) {
+            sessionOrders.finishClosing(sessionId);
+        }
+    }
+
+    /** The day is closed, so no order waits for this entry, whose work grows with the session's orders. */
+    private void detachSession(int sessionId) {
+        // Orders come first, because retiring a pending replace would lower the reservation.
+        sessionOrders.finishOrders(sessionId, Integer.MAX_VALUE, carriedExposure::carryOrder);
+        sessionOrders.retireRequests(sessionId, Long.MAX_VALUE, Integer.MAX_VALUE);
+        sessions.setFlag(sessionId, IS_DETACHED, true);
+        sessions.setFlag(sessionId, SessionTable.IS_DOWN, true);
+        components.alarms().raiseSessionDown(sessionId);
+        sessionOrders.finishClosing(sessionId);
+    }
+
+    private int[] findSessions(int venueId, Column flag) {
+        return sessions.streamIds()
+                .filter(sessionId ->
+                        sessions.get(sessionId, SessionTable.VENUE_ID) == venueId && sessions.isSet(sessionId, flag))
+                .toArray();
+    }
+}
