@@ -1,6 +1,7 @@
 package com.rakestone.cli;
 
 import com.rakestone.admin.AdminException;
+import com.rakestone.engine.api.UnsupportedJournalException;
 import com.rakestone.storage.disk.StorageException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -40,6 +41,7 @@ public final class ErrorReporter {
         }
         boolean isBadInput = failure instanceof IllegalArgumentException
                 || failure instanceof UncheckedIOException
+                || failure instanceof UnsupportedJournalException
                 || failure instanceof StorageException;
         return isBadInput ? OptionalInt.of(ExitCodes.BAD_INPUT) : OptionalInt.empty();
     }

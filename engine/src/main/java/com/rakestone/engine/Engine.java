@@ -3,6 +3,7 @@ package com.rakestone.engine;
 import com.rakestone.engine.admin.AccountPage;
 import com.rakestone.engine.admin.ExposureScan;
 import com.rakestone.engine.admin.Queries;
+import com.rakestone.engine.admin.VersionActivation;
 import com.rakestone.engine.allocation.Allocations;
 import com.rakestone.engine.api.AllocationOutbox;
 import com.rakestone.engine.api.AllocationSummary;
@@ -23,6 +24,7 @@ import com.rakestone.engine.table.SnapshotCursor;
 import com.rakestone.engine.venue.SessionQueue;
 import com.rakestone.protocol.EventHistory;
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.Versions;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -31,7 +33,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * The deterministic state machine. Its state and its outputs are a function of the committed journal alone: it reads no
- * clock, socket, random source or configuration. No entry makes it throw. One thread at a time may use it.
+ * clock, socket, random source or configuration. It throws only at an entry or a version of a later build.
+ * One thread at a time may use it.
  */
 public final class Engine {
     private final UnsafeBuffer frames = new UnsafeBuffer();
@@ -52,10 +55,16 @@ public final class Engine {
      *     journaled capacities let grow beyond it is copied, which pauses the order path.
      */
     public Engine(Capacities preallocation, EventHistory history, EngineOutput output) {
+        this(preallocation, history, output, Versions.SUPPORTED.max());
+    }
+
+    /** The simulator passes another {@code maxVersion} to act as another build. */
+    public Engine(Capacities preallocation, EventHistory history, EngineOutput output, int maxVersion) {
         components = Components.create(preallocation, history, output);
         this.output = output;
         state = components.state();
         context = components.context();
+        context.maxVersion = maxVersion;
         dispatcher = new EntryDispatcher(components);
         prefetcher = new EntryPrefetcher(state, history);
         queries = new Queries(components);
@@ -113,6 +122,10 @@ public final class Engine {
     /** Returns a hash of the whole state and of every event so far. Its cost does not depend on the orders. */
     public long getDigest() {
         return state.tables.getDigest();
+    }
+
+    public int getActiveVersion() {
+        return state.group.getActiveVersion();
     }
 
     /** Returns 0 until the first trading day opens. */
@@ -201,6 +214,7 @@ public final class Engine {
     public void loadSnapshot(InputStream input) throws IOException {
         images.discardImages();
         state.loadSnapshot(input);
+        VersionActivation.requireSupported(getActiveVersion(), context.maxVersion, getAppliedIndex());
         output.onReferenceDataChanged(state.copyReferenceData());
     }
 }

@@ -97,6 +97,7 @@ public final class Gateway implements AutoCloseable {
                 engine,
                 venueSessions,
                 storage,
+                options.replica().versions(),
                 options.state().heap());
         control = new PipelineControl(pipeline, replica, statusCollector);
         adminAgent = createAdminStage();
@@ -198,7 +199,8 @@ public final class Gateway implements AutoCloseable {
     }
 
     private Engine createEngineStage() {
-        StateContext context = new StateContext(pipeline, storage, clock, this::onDigest);
+        StateContext context = new StateContext(
+                pipeline, storage, clock, options.replica().versions().max(), this::onDigest);
         EngineAgent agent = addResource(new EngineAgent(context, options.state(), venueSessions, commitLatency));
         addAgent(Stage.ENGINE, agent);
         addAgent(Stage.HISTORY, new HistoryAgent(pipeline));

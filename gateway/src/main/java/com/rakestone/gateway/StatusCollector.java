@@ -5,6 +5,7 @@ import com.rakestone.admin.status.ReplicaStatus;
 import com.rakestone.admin.status.ReplicationStatus;
 import com.rakestone.admin.status.SessionStatus;
 import com.rakestone.admin.status.TakeoverReport;
+import com.rakestone.admin.status.VersionStatus;
 import com.rakestone.engine.Engine;
 import com.rakestone.engine.admin.ExposureScan;
 import com.rakestone.engine.api.Capacities;
@@ -15,6 +16,7 @@ import com.rakestone.gateway.monitoring.Sample;
 import com.rakestone.gateway.pipeline.Pipeline;
 import com.rakestone.gateway.session.VenueSessions;
 import com.rakestone.gateway.state.HeapBudget;
+import com.rakestone.protocol.VersionRange;
 import com.rakestone.protocol.sbe.ReplicaRole;
 import com.rakestone.replication.PeerStatus;
 import com.rakestone.replication.Replica;
@@ -34,10 +36,12 @@ record StatusCollector(
         Engine engine,
         VenueSessions venueSessions,
         Storage storage,
+        VersionRange supportedVersions,
         HeapBudget heap) {
 
     private record EngineStatus(
             EngineSummary summary,
+            int activeVersion,
             List<SessionStatus> sessions,
             List<TakeoverReport> takeovers,
             Capacities capacities) {}
@@ -83,6 +87,7 @@ record StatusCollector(
     private EngineStatus readEngineStatus() {
         return new EngineStatus(
                 engine.getSummary(),
+                engine.getActiveVersion(),
                 venueSessions.getStatuses(),
                 venueSessions.getRecentTakeovers(),
                 engine.getCapacities());
@@ -102,7 +107,8 @@ record StatusCollector(
                 status.peers().stream()
                         .map(peer -> convertPeer(peer, hasPrimary))
                         .toList(),
-                engineStatus.takeovers());
+                engineStatus.takeovers(),
+                Optional.of(new VersionStatus(engineStatus.activeVersion(), supportedVersions)));
         return new ReplicaStatus(
                 status.replicaId(),
                 convertRole(status.role()),
@@ -134,7 +140,8 @@ record StatusCollector(
                 convertRole(peer.role()),
                 peer.lagEntries(),
                 convertLag(peer.lagNs(), hasPrimary && peer.role() != null),
-                peer.hasDigestMismatch());
+                peer.hasDigestMismatch(),
+                Optional.ofNullable(peer.versions()));
     }
 
     private static Optional<Long> convertLag(long lagNs, boolean isKnown) {

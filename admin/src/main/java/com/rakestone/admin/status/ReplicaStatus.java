@@ -1,8 +1,11 @@
 package com.rakestone.admin.status;
 
 import com.rakestone.engine.api.EngineSummary;
+import com.rakestone.protocol.VersionRange;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -60,6 +63,23 @@ public record ReplicaStatus(
     public Optional<EngineSummary> findCurrentEngine() {
         boolean isTrading = isPrimary() && sessions.stream().anyMatch(SessionStatus::isTrading);
         return replication.isCaughtUp() || isTrading ? engine : Optional.empty();
+    }
+
+    /** Returns why {@code version} cannot be activated now, from what this replica knows about its peers. */
+    public Optional<String> findActivationRefusal(int version) {
+        if (replication.versions().filter(own -> own.active() >= version).isPresent()) {
+            return Optional.empty();
+        }
+        Map<Integer, Optional<VersionRange>> versionsById = new TreeMap<>();
+        versionsById.put(replicaId, replication.versions().map(VersionStatus::supported));
+        replication.peers().forEach(peer -> versionsById.put(peer.replicaId(), peer.versions()));
+        return versionsById.entrySet().stream()
+                .filter(entry ->
+                        entry.getValue().filter(range -> range.max() >= version).isEmpty())
+                .map(entry -> "replica " + entry.getKey()
+                        + entry.getValue().map(range -> " supports " + range).orElse(" is unreachable"))
+                .reduce((first, second) -> first + ", " + second)
+                .map(replicas -> "every replica must support version " + version + ", but " + replicas);
     }
 
     public ReplicaStatus withAlarm(String alarm) {

@@ -1,5 +1,6 @@
 package com.rakestone.admin.status;
 
+import com.rakestone.protocol.VersionRange;
 import java.util.List;
 import java.util.Optional;
 
@@ -9,11 +10,16 @@ import java.util.Optional;
  * @param isCaughtUp whether the replica leads or follows a primary, with a lag within the limit
  * @param lagMs how far its state machine is behind the committed entries; empty while it knows no primary
  * @param takeovers the latest takeovers by this process, oldest first
+ * @param versions empty if the replica did not answer
  */
 public record ReplicationStatus(
-        boolean isCaughtUp, Optional<Long> lagMs, List<Peer> peers, List<TakeoverReport> takeovers) {
+        boolean isCaughtUp,
+        Optional<Long> lagMs,
+        List<Peer> peers,
+        List<TakeoverReport> takeovers,
+        Optional<VersionStatus> versions) {
     public static final ReplicationStatus UNKNOWN =
-            new ReplicationStatus(false, Optional.empty(), List.of(), List.of());
+            new ReplicationStatus(false, Optional.empty(), List.of(), List.of(), Optional.empty());
 
     /**
      * Another replica, as of its last heartbeat.
@@ -21,9 +27,15 @@ public record ReplicationStatus(
      * @param role UNREACHABLE unless the peer was heard within the failure timeout
      * @param lagEntries how many of the reporting replica's committed entries the peer had not applied
      * @param lagMs the peer's own measurement; empty if it is unreachable or no primary is known
+     * @param versions those that its build supports; empty if it is unreachable
      */
     public record Peer(
-            int replicaId, ReplicaStatus.Role role, long lagEntries, Optional<Long> lagMs, boolean hasDigestMismatch) {}
+            int replicaId,
+            ReplicaStatus.Role role,
+            long lagEntries,
+            Optional<Long> lagMs,
+            boolean hasDigestMismatch,
+            Optional<VersionRange> versions) {}
 
     public Optional<TakeoverReport> findLastTakeover() {
         return takeovers.stream().reduce((previous, next) -> next);

@@ -36,7 +36,8 @@ public final class StatusBuilder {
     }
 
     StatusBuilder withPrimary(int primaryId) {
-        peers.add(new ReplicationStatus.Peer(primaryId, ReplicaStatus.Role.PRIMARY, 0, Optional.of(0L), false));
+        peers.add(new ReplicationStatus.Peer(
+                primaryId, ReplicaStatus.Role.PRIMARY, 0, Optional.of(0L), false, Optional.empty()));
         return this;
     }
 
@@ -67,6 +68,6 @@ public final class StatusBuilder {
                 Optional.of(engine),
                 List.of(new SessionStatus(1, "ALPHA", true, isCaughtUp && role == ReplicaStatus.Role.PRIMARY)),
                 List.of(),
-                new ReplicationStatus(isCaughtUp, Optional.of(0L), peers, List.of()));
+                new ReplicationStatus(isCaughtUp, Optional.of(0L), peers, List.of(), Optional.empty()));
     }
 }

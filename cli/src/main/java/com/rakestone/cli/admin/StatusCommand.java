@@ -8,6 +8,7 @@ import com.rakestone.admin.status.ReplicaStatus;
 import com.rakestone.admin.status.ReplicationStatus;
 import com.rakestone.admin.status.SessionState;
 import com.rakestone.admin.status.TradingState;
+import com.rakestone.admin.status.VersionStatus;
 import com.rakestone.cli.ExitCodes;
 import com.rakestone.cli.Report;
 import com.rakestone.cli.Table;
@@ -95,11 +96,14 @@ public final class StatusCommand extends AdminCommand {
                 "caught_up",
                 "lag",
                 "lag_ms",
+                "version",
+                "supports",
                 "admin_address");
         for (GroupStatus group : status.groups()) {
             for (ReplicaStatus replica : group.replicas()) {
                 Optional<ReplicaStatus> answer = Optional.of(replica).filter(ReplicaStatus::isReachable);
                 Optional<JournalStatus> journal = answer.map(ReplicaStatus::journal);
+                Optional<VersionStatus> versions = replica.replication().versions();
                 Address address = configuration
                         .get()
                         .getGroup(group.groupId())
@@ -117,6 +121,8 @@ public final class StatusCommand extends AdminCommand {
                         answer.map(ReplicaStatus::replication).map(ReplicationStatus::isCaughtUp),
                         group.findLagEntries(replica.replicaId()),
                         group.findLagMs(replica),
+                        versions.map(VersionStatus::active),
+                        versions.map(own -> own.supported().toString()),
                         address);
             }
         }

@@ -1,22 +1,34 @@
 package com.rakestone.engine.admin;
 
+import com.rakestone.engine.api.UnsupportedJournalException;
 import com.rakestone.engine.order.Components;
 import com.rakestone.engine.state.Alarms;
+import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.State;
 
 /** Switches the state machine to a later version, and gives the existing rows the values that its rules need. */
 public final class VersionActivation {
     private final State state;
+    private final EntryContext context;
     private final Alarms alarms;
 
     public VersionActivation(Components components) {
         state = components.state();
+        context = components.context();
         alarms = components.alarms();
+    }
+
+    public static void requireSupported(int version, int maxVersion, long journalIndex) {
+        if (version > maxVersion) {
+            throw new UnsupportedJournalException(
+                    journalIndex, "version " + version + " is active, but this build supports at most " + maxVersion);
+        }
     }
 
     /** Does nothing if {@code version} is already active. */
     public void activateVersion(int version) {
+        requireSupported(version, context.maxVersion, context.index);
         if (state.group.isVersionActive(version)) {
             return;
         }

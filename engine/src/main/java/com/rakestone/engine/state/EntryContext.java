@@ -6,4 +6,7 @@ public final class EntryContext {
     public long index;
     public long journalTimeNs;
     public long wallClockNs;
+
+    /** The highest version that this build can apply. */
+    public int maxVersion;
 }

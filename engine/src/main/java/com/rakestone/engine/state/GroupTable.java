@@ -91,7 +91,11 @@ public final class GroupTable extends ScalarTable {
 
     /** Returns whether the rules of {@code version}, or of a later one, are in force. */
     public boolean isVersionActive(int version) {
-        return Math.max(Versions.V1, get(ACTIVE_VERSION)) >= version;
+        return getActiveVersion() >= version;
+    }
+
+    public int getActiveVersion() {
+        return Math.max(Versions.V1, getInt(ACTIVE_VERSION));
     }
 
     public int getTradingDay() {

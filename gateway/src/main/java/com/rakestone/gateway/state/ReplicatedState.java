@@ -48,7 +48,7 @@ final class ReplicatedState implements AutoCloseable {
         clock = context.clock();
         digestListener = context.digestListener();
         digestSchedule = new DigestSchedule(options.digestIntervalEntries(), clock.nanoTime());
-        engine = new Engine(options.heap().preallocation(), new CurrentHistory(), output);
+        engine = new Engine(options.heap().preallocation(), new CurrentHistory(), output, context.maxVersion());
         snapshotSchedule = new SnapshotSchedule(options.snapshotIntervalEntries(), options.snapshotOffsetEntries());
         snapshots.setDerivedFileVerifier(name -> EventStoreVerifier.createChunkVerifier(name, options.eventStore()));
         eventStore = loadSnapshot(snapshots.getLatest());

@@ -5,4 +5,5 @@ import com.rakestone.storage.Storage;
 import org.agrona.concurrent.NanoClock;
 
 /** The parts of a gateway that its engine stage uses but does not own. */
-public record StateContext(Pipeline pipeline, Storage storage, NanoClock clock, DigestListener digestListener) {}
+public record StateContext(
+        Pipeline pipeline, Storage storage, NanoClock clock, int maxVersion, DigestListener digestListener) {}

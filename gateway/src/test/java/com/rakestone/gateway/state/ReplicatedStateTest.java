@@ -8,6 +8,7 @@ import com.rakestone.gateway.pipeline.PipelineFixture;
 import com.rakestone.gateway.session.SessionContext;
 import com.rakestone.gateway.session.SessionEndpoints;
 import com.rakestone.gateway.session.VenueSessions;
+import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.TickEntryEncoder;
 import com.rakestone.storage.ReplicaIdentity;
 import com.rakestone.storage.Storage;
@@ -116,7 +117,8 @@ class ReplicatedStateTest {
         SessionContext sessionContext = new SessionContext(
                 environment.transport, () -> 0, PipelineFixture.BUFFER_SIZES, pipeline.engineEntries, 1, epoch -> {});
         return new ReplicatedState(
-                new StateContext(pipeline, storage, environment::getTimeNs, (index, digest) -> {}),
+                new StateContext(
+                        pipeline, storage, environment::getTimeNs, Versions.SUPPORTED.max(), (index, digest) -> {}),
                 new StateOptions(
                         HeapBudget.UNCHECKED, EventStoreOptions.small(), Long.MAX_VALUE, SNAPSHOT_INTERVAL_ENTRIES, 0),
                 new OutputRouter(

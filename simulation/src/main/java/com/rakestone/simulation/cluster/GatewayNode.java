@@ -1,13 +1,17 @@
 package com.rakestone.simulation.cluster;
 
 import com.rakestone.engine.Engine;
+import com.rakestone.engine.api.UnsupportedJournalException;
 import com.rakestone.gateway.Gateway;
 import com.rakestone.gateway.GatewayEnvironment;
 import com.rakestone.gateway.GatewayIdentity;
+import com.rakestone.gateway.GatewayOptions;
 import com.rakestone.gateway.StageAgent;
 import com.rakestone.gateway.StageThreads;
 import com.rakestone.gateway.admin.InitialData;
 import com.rakestone.gateway.pipeline.Stage;
+import com.rakestone.protocol.VersionRange;
+import com.rakestone.protocol.Versions;
 import com.rakestone.replication.Replica;
 import com.rakestone.storage.Storage;
 import com.rakestone.storage.memory.SimulatedCrashException;
@@ -38,6 +42,8 @@ public final class GatewayNode extends Node {
     private final Set<Stage> stalledStages = EnumSet.noneOf(Stage.class);
     private @Nullable Gateway gateway;
     private List<StageAgent> agents = List.of();
+    private VersionRange versions = Versions.SUPPORTED;
+    private boolean isBuildReplaced;
     private long wallClockOffsetNs;
     private long restartTimeNs = NO_RESTART;
 
@@ -101,6 +107,12 @@ public final class GatewayNode extends Node {
         }
     }
 
+    /** Installs a build that supports {@code versions}, for the next start. A later version changes no rule. */
+    public void installBuild(VersionRange versions) {
+        this.versions = versions;
+        isBuildReplaced = true;
+    }
+
     public void setWallClockOffset(Duration offset) {
         wallClockOffsetNs = offset.toNanos();
     }
@@ -116,7 +128,9 @@ public final class GatewayNode extends Node {
         disk.onProcessStart();
         restartTimeNs = NO_RESTART;
         try {
-            gateway = Gateway.open(identity, cluster.getOptions().createGatewayOptions(identity), createEnvironment());
+            GatewayOptions options = cluster.getOptions().createGatewayOptions(identity);
+            options.replica().versions(versions);
+            gateway = Gateway.open(identity, options, createEnvironment());
             agents = gateway.getAgents().stream()
                     .sorted(Comparator.comparing(StageAgent::stage))
                     .toList();
@@ -164,7 +178,9 @@ public final class GatewayNode extends Node {
     }
 
     private void handleFailure(Exception failure) {
-        Throwable cause = disk.findInjectedCause(failure);
+        Throwable cause = isBuildReplaced && failure instanceof UnsupportedJournalException
+                ? failure
+                : disk.findInjectedCause(failure);
         if (cause == null) {
             throw new AssertionError("UNEXPECTED_EXCEPTION: " + this + " threw " + failure, failure);
         }
