@@ -106,6 +106,11 @@ final class TradeConnection extends VenueConnection {
     }
 
     @Override
+    boolean hasLogon() {
+        return session != null;
+    }
+
+    @Override
     void onClosed() {
         if (session != null && !isFenced(session)) {
             market.onDisconnect(session.getId());

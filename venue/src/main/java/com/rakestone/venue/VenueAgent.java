@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * then sends. It never waits for a socket: a slow connection's reports stay in memory or in the ledger.
  */
 public final class VenueAgent implements Agent {
+    /** For each port. Each session has two, from its standbys. A further connection replaces the oldest one without a logon. */
+    static final int MAX_CONNECTIONS_WITHOUT_LOGON = 1024;
+
     private final List<VenueConnection> connections = new ArrayList<>();
     private final List<AutoCloseable> resources = new ArrayList<>();
     private final AtomicReference<@Nullable List<SymbolDefinition>> symbolUpdate = new AtomicReference<>();
@@ -62,9 +65,9 @@ public final class VenueAgent implements Agent {
         }
         market = new Market(state, options.switches(), random, clock.nanoTime());
         tradeHandler = (principal, connection) ->
-                connections.add(new TradeConnection(connection, state, market, clock, options));
+                addConnection(new TradeConnection(connection, state, market, clock, options));
         cancelHandler =
-                (principal, connection) -> connections.add(new CancelConnection(connection, state, market, clock));
+                (principal, connection) -> addConnection(new CancelConnection(connection, state, market, clock));
         state.setTimeNs(clock.nanoTime());
         state.recordStart(startUnixTimeNs);
         // A restart has ended every logon.
@@ -117,6 +120,16 @@ public final class VenueAgent implements Agent {
     @Override
     public String roleName() {
         return "venue";
+    }
+
+    private void addConnection(VenueConnection added) {
+        List<VenueConnection> replaceable = connections.stream()
+                .filter(other -> other.getClass() == added.getClass() && other.connection.isOpen() && !other.hasLogon())
+                .toList();
+        if (replaceable.size() == MAX_CONNECTIONS_WITHOUT_LOGON) {
+            replaceable.get(0).connection.close();
+        }
+        connections.add(added);
     }
 
     private void removeClosedConnections(long nowNs) {

@@ -69,6 +69,10 @@ abstract class VenueConnection implements FrameHandler {
         return 0;
     }
 
+    boolean hasLogon() {
+        return false;
+    }
+
     /** Called once, after the connection has closed. */
     void onClosed() {}
 }
