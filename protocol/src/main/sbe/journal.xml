@@ -45,6 +45,7 @@
       <validValue name="MOVE_REPLICA" description="Only records the request">25</validValue>
       <validValue name="QUERY_ALLOCATIONS">40</validValue>
       <validValue name="QUERY_SYMBOL_ALLOCATIONS">41</validValue>
+      <validValue name="ACTIVATE_VERSION" description="targetId is the version">50</validValue>
       <validValue name="APPLY_KEYS">95</validValue>
       <validValue name="REPLACE_KEY" description="minKeyGeneration is the latest generation that the client knows">96</validValue>
       <validValue name="REOPEN_DAY">80</validValue>

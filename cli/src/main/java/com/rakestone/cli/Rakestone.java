@@ -1,5 +1,6 @@
 package com.rakestone.cli;
 
+import com.rakestone.cli.admin.ActivateVersionCommand;
 import com.rakestone.cli.admin.BackupCommand;
 import com.rakestone.cli.admin.ClearBreaksCommand;
 import com.rakestone.cli.admin.ConfigCommand;
@@ -73,6 +74,7 @@ public final class Rakestone {
             SessionCommand.class,
             ConfigCommand.class,
             KeysCommand.class,
+            ActivateVersionCommand.class,
             TransferPrimaryCommand.class,
             MoveReplicaCommand.class,
             ForceJoinCommand.class,

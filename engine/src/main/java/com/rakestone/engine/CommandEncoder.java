@@ -181,6 +181,9 @@ public final class CommandEncoder {
         } else if (command instanceof Command.DetachSessions detach) {
             entry.targetId(detach.venueId());
             return CommandType.DETACH_SESSIONS;
+        } else if (command instanceof Command.ActivateVersion activate) {
+            entry.targetId(activate.version());
+            return CommandType.ACTIVATE_VERSION;
         } else if (command instanceof Command.TakeSnapshot) {
             return CommandType.TAKE_SNAPSHOT;
         } else if (command instanceof Command.RecordReplicaAction action) {

@@ -5,6 +5,7 @@ import com.rakestone.engine.api.CommandResult;
 import com.rakestone.engine.api.CommandResult.Status;
 import com.rakestone.engine.api.KeyIdentity;
 import com.rakestone.engine.api.ResultData;
+import com.rakestone.engine.api.UnsupportedJournalException;
 import com.rakestone.engine.order.Components;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.StagingTable;
@@ -35,6 +36,7 @@ public final class CommandHandler {
     private final PositionCommands positions;
     private final HaltCommands halts;
     private final DayCommands days;
+    private final VersionActivation versions;
     private final SessionCommands sessions;
     private final AccountMoveCommands moves;
     private final QueryCommands queryCommands;
@@ -64,6 +66,7 @@ public final class CommandHandler {
         halts = new HaltCommands(components);
         moves = new AccountMoveCommands(components);
         queryCommands = new QueryCommands(components.state(), queries, halts);
+        versions = new VersionActivation(components);
         days = new DayCommands(components, logons, staging);
     }
 
@@ -87,6 +90,10 @@ public final class CommandHandler {
     }
 
     public void applyCommand(CommandEntryDecoder entry, Optional<KeyIdentity> key) {
+        if (entry.type() == CommandType.SBE_UNKNOWN || entry.type() == CommandType.NULL_VAL) {
+            throw new UnsupportedJournalException(
+                    components.context().index, "unknown command type " + entry.typeRaw());
+        }
         CommandResult result;
         try {
             result = executeCommand(entry, key);
@@ -170,12 +177,13 @@ public final class CommandHandler {
             case RESYNC_SESSIONS -> CommandEffect.ofCount(sessions.resyncSessions(entry.targetId()));
             case DETACH_SESSIONS -> CommandEffect.ofCount(sessions.detachSessions(entry.targetId()));
             case CLEAR_BREAKS -> CommandEffect.ofCount(components.alarms().clearAlarms());
+            case ACTIVATE_VERSION -> CommandEffect.ofCount(versions.applyCommand(entry.targetId()));
             case TAKE_SNAPSHOT -> {
                 components.output().onSnapshotRequested();
                 yield CommandEffect.ofCount(0);
             }
             case TRANSFER_PRIMARY, FORCE_JOIN, MOVE_REPLICA -> CommandEffect.ofCount(0);
-            default -> throw new CommandRefusal("unknown command type " + entry.typeRaw());
+            default -> throw new IllegalStateException("command type " + entry.type() + " has no handler");
         };
     }
 

@@ -26,6 +26,16 @@ public final class VersionActivation {
         }
     }
 
+    /** Returns 0 if {@code version} is the active one, and otherwise 1. */
+    long applyCommand(int version) {
+        int activeVersion = state.group.getActiveVersion();
+        if (version < activeVersion) {
+            throw new CommandRefusal("version " + version + " is below the active version " + activeVersion);
+        }
+        activateVersion(version);
+        return version == activeVersion ? 0 : 1;
+    }
+
     /** Does nothing if {@code version} is already active. */
     public void activateVersion(int version) {
         requireSupported(version, context.maxVersion, context.index);

@@ -97,6 +97,9 @@ public sealed interface Command {
     /** Ends the closing day without the venue's answer. Its sessions' exposure stays reserved until their reset. */
     record DetachSessions(int venueId) implements Command {}
 
+    /** Ends an upgrade. The primary journals it only if every replica supports {@code version}. */
+    record ActivateVersion(int version) implements Command {}
+
     /** Makes every replica take a snapshot. */
     record TakeSnapshot() implements Command {}
 

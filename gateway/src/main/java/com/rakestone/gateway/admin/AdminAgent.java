@@ -66,6 +66,7 @@ public final class AdminAgent implements Agent {
     @Override
     public int doWork() {
         int workCount = submitter.receiveResults() + acceptor.poll(connectionHandler);
+        workCount += requestHandler.continueRequests();
         bootstrap.advance();
         sessions.checkKeys(control.getReferenceData());
         long nowNs = clock.nanoTime();

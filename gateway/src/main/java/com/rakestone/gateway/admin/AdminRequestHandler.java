@@ -10,10 +10,12 @@ import com.rakestone.admin.Outcome;
 import com.rakestone.admin.status.ReplicaStatus;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.KeyIdentity;
+import com.rakestone.gateway.pipeline.TaskQueue;
 import com.rakestone.replication.CommandReply;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +31,8 @@ final class AdminRequestHandler {
     private final GatewayControl control;
     private final CommandSubmitter submitter;
     private final GroupBootstrap bootstrap;
+    /** The admin thread polls at short intervals, and nothing here is urgent. */
+    private final TaskQueue continuations = new TaskQueue(() -> {});
 
     AdminRequestHandler(
             AdminOptions options, GatewayControl control, CommandSubmitter submitter, GroupBootstrap bootstrap) {
@@ -40,6 +44,9 @@ final class AdminRequestHandler {
 
     CompletableFuture<AdminReply> handleRequest(AdminRequest request, KeyIdentity key) {
         if (request instanceof AdminRequest.Execute execute) {
+            if (execute.command() instanceof Command.ActivateVersion activate) {
+                return activateVersion(activate.version(), () -> executeCommand(execute, key));
+            }
             return executeCommand(execute, key);
         } else if (request instanceof AdminRequest.TransferPrimary transfer) {
             return transferPrimary(transfer, key);
@@ -63,6 +70,22 @@ final class AdminRequestHandler {
         CompletableFuture<ReplicaStatus> collection = control.collectStatus();
         var unused = collection.whenComplete((status, failure) -> statusPermits.release());
         return collection.thenApply(status -> AdminReply.ofStatus(addBootstrapFailure(status)));
+    }
+
+    /** Returns the work count. */
+    int continueRequests() {
+        return continuations.runNextTask();
+    }
+
+    /** A replica halts at the activation of a version that it does not support, so that is never journaled. */
+    private CompletableFuture<AdminReply> activateVersion(
+            int version, Supplier<CompletableFuture<AdminReply>> submission) {
+        return control.collectStatus()
+                .thenComposeAsync(
+                        status -> status.findActivationRefusal(version)
+                                .map(refusal -> completedFuture(AdminReply.ofRefusal(refusal)))
+                                .orElseGet(submission),
+                        continuations);
     }
 
     private ReplicaStatus addBootstrapFailure(ReplicaStatus status) {

@@ -14,7 +14,7 @@ public final class TaskQueue implements Executor {
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final Runnable wakeup;
 
-    TaskQueue(Runnable wakeup) {
+    public TaskQueue(Runnable wakeup) {
         this.wakeup = wakeup;
     }
 
