@@ -1,6 +1,7 @@
 package com.rakestone.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.rakestone.config.Address;
 import com.rakestone.config.ClusterConfiguration;
@@ -31,8 +32,10 @@ import com.rakestone.venue.ledger.LedgerReader;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -81,13 +84,16 @@ class BadInputTest extends ClusterTestBase {
         ChildProcess lastReplica = cluster.getGateway(1, 2).getChild();
         getPrincipalsByAddress().forEach((address, principal) -> {
             if (principal.role() == Role.REPLICA) {
-                // The test uses replica 2's identity. A reconnect by that replica would replace this connection.
+                // The test uses replica 2's identity. Its peers accept that only once it is silent.
                 lastReplica.pause();
             }
             try {
-                assertThat(sendAuthenticatedFrame(address, principal, createFrame(type, bodyLength)))
-                        .as("refusal of %s", principal)
-                        .isEqualTo(RefusalReason.MALFORMED_FRAME);
+                RefusalReason refusal = await().pollDelay(Duration.ZERO)
+                        .atMost(TIMEOUT)
+                        .until(
+                                () -> sendAuthenticatedFrame(address, principal, createFrame(type, bodyLength)),
+                                reason -> principal.role() != Role.REPLICA || reason != RefusalReason.NOT_AUTHORIZED);
+                assertThat(refusal).as("refusal of %s", principal).isEqualTo(RefusalReason.MALFORMED_FRAME);
             } finally {
                 lastReplica.resume();
             }
@@ -187,7 +193,7 @@ class BadInputTest extends ClusterTestBase {
 
     @ParameterizedTest
     @ValueSource(strings = {"gateway --replica 0", "venue --venue ALPHA"})
-    void portInUseIsRefused(String command) {
+    void portInUseIsRefused(String command) throws IOException {
         Path file = writeFile(
                 "other-data.toml",
                 TextFiles.read(cluster.getConfigurationFile()).replace("\"data/", "\"other-data/"));
@@ -196,11 +202,14 @@ class BadInputTest extends ClusterTestBase {
         CommandRun.execute(command, "--config=" + file)
                 .expectErrorLine(ExitCodes.REFUSED, "cannot listen on 127.0.0.1:");
 
-        assertThat(Witness.open(
-                                configuration.gateway().witnessDirectory(),
-                                new ReplicaIdentity(configuration.clusterId(), 1, 0))
-                        .isValid())
-                .isTrue();
+        // The running replica has locked its witness, so the test reads a copy.
+        ReplicaIdentity identity = new ReplicaIdentity(configuration.clusterId(), 1, 0);
+        Files.write(
+                Witness.getPath(directory, identity),
+                Files.readAllBytes(Witness.getPath(configuration.gateway().witnessDirectory(), identity)));
+        try (Witness witness = Witness.open(directory, identity)) {
+            assertThat(witness.isValid()).isTrue();
+        }
     }
 
     private Map<Address, Principal> getPrincipalsByAddress() {
