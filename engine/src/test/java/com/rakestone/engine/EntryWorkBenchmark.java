@@ -53,6 +53,7 @@ public final class EntryWorkBenchmark {
         recordSharedChange("shared: cut overrides", groups, () -> groups.applyCommand(createOverrides(400)));
         recordSharedChange("shared: set order rate", groups, () -> groups.setLimit(LimitType.MAX_ORDERS_PER_SECOND, 9));
         recordSharedChange("shared: cut default", groups, () -> groups.setLimit(LimitType.MAX_LONG_POSITION, 400));
+        recordSharedChange("shared: raise default", groups, () -> groups.setLimit(LimitType.MAX_LONG_POSITION, 40_000));
         printLongestEntries();
     }
 

@@ -108,10 +108,7 @@ final class HomeRole implements GroupRole {
     /** Reacts to a change of the account's limits or groups. {@code areSymbolsReviewed} spares a settled base row its scan. */
     void redistributeLimit(int row, boolean areSymbolsReviewed) {
         balances.resetWatermark(row);
-        if (!areSymbolsReviewed
-                || balances.getUnused(row) < 0
-                || deficits.hasFrozenMember(row)
-                || allocations.isSet(row, AllocationTable.CUT_ROUND)) {
+        if (!areSymbolsReviewed || !isSettledBaseRow(row)) {
             reviewAllocation(row);
         }
         if (!demands.hasDemand(row) && !demands.isReserved(row)) {
@@ -141,9 +138,25 @@ final class HomeRole implements GroupRole {
         if (allocations.isBaseRow(row)) {
             // A symbol with a deficit of its own must be frozen before the base row stops covering it.
             IntStream.of(balances.findSymbolRowsBelow(row, 0)).forEach(deficits::freezeOnDeficit);
-            IntStream.of(allocations.streamSymbolRows(row).toArray()).forEach(this::reviewAllocation);
+            IntStream.of(allocations.streamSymbolRows(row).toArray())
+                    .filter(this::needsReview)
+                    .forEach(this::reviewAllocation);
         }
         return deficits.endDeficit(row);
+    }
+
+    private boolean isSettledBaseRow(int row) {
+        return allocations.isBaseRow(row)
+                && balances.getUnused(row) >= 0
+                && !deficits.hasFrozenMember(row)
+                && !allocations.isSet(row, AllocationTable.CUT_ROUND);
+    }
+
+    /** The review of a row without a deficit or a demand only adds its holders. */
+    private boolean needsReview(int symbolRow) {
+        return !group.isVersionActive(Versions.V2)
+                || allocations.isSet(symbolRow, AllocationTable.CUT_ROUND)
+                || unsettled.findRow(0, symbolRow) != NO_ROW;
     }
 
     /** An overdraft is granted even into a deficit. The freeze then reaches the member before the grant does. */
@@ -185,7 +198,9 @@ final class HomeRole implements GroupRole {
 
     private void reviewUnsettled(int unsettledRow) {
         int row = unsettled.getInt(unsettledRow, KeyedTable.KEY);
-        reviewAllocation(row);
+        if (!group.isVersionActive(Versions.V2) || !isSettledBaseRow(row)) {
+            reviewAllocation(row);
+        }
         if (!allocations.isSet(row, AllocationTable.CUT_ROUND) && !demands.hasDemand(row)) {
             unsettled.deleteRow(unsettledRow);
         }
