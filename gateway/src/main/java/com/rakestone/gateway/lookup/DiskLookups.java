@@ -9,11 +9,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The lookups that need a disk read, shared by a pool of workers. No thread of the order path takes its lock. */
 public final class DiskLookups {
+    /** About 50 ms. Retries on a disk that is merely slow must not cause a handover, which delays every strategy. */
+    private static final int STALL_POLL_COUNT = 25;
+
     private final Supplier<@Nullable EventStore> currentStore;
     private final FairLookupQueue queue = new FairLookupQueue();
     private final Deque<Worker> idleWorkers = new ArrayDeque<>();
     private int runningCount;
-    private boolean hasProgress;
+    private long blockedPollCount;
 
     public DiskLookups(Supplier<@Nullable EventStore> currentStore) {
         this.currentStore = currentStore;
@@ -24,11 +27,10 @@ public final class DiskLookups {
         return new Worker(wakeup);
     }
 
-    /** Returns whether a lookup is pending and none has completed since the last call. */
+    /** Returns whether a lookup is pending and none has completed during the last {@value #STALL_POLL_COUNT} calls. */
     public synchronized boolean pollStall() {
-        boolean isStalled = !hasProgress && (runningCount > 0 || !queue.isEmpty());
-        hasProgress = false;
-        return isStalled;
+        blockedPollCount = runningCount > 0 || !queue.isEmpty() ? blockedPollCount + 1 : 0;
+        return blockedPollCount >= STALL_POLL_COUNT;
     }
 
     void submitLookup(Lookup lookup) {
@@ -55,7 +57,7 @@ public final class DiskLookups {
 
     private synchronized void finishLookup() {
         runningCount--;
-        hasProgress = true;
+        blockedPollCount = 0;
     }
 
     private final class Worker implements Agent {
