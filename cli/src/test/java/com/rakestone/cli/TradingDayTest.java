@@ -93,7 +93,7 @@ class TradingDayTest extends ClusterTestBase {
                 .isEqualTo(3 + 2 * RUNAWAY_POSITION_LIMIT + 1);
         run("order explain --strategy 1 --id 3", day)
                 .expectDone()
-                .expectOutput("ACKED", "ACCEPTED", "EpochStarted", "repeats the outcome", "DAY_EXPIRED");
+                .expectOutput("ACKED", "ACCEPTED", "EpochStarted", "DAY_EXPIRED");
         run("order explain --strategy 1 --id 4", day).expectOutput("POSITION_LIMIT", "limit 2, used 2, requested 1");
         run("order explain --strategy 2 --id 1", day)
                 .expectOutput("KILL_SWITCH", "by risk-desk (key risk:ADMIN_RISK:2:1): runaway");
@@ -105,6 +105,7 @@ class TradingDayTest extends ClusterTestBase {
                 .expectErrorLine(ExitCodes.BAD_INPUT, "no trading day");
         CommandRun.assertContainsInOrder(
                 TextFiles.read(export), "FILLED", "'=volatile", "KILL", "SessionDownEntry", "CLOSE_DAY", "DAY_EXPIRED");
+        assertThat(export).content().contains("RetryCountsEntry", "retryCount=1");
     }
 
     private void exportLedgerOfEachDay(int firstDay) {
