@@ -32,9 +32,13 @@ public record GroupResult(
 
     /** Returns the data, or throws {@link AdminException} if the request was not done. */
     public <T extends ResultData> T getData(Class<T> type) {
+        requireDone();
+        return type.cast(data);
+    }
+
+    public void requireDone() {
         if (outcome != Outcome.DONE) {
             throw new AdminException(outcome, "group " + groupId + ": " + message);
         }
-        return type.cast(data);
     }
 }

@@ -33,6 +33,7 @@ public final class Replay implements AutoCloseable {
     private long wallClockNs;
     private int tradingDay;
     private boolean hasSelectedDay;
+    private boolean isPastSelectedDay;
 
     public Replay(GroupJournal journal, ReplayOptions options) {
         this.journal = journal;
@@ -97,7 +98,7 @@ public final class Replay implements AutoCloseable {
     }
 
     public boolean isPastSelectedDay() {
-        return options.tradingDay() != TradingDays.ALL && tradingDay > options.tradingDay();
+        return isPastSelectedDay;
     }
 
     @Override
@@ -140,6 +141,10 @@ public final class Replay implements AutoCloseable {
     }
 
     private void beginDay(ReplayListener listener) {
+        // Dates are not in order after a correction, which frees the mistyped date unless it had a request.
+        isPastSelectedDay = options.tradingDay() != TradingDays.ALL
+                && tradingDay == options.tradingDay()
+                && (engine.getTradingDay() > tradingDay || output.hasDeliveredOutcome);
         tradingDay = engine.getTradingDay();
         boolean isSelected = isDaySelected(tradingDay);
         output.listener = isSelected ? listener : null;

@@ -16,10 +16,12 @@ final class ReplayOutput implements EngineOutput {
     ReplayListener listener;
 
     ReferenceSnapshot referenceData = ReferenceSnapshot.EMPTY;
+    boolean hasDeliveredOutcome;
 
     @Override
     public void onEvent(int strategyId, Event event) {
         if (listener != null) {
+            hasDeliveredOutcome |= event.isOutcome();
             listener.onEvent(strategyId, event);
         }
     }

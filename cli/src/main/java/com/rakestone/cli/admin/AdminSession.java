@@ -4,6 +4,7 @@ import com.rakestone.admin.AdminClient;
 import com.rakestone.admin.AdminRequest;
 import com.rakestone.admin.CommandOrigin;
 import com.rakestone.admin.GroupCommands;
+import com.rakestone.admin.GroupRequests;
 import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.Outcome;
 import com.rakestone.admin.status.ClusterStatus;
@@ -13,7 +14,6 @@ import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.GroupConfiguration;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.Routes;
-import com.rakestone.engine.CommandEncoder;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import java.nio.file.Path;
@@ -36,17 +36,26 @@ public record AdminSession(ClusterConfiguration configuration, AdminClient clien
     /** Executes the command that {@code commandFactory} builds in each group that serves {@code target}. */
     public GroupResults execute(
             HaltTarget target, CommandOrigin origin, Function<GroupCommands, Command> commandFactory) {
-        Map<Integer, AdminRequest> requests = new LinkedHashMap<>();
+        Map<Integer, Command> requests = new LinkedHashMap<>();
         for (GroupConfiguration group : configuration.groups()) {
             GroupCommands commands = new GroupCommands(configuration, group.id());
             if (commands.servesTarget(target)) {
-                requests.put(group.id(), new AdminRequest.Execute(origin, packFile(commandFactory.apply(commands))));
+                requests.put(group.id(), commandFactory.apply(commands));
             }
         }
         if (requests.isEmpty()) {
             throw new InvalidInputException("no group serves " + GroupStatus.describeTarget(target));
         }
-        return new GroupResults(client.sendToPrimaries(requests, timeout));
+        return new GroupResults(createRequests(origin).executeCommands(requests, origin));
+    }
+
+    /** Returns the sender of a change's steps, each of which has the author and the reason of {@code origin}. */
+    GroupRequests createRequests(CommandOrigin origin) {
+        return new GroupRequests(
+                configuration,
+                client,
+                timeout,
+                () -> CommandOrigin.generate(new SecureRandom(), origin.author(), origin.reason()));
     }
 
     /** Executes a query in each group that serves {@code target}. */
@@ -82,13 +91,5 @@ public record AdminSession(ClusterConfiguration configuration, AdminClient clien
                 .ifPresent(account -> {
                     throw new InvalidInputException(file + ": no session routes account '" + account + "'");
                 });
-    }
-
-    private static Command packFile(Command command) {
-        try {
-            return CommandEncoder.packFile(command);
-        } catch (IllegalArgumentException cause) {
-            throw new InvalidInputException(String.valueOf(cause.getMessage()));
-        }
     }
 }

@@ -1,18 +1,22 @@
 package com.rakestone.cli.admin;
 
+import com.rakestone.admin.AdminException;
+import com.rakestone.admin.CommandOrigin;
+import com.rakestone.admin.Outcome;
+import com.rakestone.admin.change.DayRoll;
 import com.rakestone.admin.status.ClusterStatus;
 import com.rakestone.cli.ExitCodes;
 import com.rakestone.cli.Report;
 import com.rakestone.config.AdminRole;
+import com.rakestone.config.InvalidInputException;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.protocol.TradingDays;
 import com.rakestone.supervisor.Polling;
+import java.io.Console;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
-import java.util.Comparator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
@@ -20,20 +24,26 @@ import picocli.CommandLine.Option;
 /** {@code rakestone day}. */
 @CommandLine.Command(
         name = "day",
-        description = "Close or open the trading day.",
-        subcommands = {DayCommand.Close.class, DayCommand.Open.class})
+        description = "Close, open or reopen the trading day.",
+        subcommands = {DayCommand.Close.class, DayCommand.Open.class, DayCommand.Reopen.class})
 public final class DayCommand {
 
     @CommandLine.Command(
             name = "close",
             description = "Deny new orders, and wait until every venue has expired the day orders.")
     static final class Close extends ChangeCommand {
+        @Option(names = "--yes", description = "Do not ask at a terminal before working orders expire.")
+        boolean isConfirmed;
+
         Close() {
             super(AdminRole.OPERATE);
         }
 
         @Override
         protected int runRequests(AdminSession session, Report report) {
+            if (!isConfirmed) {
+                confirmClose(session);
+            }
             GroupResults results =
                     session.execute(HaltTarget.FIRM, createOrigin(report), group -> new Command.CloseDay());
             if (results.getExitCode() != ExitCodes.DONE) {
@@ -58,24 +68,67 @@ public final class DayCommand {
         @Nullable
         LocalDate date;
 
+        @Option(names = "--confirm-date", description = "Accept a --date that was refused as implausible.")
+        boolean isDateConfirmed;
+
         Open() {
             super(AdminRole.OPERATE);
         }
 
         @Override
         protected int runRequests(AdminSession session, Report report) {
-            LocalDate day = date == null ? findNextDay(session.getStatus()) : date;
-            report.addValue("trading_day", day);
-            return executeAndReport(session, HaltTarget.FIRM, new Command.OpenDay(TradingDays.fromDate(day)), report);
+            if (isDateConfirmed && date == null) {
+                throw new InvalidInputException("--confirm-date needs --date");
+            }
+            CommandOrigin origin = createOrigin(report);
+            DayRoll roll = new DayRoll(session.createRequests(origin));
+            return reportResult(
+                    date == null
+                            ? roll.openNextDay(LocalDate.now(ZoneOffset.UTC), origin)
+                            : roll.openDay(TradingDays.fromDate(date), isDateConfirmed, origin),
+                    report);
+        }
+    }
+
+    @CommandLine.Command(
+            name = "reopen",
+            description =
+                    "Revert 'day close'. The day keeps its IDs, sequences and filled notional. Expired orders stay expired.")
+    static final class Reopen extends ChangeCommand {
+        Reopen() {
+            super(AdminRole.OPERATE);
         }
 
-        private static LocalDate findNextDay(ClusterStatus status) {
-            Stream<LocalDate> nextDays = status.streamPrimaryEngines()
-                    .filter(engine -> engine.dayState() == EngineSummary.DayState.CLOSED && engine.tradingDay() != 0)
-                    .map(engine -> TradingDays.toDate(engine.tradingDay()).plusDays(1));
-            return Stream.concat(nextDays, Stream.of(LocalDate.now(ZoneOffset.UTC)))
-                    .max(Comparator.naturalOrder())
-                    .orElseThrow();
+        @Override
+        protected int runRequests(AdminSession session, Report report) {
+            CommandOrigin origin = createOrigin(report);
+            return reportResult(new DayRoll(session.createRequests(origin)).reopenDay(origin), report);
+        }
+    }
+
+    private static int reportResult(DayRoll.Result result, Report report) {
+        report.addValue("trading_day", TradingDays.toDate(result.tradingDay()));
+        return new GroupResults(result.groupResults()).reportOutcomes(report);
+    }
+
+    /** Asks an operator at a terminal before working orders expire, which 'day reopen' cannot revert. */
+    @SuppressWarnings("SystemConsoleNull")
+    private static void confirmClose(AdminSession session) {
+        // With the default provider of JDK 22 to 24, a console exists without a terminal.
+        System.setProperty("jdk.console", "java.base");
+        Console console = System.console();
+        if (console == null) {
+            return;
+        }
+        long orderCount = session.getStatus()
+                .streamPrimaryEngines()
+                .mapToLong(EngineSummary::openOrderCount)
+                .sum();
+        if (orderCount > 0
+                && !"y"
+                        .equalsIgnoreCase(
+                                console.readLine("Close the day and expire %d working orders? [y/N] ", orderCount))) {
+            throw new AdminException(Outcome.REFUSED, "the close was not confirmed; nothing was changed");
         }
     }
 }

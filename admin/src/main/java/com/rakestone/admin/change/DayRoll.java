@@ -1,0 +1,82 @@
+package com.rakestone.admin.change;
+
+import com.rakestone.admin.CommandOrigin;
+import com.rakestone.admin.GroupRequests;
+import com.rakestone.admin.GroupResult;
+import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.ResultData.GroupState;
+import com.rakestone.protocol.TradingDays;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Opens one trading day in every group that answers. Repeating a call brings the other groups to the same day. */
+public final class DayRoll {
+    /** The day that was requested, and each group's result. */
+    public record Result(int tradingDay, List<GroupResult> groupResults) {}
+
+    private final GroupRequests requests;
+    private final GroupStates states;
+
+    /** Reads each group's trading day. Throws {@link AdminException} if no group answers. */
+    public DayRoll(GroupRequests requests) {
+        this.requests = requests;
+        states = GroupStates.read(requests);
+        if (states.streamStates().allMatch(state -> state.tradingDay() == 0)) {
+            states.requireEveryGroup();
+        }
+    }
+
+    /** Opens the day that a group has already opened; otherwise {@code today}, or the day after a later closed one. */
+    public Result openNextDay(LocalDate today, CommandOrigin origin) {
+        int closedDay = findLatestDay(state -> !state.isDayOpen());
+        int openDay = findLatestDay(GroupState::isDayOpen);
+        int tradingDay;
+        if (states.streamStates().allMatch(GroupState::isDayOpen)) {
+            tradingDay = Math.max(openDay, TradingDays.fromDate(today));
+        } else if (openDay > closedDay) {
+            tradingDay = openDay;
+        } else if (closedDay >= TradingDays.fromDate(today)) {
+            tradingDay = TradingDays.fromDate(TradingDays.toDate(closedDay).plusDays(1));
+        } else {
+            tradingDay = TradingDays.fromDate(today);
+        }
+        return openDay(tradingDay, false, origin);
+    }
+
+    /** Opens {@code tradingDay}. A group that has closed this very day reopens it. */
+    public Result openDay(int tradingDay, boolean isConfirmed, CommandOrigin origin) {
+        if (states.streamStates().anyMatch(state -> state.isDayOpen() && state.tradingDay() != tradingDay)) {
+            throw states.createDayRefusal("trading day " + tradingDay + " can open only after 'day close'");
+        }
+        Command open = isConfirmed ? new Command.OpenConfirmedDay(tradingDay) : new Command.OpenDay(tradingDay);
+        List<GroupResult> results = requests.executeInGroups(
+                states.getGroupIds(),
+                origin,
+                groupId -> isClosedOn(states.getState(groupId), tradingDay) ? new Command.ReopenDay(tradingDay) : open);
+        return new Result(tradingDay, states.mergeFailures(results));
+    }
+
+    /** Reverts the close of the current day. */
+    public Result reopenDay(CommandOrigin origin) {
+        int tradingDay = findLatestDay(state -> true);
+        if (states.streamStates().anyMatch(state -> state.tradingDay() != tradingDay && state.tradingDay() != 0)) {
+            throw states.createDayRefusal("'day reopen' needs every group on the same trading day");
+        }
+        List<GroupResult> results =
+                requests.executeInGroups(states.getGroupIds(), origin, groupId -> new Command.ReopenDay(tradingDay));
+        return new Result(tradingDay, states.mergeFailures(results));
+    }
+
+    private int findLatestDay(Predicate<GroupState> filter) {
+        return states.streamStates()
+                .filter(filter)
+                .mapToInt(GroupState::tradingDay)
+                .max()
+                .orElse(0);
+    }
+
+    private static boolean isClosedOn(GroupState state, int tradingDay) {
+        return !state.isDayOpen() && state.tradingDay() == tradingDay;
+    }
+}
