@@ -87,7 +87,7 @@ final class Browser implements AutoCloseable {
     }
 
     String evaluateScript(String expression) {
-        return (String) driver.executeScript("return String(" + expression + ")");
+        return (String) driver.executeScript("return Promise.resolve(" + expression + ").then(String)");
     }
 
     @Override

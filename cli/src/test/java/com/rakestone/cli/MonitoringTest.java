@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -184,7 +185,27 @@ class MonitoringTest extends ClusterTestBase {
             browser.awaitText(".group-1 .halts", "Unknown");
             browser.awaitText(".group-1 .open-orders strong", "^–$");
             browser.awaitText(".group-1 .acked-rate strong", "^–$");
+            checkReplayIsNotPlotted(browser);
+
+            IntStream.range(0, 3)
+                    .forEach(replicaId ->
+                            cluster.getGateway(2, replicaId).getChild().kill());
+            browser.awaitText("#cluster-state", "^NOT_TRADING$");
         }
+    }
+
+    /** The counter rises by a million while the state is unknown, and by another million with a new series. */
+    private static void checkReplayIsNotPlotted(Browser browser) {
+        assertThat(browser.evaluateScript("""
+                import("/history.js").then(({ GroupHistory }) => {
+                  const history = new GroupHistory();
+                  const commit_latency = { upper_bounds_us: [], counts: [] };
+                  [["a", 0], [], ["a", 1e6], ["b", 2e6], ["b", 2e6 + 7]].forEach(([series_id, acked_count], second) => {
+                    const totals = { series_id, acked_count, time_ms: 1000 * second, commit_latency };
+                    history.addView({ replicas: [], trading: series_id ? { totals } : null }, 1000 * second);
+                  });
+                  return history.points.map((point) => point.ackedRate);
+                })""")).isEqualTo(",,,,7");
     }
 
     private static void checkPageIsUpdatedInPlace(Browser browser) {
