@@ -1,0 +1,48 @@
+# Versions, snapshot layouts and golden files
+
+## Problem
+
+After the first release, no test read a file of an earlier build. Swapping the quantity and price columns of `OrderTable` passed all
+218 engine tests, although a stored snapshot then gave "20 at 500" for "500 at 20". A replica skipped an entry of an unknown type with
+an alarm, and diverged. All links shared one protocol version. Many rules were about to change at once.
+
+## Snapshots
+
+| Option | Result |
+|---|---|
+| Raise a format number at each layout change | What we had. It relies on someone remembering, and refuses data that must be kept. |
+| Store a hash of the layout | Never misreads, but migrates nothing. |
+| Store each column's name and bit range, and load by name | Chosen. The description is about 6.5 KB. Writing still copies whole words. |
+
+Format 8 has no description, so `format-8.txt` is a frozen one. A stored bit outside every described column is an error, which checks
+that file against the released snapshots. A non-zero value that has no column is refused. A zero is accepted, and that permits a
+rollback: before activation, a later build's new columns are all zero.
+
+## The digest
+
+Builds in one group compare digests, so a digest must not depend on the layout. It was a sum of words, weighted by their index.
+
+- Keeping it works only while columns are appended and tables keep their order. The first change that followed, which widened two
+  order columns, moved other columns.
+- Not comparing digests between builds would turn the check off when divergence is most likely.
+- Chosen: weight each value by a hash of its column's name. A write has the same two multiplications. Clearing a row now visits its
+  columns instead of its words. That cost has not been measured on a quiet machine.
+
+The header rows of `ListTable` and `RingTable` overlay other columns, which a word digest never noticed. They needed names too.
+
+## Refusing the first release
+
+The first plan was to raise the version in `replica.meta` alone. The released audit commands do not read that file, and would have
+skipped new entries in the old active segment. So an upgraded replica starts a segment of format 3 before it writes any entry.
+
+We first refused admin protocol 1 too. That broke clients written from the documented JSON protocol, so it is accepted again.
+
+## Golden files
+
+Files from real clusters cover the formats but few rules. So a seeded generator also runs on the released engine classes, with
+operator commands in any state of the day. Counting its outcomes mattered: the first corpus had no `NOTIONAL_LIMIT` denial, no
+`StagePrepareEntry` and four allocation demands, and 1,272 denials in its single-group journals were `UNKNOWN_ORDER`. Targeting acked
+orders and drawing tighter limits gave 40, 63 and 100 of the first three.
+
+The test compares every column with the released snapshot at the same index. Equal outputs are not enough, because replicas start
+from different snapshots, and would report a divergence if a replay produced any other state.
