@@ -79,6 +79,13 @@ class ReconciliationTest {
     }
 
     @Test
+    void requestInDoubtAtADetachIsNoBreak() {
+        venue.acceptOrderAfterDetach(4);
+
+        assertThat(reconcileDay(TradingDays.ALL).getBreaks()).isEmpty();
+    }
+
+    @Test
     void orderThatArrivedTwiceIsFound() {
         venue.rows.add(FILL_ROW, venue.rows.get(NEW_ROW));
         assertBreaks(Kind.REQUEST_REPEATED);

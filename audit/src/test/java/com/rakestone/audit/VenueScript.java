@@ -56,6 +56,14 @@ final class VenueScript {
         journal.openDay(journal.tradingDay + 1);
     }
 
+    /** The venue receives an order, and its answer arrives only after the day has closed without it. */
+    void acceptOrderAfterDetach(long orderId) {
+        journal.addNewOrder(orderId, 1);
+        journal.addCommand(new Command.CloseDay());
+        journal.addCommand(new Command.DetachSessions(1));
+        answerRequest(createRow(LedgerRowType.NEW, orderId, orderId, 1), LedgerRowType.ACCEPTED);
+    }
+
     void addFill(long orderId, long quantity, int orderDay) {
         addUnreportedFill(orderId, quantity).setField(LedgerField.TRADING_DAY, orderDay);
         journal.addEntry(new ExecutionReportEntryEncoder()

@@ -26,9 +26,13 @@ import com.rakestone.transport.memory.MemoryNetwork;
 import com.rakestone.venue.VenueAgent;
 import com.rakestone.venue.VenueOptions;
 import com.rakestone.venue.VenueSizes;
+import com.rakestone.venue.ledger.LedgerReader;
+import com.rakestone.venue.ledger.LedgerRow;
+import com.rakestone.venue.ledger.LedgerRowType;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -106,10 +110,21 @@ class EndpointFuzzTest {
                     .connectTo(port.address(), port.credential().getPrincipal())
                     .sendBytes(data);
         }
-        long expectedLength = disk.getUsedBytes();
+        List<LedgerRowType> expectedTypes = readRowTypes(disk);
+        expectedTypes.add(LedgerRowType.STARTED);
         disk.crashProcess();
         new VenueAgent(options, createContext(), disk, context.random(), 2).doWork();
-        assertThat(disk.getUsedBytes()).isEqualTo(expectedLength);
+        assertThat(readRowTypes(disk)).isEqualTo(expectedTypes);
+    }
+
+    private static List<LedgerRowType> readRowTypes(MemoryDisk disk) {
+        List<LedgerRowType> types = new ArrayList<>();
+        try (LedgerReader reader = LedgerReader.open(disk)) {
+            for (LedgerRow row = reader.readRow(); row != null; row = reader.readRow()) {
+                types.add(row.getType());
+            }
+        }
+        return types;
     }
 
     @MethodSource("recordStrategyEvents")

@@ -128,6 +128,8 @@ final class SessionReconciler implements AutoCloseable {
         long number = row.getRequestNumber();
         if (row.getType().isReport()) {
             addRowBreak(Kind.REPORT_MISSING_IN_JOURNAL, row, describeAmounts(row));
+        } else if (isDeletedByDetach(number)) {
+            lastArrivalNumber = Math.max(lastArrivalNumber, number);
         } else if (number <= lastArrivalNumber) {
             addRowBreak(Kind.REQUEST_REPEATED, row, "arrived after request " + lastArrivalNumber);
         } else if (queue.findNextRequestNumber(number - 1) != number) {
@@ -135,6 +137,11 @@ final class SessionReconciler implements AutoCloseable {
         } else {
             compareArrival(row, number);
         }
+    }
+
+    /** The fields of such a request can no longer be compared, but those of its reports are. */
+    private boolean isDeletedByDetach(long number) {
+        return queue.isResetDue() && queue.getUnansweredCount() == 0 && number <= queue.getLastRequestNumber();
     }
 
     private void compareArrival(LedgerRow row, long number) {

@@ -26,8 +26,9 @@ public interface VenueQueue {
     int getStrategyId(long requestNumber);
 
     /**
-     * Returns whether an unanswered request must not be sent at this Unix time: a new order that is killed or past its
-     * send deadline, a request of an order that ended unsent or, during a break, any new order or replace.
+     * Returns whether an unanswered request must not be sent at this Unix time: a new order that is past its send
+     * deadline, killed, or canceled behind a throttle; a request of an order that ended unsent; or, during a break, any
+     * new order or replace.
      */
     boolean isWithheld(long requestNumber, long wallClockNs);
 

@@ -77,7 +77,7 @@ public final class SessionQueue implements VenueQueue {
         }
         return hasBreak
                 || RequestTable.isExpired(requests.get(request, RequestTable.ARGUMENT), wallClockNs)
-                || orders.get(order, OrderTable.CANCEL_REASON) == Reason.KILL_SWITCH.value();
+                || (orders.isSet(order, OrderTable.CANCEL_REASON) && isCancelWithholding(order));
     }
 
     @Override
@@ -123,6 +123,12 @@ public final class SessionQueue implements VenueQueue {
     @Override
     public boolean isAddressChanged() {
         return state.sessions.addresses.isChanged(sessionId);
+    }
+
+    /** Without a throttle a cancel follows its order at once, so only a kill is a reason not to send both. */
+    private boolean isCancelWithholding(int order) {
+        return orders.getCancelReason(order) == Reason.KILL_SWITCH
+                || state.sessions.isSet(sessionId, SessionTable.MAX_REQUESTS_PER_SECOND);
     }
 
     private int encodeNewOrder(int request, byte[] frame) {

@@ -61,6 +61,17 @@ class QueuedOrderScenarioTest extends ClusterScenario {
         assertThat(listEventTypes(lastOrder)).containsExactly(EventType.ACKED, EventType.CANCELED);
     }
 
+    @Test
+    void canceledOrderLeavesTheThrottleQueueUnsent() {
+        startCluster(THROTTLE);
+        TraceRow lastOrder = sendBurst();
+
+        sendCancel(lastOrder);
+        invariants.settleAndCheck();
+
+        assertThat(listEventTypes(lastOrder)).containsExactly(EventType.ACKED, EventType.CANCELED);
+    }
+
     /** Orders wait for the throttle, and one waits in its strategy, while no gateway runs. */
     @Test
     void noQueuedOrderTradesAfterADirectCancelUntilTheResume() {
