@@ -33,6 +33,7 @@
       <validValue name="OPEN_DAY">12</validValue>
       <validValue name="CLEAR_BREAKS">13</validValue>
       <validValue name="TAKE_SNAPSHOT">14</validValue>
+      <validValue name="ACCEPT_JOURNAL">60</validValue>
       <validValue name="QUERY_LIMIT_CHANGES">15</validValue>
       <validValue name="QUERY_EXPOSURE">16</validValue>
       <validValue name="QUERY_POSITIONS">17</validValue>
@@ -262,6 +263,7 @@
   </sbe:message>
 
   <!-- While isLow is not 0, new orders and replaces are denied with CAPACITY. -->
+  <sbe:message name="ColdStartEntry" id="75" description="The journal may be an old copy, so the venues must confirm it"/>
   <sbe:message name="DiskSpaceEntry" id="21">
     <field name="isLow" id="1" type="uint8"/>
   </sbe:message>

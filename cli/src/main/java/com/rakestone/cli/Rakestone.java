@@ -1,5 +1,6 @@
 package com.rakestone.cli;
 
+import com.rakestone.cli.admin.AcceptJournalCommand;
 import com.rakestone.cli.admin.ActivateVersionCommand;
 import com.rakestone.cli.admin.BackupCommand;
 import com.rakestone.cli.admin.ClearBreaksCommand;
@@ -78,6 +79,7 @@ public final class Rakestone {
             TransferPrimaryCommand.class,
             MoveReplicaCommand.class,
             ForceJoinCommand.class,
+            AcceptJournalCommand.class,
             ReconcileCommand.class,
             AuditCommand.class,
             JournalCommand.class,

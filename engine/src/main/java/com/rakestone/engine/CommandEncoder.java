@@ -186,6 +186,8 @@ public final class CommandEncoder {
             return CommandType.ACTIVATE_VERSION;
         } else if (command instanceof Command.TakeSnapshot) {
             return CommandType.TAKE_SNAPSHOT;
+        } else if (command instanceof Command.AcceptJournal) {
+            return CommandType.ACCEPT_JOURNAL;
         } else if (command instanceof Command.RecordReplicaAction action) {
             entry.targetId(action.replicaId());
             return CommandType.valueOf(action.action().name());

@@ -138,6 +138,16 @@ public final class Engine {
         return state.group.getCapacities();
     }
 
+    /** Returns whether a ColdStartEntry was journaled in {@code coldStartEpoch} or later. */
+    public boolean hasAppliedColdStart(long coldStartEpoch) {
+        return state.group.get(GroupTable.HISTORY_CHECK_EPOCH) >= coldStartEpoch;
+    }
+
+    /** Returns whether a venue has, or may have, client order IDs that the journal lacks. */
+    public boolean isHistoryInDoubt() {
+        return state.group.isSet(GroupTable.IS_AWAITING_VENUES) || state.group.isSet(GroupTable.IS_HISTORY_LOST);
+    }
+
     public boolean isDiskLow() {
         return state.group.isSet(GroupTable.IS_DISK_LOW);
     }

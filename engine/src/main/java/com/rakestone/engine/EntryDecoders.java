@@ -8,6 +8,7 @@ import com.rakestone.protocol.sbe.AllocationEntryDecoder;
 import com.rakestone.protocol.sbe.AuthenticatedCommandEntryDecoder;
 import com.rakestone.protocol.sbe.CancelAllEntryDecoder;
 import com.rakestone.protocol.sbe.CancelEntryDecoder;
+import com.rakestone.protocol.sbe.ColdStartEntryDecoder;
 import com.rakestone.protocol.sbe.CommandEntryDecoder;
 import com.rakestone.protocol.sbe.DeadlineOrderEntryDecoder;
 import com.rakestone.protocol.sbe.DisconnectEntryDecoder;
@@ -91,6 +92,7 @@ final class EntryDecoders {
                         new CancelAllEntryDecoder(),
                         new OrderReportEntryDecoder(),
                         new TickEntryDecoder(),
+                        new ColdStartEntryDecoder(),
                         new CommandEntryDecoder(),
                         new AuthenticatedCommandEntryDecoder(),
                         new StagedSettingsDecoder(),

@@ -15,6 +15,7 @@ import com.rakestone.engine.strategy.HeldRequests;
 import com.rakestone.engine.strategy.LogonHandler;
 import com.rakestone.engine.strategy.RequestEntry;
 import com.rakestone.engine.strategy.RequestHandler;
+import com.rakestone.engine.venue.ColdStartCheck;
 import com.rakestone.engine.venue.ExecutionHandler;
 import com.rakestone.engine.venue.OrderReport;
 import com.rakestone.engine.venue.OrderReportHandler;
@@ -27,6 +28,7 @@ import com.rakestone.protocol.sbe.AllocationEntryDecoder;
 import com.rakestone.protocol.sbe.AuthenticatedCommandEntryDecoder;
 import com.rakestone.protocol.sbe.CancelAllEntryDecoder;
 import com.rakestone.protocol.sbe.CancelEntryDecoder;
+import com.rakestone.protocol.sbe.ColdStartEntryDecoder;
 import com.rakestone.protocol.sbe.CommandEntryDecoder;
 import com.rakestone.protocol.sbe.DeadlineOrderEntryDecoder;
 import com.rakestone.protocol.sbe.DisconnectEntryDecoder;
@@ -65,6 +67,7 @@ final class EntryDispatcher implements RequestProcessor {
     private final LogonHandler logons;
     private final SessionHandler sessions;
     private final SessionResets sessionResets;
+    private final ColdStartCheck coldStartCheck;
     private final OrderReportHandler orderReports;
     private final ExecutionHandler executions;
     private final CommandHandler commands;
@@ -82,6 +85,7 @@ final class EntryDispatcher implements RequestProcessor {
         logons = new LogonHandler(components, timers);
         sessions = new SessionHandler(components);
         sessionResets = new SessionResets(components);
+        coldStartCheck = new ColdStartCheck(components);
         orderReports = new OrderReportHandler(components, sessions);
         executions = new ExecutionHandler(components, sessions);
         commands = new CommandHandler(components, logons);
@@ -197,11 +201,19 @@ final class EntryDispatcher implements RequestProcessor {
             case UnknownNameOrderEntryDecoder.TEMPLATE_ID ->
                 requests.applyNewOrder(request.decodeUnknownNameOrder(body), false);
             case RetryCountsEntryDecoder.TEMPLATE_ID -> requests.applyRetryCounts(decoders.retryCounts);
-            case SessionReconciledEntryDecoder.TEMPLATE_ID -> sessions.applyReconciled(decoders.reconciled);
+            case SessionReconciledEntryDecoder.TEMPLATE_ID -> {
+                coldStartCheck.checkSession(decoders.reconciled.sessionId(), decoders.reconciled.lastRequestNumber());
+                sessions.applyReconciled(decoders.reconciled);
+            }
+            case ColdStartEntryDecoder.TEMPLATE_ID -> coldStartCheck.applyColdStart();
             case SessionDownEntryDecoder.TEMPLATE_ID -> sessions.applyDown(decoders.sessionDown.sessionId());
             case SessionBreakEntryDecoder.TEMPLATE_ID -> sessions.applyBreak(decoders.sessionBreak);
             case VenueRestartEntryDecoder.TEMPLATE_ID -> sessions.applyVenueRestart(decoders.venueRestart);
-            case SessionResetEntryDecoder.TEMPLATE_ID -> sessionResets.applyReset(decoders.sessionReset);
+            case SessionResetEntryDecoder.TEMPLATE_ID -> {
+                coldStartCheck.checkSession(
+                        decoders.sessionReset.sessionId(), decoders.sessionReset.lastRequestNumber());
+                sessionResets.applyReset(decoders.sessionReset);
+            }
             case OrderWithheldEntryDecoder.TEMPLATE_ID -> sessions.applyOrderWithheld(decoders.orderWithheld);
             case TickEntryDecoder.TEMPLATE_ID -> {
                 commands.continueCommands();

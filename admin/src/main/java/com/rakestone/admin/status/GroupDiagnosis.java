@@ -52,6 +52,9 @@ record GroupDiagnosis(List<ReplicaStatus> replicas, Optional<ReplicaStatus> refe
         if (engine == null) {
             return Optional.of("the primary has not caught up yet");
         }
+        if (engine.alarms().stream().anyMatch(alarm -> alarm.kind() == Alarm.Kind.HISTORY_IN_DOUBT)) {
+            return Optional.of("no strategy is served, because the journal may be incomplete");
+        }
         if (engine.dayState() != EngineSummary.DayState.OPEN) {
             return Optional.of("the trading day is not open");
         }

@@ -178,6 +178,7 @@ public final class CommandHandler {
             case DETACH_SESSIONS -> CommandEffect.ofCount(sessions.detachSessions(entry.targetId()));
             case CLEAR_BREAKS -> CommandEffect.ofCount(components.alarms().clearAlarms());
             case ACTIVATE_VERSION -> CommandEffect.ofCount(versions.applyCommand(entry.targetId()));
+            case ACCEPT_JOURNAL -> CommandEffect.ofCount(sessions.acceptJournal());
             case TAKE_SNAPSHOT -> {
                 components.output().onSnapshotRequested();
                 yield CommandEffect.ofCount(0);

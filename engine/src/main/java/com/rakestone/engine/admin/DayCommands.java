@@ -9,6 +9,7 @@ import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.strategy.LogonHandler;
 import com.rakestone.engine.table.SlotTable;
+import com.rakestone.engine.venue.ColdStartCheck;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.LogoutReason;
 
@@ -56,6 +57,10 @@ final class DayCommands {
         if (state.review.isSet(ReviewTable.IS_PENDING)) {
             throw CommandRefusal.ofTemporary("the latest limits or opening positions are still being reviewed");
         }
+        new ColdStartCheck(components).findOpeningProblem(tradingDay).ifPresent(problem -> {
+            throw new CommandRefusal(problem);
+        });
+        state.group.setFlag(GroupTable.IS_HISTORY_LOST, false);
         boolean isCorrection = tradingDay < state.group.getTradingDay();
         if (state.group.isVersionActive(Versions.V2)) {
             recordEndOfDay();

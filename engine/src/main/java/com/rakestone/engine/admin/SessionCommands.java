@@ -3,16 +3,27 @@ package com.rakestone.engine.admin;
 import com.rakestone.engine.order.Components;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.State;
+import com.rakestone.engine.venue.ColdStartCheck;
 import com.rakestone.engine.venue.SessionResets;
 
-/** Resynchronizes or detaches the sessions of one venue. */
+/** Resynchronizes or detaches the sessions of one venue, and ends the wait for venues after a cold start. */
 final class SessionCommands {
     private final State state;
     private final SessionResets resets;
+    private final ColdStartCheck coldStartCheck;
 
     SessionCommands(Components components) {
+        coldStartCheck = new ColdStartCheck(components);
         state = components.state();
         resets = new SessionResets(components);
+    }
+
+    long acceptJournal() {
+        if (state.group.isSet(GroupTable.IS_HISTORY_LOST)) {
+            throw new CommandRefusal(
+                    "a venue has proven the journal incomplete; resync, close the day and open a later one");
+        }
+        return coldStartCheck.acceptJournal();
     }
 
     long resyncSessions(int venueId) {

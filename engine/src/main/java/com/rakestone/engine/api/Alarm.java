@@ -12,6 +12,7 @@ public record Alarm(Kind kind, String detail) {
         PREVIOUS_DAY_EXECUTION,
         OVER_LIMIT,
         SESSION_DOWN,
-        LOW_DISK_SPACE
+        LOW_DISK_SPACE,
+        HISTORY_IN_DOUBT
     }
 }

@@ -103,6 +103,9 @@ public sealed interface Command {
     /** Makes every replica take a snapshot. */
     record TakeSnapshot() implements Command {}
 
+    /** Serves strategies after a cold start, although some venue has not confirmed that the journal is complete. */
+    record AcceptJournal() implements Command {}
+
     /** Records who requested an action on a replica, and why. It changes no state. */
     record RecordReplicaAction(ReplicaAction action, int replicaId) implements Command {}
 

@@ -6,6 +6,8 @@ import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.BreakCause;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Raises the alarms that wait for an operator, and words those that end with their cause. */
@@ -108,7 +110,24 @@ public final class Alarms {
                 .filter(sessionId -> state.sessions.isSet(sessionId, SessionTable.IS_DOWN))
                 .forEach(sessionId -> alarms.add(createSessionDownAlarm(sessionId)));
         streamOverLimitAccounts().forEach(accountId -> alarms.add(createOverLimitAlarm(accountId)));
+        describeHistoryProblem().ifPresent(problem -> alarms.add(new Alarm(Alarm.Kind.HISTORY_IN_DOUBT, problem)));
         return List.copyOf(alarms);
+    }
+
+    private Optional<String> describeHistoryProblem() {
+        if (state.group.isSet(GroupTable.IS_HISTORY_LOST)) {
+            return Optional.of(
+                    "a venue has requests that the journal lacks; run 'session resync' and 'day close', and open a day after "
+                            + state.group.getInt(GroupTable.LAST_DAY_IN_DOUBT));
+        }
+        if (!state.group.isSet(GroupTable.IS_AWAITING_VENUES)) {
+            return Optional.empty();
+        }
+        return Optional.of("the disks may be old copies, so strategies wait for 'accept-journal' or an answer from "
+                + state.sessions
+                        .streamUncheckedIds()
+                        .mapToObj(state.sessions::describeSession)
+                        .collect(Collectors.joining(", ")));
     }
 
     public IntStream streamOverLimitAccounts() {

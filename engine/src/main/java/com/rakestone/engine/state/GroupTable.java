@@ -85,6 +85,15 @@ public final class GroupTable extends ScalarTable {
     /** An account or a strategy has joined or left the group since the trading day was closed. */
     public static final Column HAS_MOVE_SINCE_CLOSE = LAYOUT.addFlag("has_move_since_close");
 
+    /** The epoch of the latest ColdStartEntry. */
+    public static final Column HISTORY_CHECK_EPOCH = LAYOUT.addLong("history_check_epoch");
+    /** Some venue has not answered since the latest ColdStartEntry, and no operator has accepted that. */
+    public static final Column IS_AWAITING_VENUES = LAYOUT.addFlag("is_awaiting_venues");
+    /** After a cold start, a venue had requests that the journal lacks, and no day has opened since. */
+    public static final Column IS_HISTORY_LOST = LAYOUT.addFlag("is_history_lost");
+    /** The latest trading day on which the lost history may have used client order IDs. */
+    public static final Column LAST_DAY_IN_DOUBT = LAYOUT.addBits("last_day_in_doubt", Integer.SIZE);
+
     GroupTable() {
         super(LAYOUT);
     }

@@ -6,6 +6,7 @@ import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.RowLayout;
 import com.rakestone.protocol.Names;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Venue sessions, by session ID. */
 public final class SessionTable extends TopologyTable {
@@ -49,10 +50,17 @@ public final class SessionTable extends TopologyTable {
 
     public static final Column DIRECT_CANCEL_COUNT = LAYOUT.addLong("direct_cancel_count");
 
+    /** The first request number that the journal lacked at a cold start; 0 once the venue has answered. */
+    public static final Column FIRST_UNKNOWN_NUMBER = LAYOUT.addLong("first_unknown_number");
+
     public final SessionAddressTable addresses = new SessionAddressTable();
 
     SessionTable() {
         super(LAYOUT, IS_CONFIGURED, 0);
+    }
+
+    public IntStream streamUncheckedIds() {
+        return streamIds().filter(sessionId -> isSet(sessionId, FIRST_UNKNOWN_NUMBER));
     }
 
     public boolean isAnyClosing() {

@@ -29,6 +29,7 @@ public final class OrderReportHandler {
     private final OrderLifecycle lifecycle;
     private final StateImages images;
     private final Alarms alarms;
+    private final ColdStartCheck coldStartCheck;
     private final SessionOrders sessionOrders;
 
     public OrderReportHandler(Components components, SessionHandler sessionHandler) {
@@ -40,6 +41,7 @@ public final class OrderReportHandler {
         lifecycle = components.lifecycle();
         images = components.images();
         alarms = components.alarms();
+        coldStartCheck = new ColdStartCheck(components);
         sessionOrders = new SessionOrders(components);
     }
 
@@ -56,6 +58,7 @@ public final class OrderReportHandler {
 
     /** A direct cancel's report names no order, and a detached session's reports name deleted ones. */
     private void handleUnmatchedReport(OrderReport report) {
+        coldStartCheck.recordReportedDay(report.tradingDay);
         if (report.getType() == EventType.SESSION_DOWN && state.group.isVersionActive(Versions.V2)) {
             sessionHandler.applyDirectCancel(report.sessionId);
         } else if (!state.sessions.isSet(report.sessionId, SessionTable.IS_DETACHED)) {

@@ -67,6 +67,9 @@ public final class Pipeline {
     /** The epoch in which this replica is the primary and has applied EpochStarted; otherwise 0. */
     public volatile long servingEpoch;
 
+    /** Set, before {@link #servingEpoch}, while no strategy may log on because the journal may be an old copy. */
+    public volatile boolean isHistoryInDoubt;
+
     /** Since when committed batches have been waiting for the engine stage without a break, or {@link #NO_BACKLOG}. */
     public volatile long backlogStartTimeNs = NO_BACKLOG;
 

@@ -21,6 +21,7 @@ public final class EngineAgent implements Agent, AutoCloseable {
     private final BatchWindow window;
     private final EarlyPrefetch earlyPrefetch;
     private final CycleBudget budget;
+    private final ColdStartGate coldStartGate;
     private final ImageProducer imageProducer;
     private long servingEpoch;
 
@@ -41,6 +42,7 @@ public final class EngineAgent implements Agent, AutoCloseable {
         earlyPrefetch =
                 new EarlyPrefetch(pipeline.uncommittedEntries, state.getEngine().getPrefetcher());
         imageProducer = new ImageProducer(pipeline.strategyChannels, getEngine().getImageSource(), outputRouter);
+        coldStartGate = new ColdStartGate(pipeline, state.getEngine());
         localInputs = new LocalInputs(state, context.storage(), pipeline.engineEntries, clock.nanoTime());
     }
 
@@ -56,6 +58,7 @@ public final class EngineAgent implements Agent, AutoCloseable {
             return 0;
         }
         int workCount = applyCommittedBatches();
+        coldStartGate.publishState();
         outputRouter.publish();
         long nowNs = clock.nanoTime();
         workCount += venueSessions.poll(state.getEngine(), nowNs);
@@ -130,6 +133,9 @@ public final class EngineAgent implements Agent, AutoCloseable {
         long epoch = activeTakeover == null ? 0 : activeTakeover.epoch();
         if (epoch != servingEpoch) {
             servingEpoch = epoch;
+            if (activeTakeover != null) {
+                coldStartGate.onTakeover(activeTakeover);
+            }
             pipeline.servingEpoch = epoch;
             earlyPrefetch.discardHints();
             getEngine().getImageSource().setEnabled(epoch != 0);

@@ -39,7 +39,8 @@ final class StageState {
     /** Follows the engine stage's serving epoch. Returns whether it changed. */
     boolean updateServingEpoch() {
         // A new group accepts no logon until its first trading day is journaled.
-        long epoch = pipeline.referenceData.tradingDay() == 0 ? 0 : pipeline.servingEpoch;
+        long engineEpoch = pipeline.servingEpoch;
+        long epoch = pipeline.referenceData.tradingDay() == 0 || pipeline.isHistoryInDoubt ? 0 : engineEpoch;
         if (epoch == servingEpoch) {
             return false;
         }

@@ -85,6 +85,10 @@ public final class SimulatedCluster {
         return strategy;
     }
 
+    public void removeListener(ClusterListener listener) {
+        listeners.remove(listener);
+    }
+
     public void addListener(ClusterListener listener) {
         listeners.add(listener);
     }

@@ -32,6 +32,11 @@ public final class Invariants {
         invariants.forEach(cluster::addListener);
     }
 
+    /** Stops the checks, for a scenario outside the fault model. */
+    public void detachListeners() {
+        invariants.forEach(cluster::removeListener);
+    }
+
     public HistoryCheck getHistory() {
         return history;
     }

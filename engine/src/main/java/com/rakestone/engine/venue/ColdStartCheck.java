@@ -1,0 +1,90 @@
+package com.rakestone.engine.venue;
+
+import static com.rakestone.engine.state.GroupTable.IS_AWAITING_VENUES;
+import static com.rakestone.engine.state.GroupTable.IS_HISTORY_LOST;
+import static com.rakestone.engine.state.GroupTable.LAST_DAY_IN_DOUBT;
+import static com.rakestone.engine.state.SessionTable.FIRST_UNKNOWN_NUMBER;
+
+import com.rakestone.engine.order.Components;
+import com.rakestone.engine.state.GroupTable;
+import com.rakestone.engine.state.SessionTable;
+import com.rakestone.protocol.sbe.BreakCause;
+import java.util.Optional;
+
+/**
+ * Compares the journal with the venues after a cold start, when the group's disks may be old copies. A venue that has
+ * processed later requests has seen client order IDs that the journal lacks, so no strategy is served again on that
+ * trading day. See journal/backup.md.
+ */
+public final class ColdStartCheck {
+    private final Components components;
+    private final GroupTable group;
+    private final SessionTable sessions;
+
+    public ColdStartCheck(Components components) {
+        this.components = components;
+        group = components.state().group;
+        sessions = components.state().sessions;
+    }
+
+    /** The limit is fixed now, since a later request, such as a kill's cancel, would take the number of a lost one. */
+    public void applyColdStart() {
+        group.set(GroupTable.HISTORY_CHECK_EPOCH, components.context().epoch);
+        sessions.streamIds()
+                .filter(sessionId -> !sessions.isSet(sessionId, FIRST_UNKNOWN_NUMBER))
+                .forEach(sessionId -> sessions.set(
+                        sessionId,
+                        FIRST_UNKNOWN_NUMBER,
+                        sessions.get(sessionId, SessionTable.LAST_REQUEST_NUMBER) + 1));
+        group.setFlag(IS_AWAITING_VENUES, hasUncheckedSession());
+    }
+
+    /** Nothing is sent to a venue before its first answer is journaled, so that answer counts only earlier requests. */
+    public void checkSession(int sessionId, long venueRequestNumber) {
+        if (!sessions.isConfigured(sessionId) || !sessions.isSet(sessionId, FIRST_UNKNOWN_NUMBER)) {
+            return;
+        }
+        if (venueRequestNumber >= sessions.get(sessionId, FIRST_UNKNOWN_NUMBER)) {
+            components.alarms().raiseBreak(sessionId, BreakCause.UNKNOWN_REQUEST, venueRequestNumber);
+            group.setFlag(IS_HISTORY_LOST, true);
+            recordReportedDay(group.getTradingDay());
+        }
+        sessions.set(sessionId, FIRST_UNKNOWN_NUMBER, 0);
+        if (!hasUncheckedSession()) {
+            group.setFlag(IS_AWAITING_VENUES, false);
+        }
+    }
+
+    /** The lost history may extend over later trading days, which only the venues' reports show. */
+    void recordReportedDay(int tradingDay) {
+        if (group.isSet(IS_HISTORY_LOST) || group.isSet(IS_AWAITING_VENUES)) {
+            group.set(LAST_DAY_IN_DOUBT, Math.max(tradingDay, group.getInt(LAST_DAY_IN_DOUBT)));
+        }
+    }
+
+    /** Ends the wait for the venues that have not answered. Each is still checked when it does. Returns their number. */
+    public long acceptJournal() {
+        group.setFlag(IS_AWAITING_VENUES, false);
+        return sessions.streamUncheckedIds().count();
+    }
+
+    /** Returns why {@code tradingDay} must not open. A resync has replayed every report, and so shown every lost day. */
+    public Optional<String> findOpeningProblem(int tradingDay) {
+        if (!group.isSet(IS_HISTORY_LOST)) {
+            return Optional.empty();
+        }
+        if (tradingDay <= group.getInt(LAST_DAY_IN_DOUBT)) {
+            return Optional.of("tradingDay " + tradingDay + " must be after " + group.getInt(LAST_DAY_IN_DOUBT)
+                    + ", whose client order IDs the journal has lost");
+        }
+        return sessions.streamIds()
+                .filter(sessionId -> sessions.isSet(sessionId, SessionTable.HAS_BREAK)
+                        && !sessions.isSet(sessionId, SessionTable.IS_DETACHED))
+                .mapToObj(sessionId -> sessions.describeSession(sessionId) + " needs 'session resync' first")
+                .findFirst();
+    }
+
+    private boolean hasUncheckedSession() {
+        return sessions.streamUncheckedIds().findAny().isPresent();
+    }
+}
