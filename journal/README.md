@@ -8,6 +8,7 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [Durability: how the journal is written](durability.md)
 - [Elections and epochs](elections.md)
 - [Recovery](recovery.md)
+- [Backup, restore and old copies of all three disks](backup.md)
 - [Keeping a replaced or diverged replica out](exclusion.md)
 - [Measuring a replica's lag](lag.md)
 - [Venue reconciliation](reconciliation.md)
