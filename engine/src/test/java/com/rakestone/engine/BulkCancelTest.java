@@ -83,6 +83,12 @@ class BulkCancelTest {
     }
 
     @Test
+    void reconciliationEndsUnsentOrdersThatALaterStepWouldCancel() {
+        fixture.cancelAll(1, 20_000);
+        assertThat(venue.reconcileSession(0)).hasSize(ORDER_COUNT).allMatch(event -> event.reason == Reason.CANCEL_ALL);
+    }
+
+    @Test
     void heldRequestIsAppliedOnceAfterSnapshotAndFailover() throws IOException {
         fixture.cancelAll(1, 20_000);
         fixture.applyEntry(fixture.prepareOrder(sell(20_001, 1, 20)));

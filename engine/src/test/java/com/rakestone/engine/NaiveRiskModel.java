@@ -115,7 +115,7 @@ final class NaiveRiskModel {
         TestOrder newest = order.versions.isEmpty() ? version : order.versions.get(order.versions.size() - 1);
         boolean isReducing = version.price() == newest.price() && version.quantity() < newest.quantity();
         if (version.quantity() <= order.filledQuantity
-                || Math.abs(version.price() - referencePrice) > referencePrice / 2) {
+                || (!isReducing && Math.abs(version.price() - referencePrice) > referencePrice / 2)) {
             return Reason.INVALID_ORDER;
         }
         if (!isReducing

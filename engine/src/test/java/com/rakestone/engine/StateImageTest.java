@@ -7,6 +7,7 @@ import com.rakestone.engine.RecordingOutput.Logout;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.ImageSource;
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.sbe.ImageEndDecoder;
 import com.rakestone.protocol.sbe.ImageOrderDecoder;
@@ -71,6 +72,16 @@ class StateImageTest {
                 .map(position -> position.symbol())
                 .doesNotHaveDuplicates()
                 .hasSize(ORDER_COUNT);
+    }
+
+    @Test
+    void positionLoadAbortsUnfinishedImage() {
+        requestImage(TOKEN, true);
+        fixture.applyCommand(new Command.LoadPositions(List.of(new OpeningPosition("MAIN", "XYZ", 5))));
+
+        assertThat(fixture.output.logouts).containsExactly(new Logout(TOKEN, LogoutReason.NOT_PRIMARY));
+        assertThat(images.continueImage(TOKEN)).isFalse();
+        assertThat(frames).isEmpty();
     }
 
     @Test

@@ -15,13 +15,23 @@ import com.rakestone.protocol.sbe.CommandType;
 import com.rakestone.protocol.sbe.StagedLimitsDecoder;
 import com.rakestone.protocol.sbe.StagedPositionDecoder;
 import com.rakestone.protocol.sbe.StagedSymbolDecoder;
+import java.util.EnumSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** Applies each admin command at most once, and answers every command entry with one result. */
 public final class CommandHandler {
     private static final int MAX_ERASED_ROWS_PER_STEP = 4096;
     private static final ResultData NO_DATA = new ResultData.None();
+
+    /** The commands that change positions or permissions in bulk, which an unfinished state image cannot follow. */
+    private static final Set<CommandType> IMAGE_ABORTING_TYPES = EnumSet.of(
+            CommandType.APPLY_TOPOLOGY,
+            CommandType.LOAD_POSITIONS,
+            CommandType.LOAD_CLOSING_POSITIONS,
+            CommandType.OPEN_DAY,
+            CommandType.OPEN_CONFIRMED_DAY);
 
     private final Components components;
     private final StagingTable stagedRows;
@@ -78,6 +88,7 @@ public final class CommandHandler {
         return components.kills().isPending()
                 || reviews.isPending()
                 || revaluation.isPending()
+                || components.state().replaceChains.hasOrphans()
                 || staging.hasStaleRows();
     }
 
@@ -85,6 +96,7 @@ public final class CommandHandler {
     public void continueCommands() {
         components.kills().continueKills();
         revaluation.continueRevaluation();
+        components.state().replaceChains.deleteOrphans();
         reviews.continueReviews();
         staging.eraseStaleRows(MAX_ERASED_ROWS_PER_STEP);
     }
@@ -140,6 +152,9 @@ public final class CommandHandler {
         CommandResult result = appliedCommands.findResult(entry.commandId(), fingerprint);
         if (result == null) {
             result = createSuccess(entry, applyChange(entry, attribution));
+            if (IMAGE_ABORTING_TYPES.contains(entry.type())) {
+                components.images().abortImages("command " + entry.type() + " was applied during the state image");
+            }
             reviews.continueReviews();
             appliedCommands.storeResult(result, fingerprint);
         }

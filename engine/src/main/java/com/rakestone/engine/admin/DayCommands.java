@@ -75,6 +75,10 @@ final class DayCommands {
             carryExposureOver();
         }
         state.counters.resetCounters();
+        // Client order IDs restart. Ticks have usually deleted the orphans already.
+        while (state.replaceChains.hasOrphans()) {
+            state.replaceChains.deleteOrphans();
+        }
         state.group.set(GroupTable.TRADING_DAY, tradingDay);
         state.group.setFlag(GroupTable.IS_DAY_OPEN, true);
         components.exposure().reviewAllAccounts();

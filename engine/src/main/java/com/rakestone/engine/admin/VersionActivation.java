@@ -2,19 +2,23 @@ package com.rakestone.engine.admin;
 
 import com.rakestone.engine.api.UnsupportedJournalException;
 import com.rakestone.engine.order.Components;
+import com.rakestone.engine.order.OrderLifecycle;
 import com.rakestone.engine.state.Alarms;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.State;
+import com.rakestone.protocol.Versions;
 
 /** Switches the state machine to a later version, and gives the existing rows the values that its rules need. */
 public final class VersionActivation {
     private final State state;
+    private final OrderLifecycle lifecycle;
     private final EntryContext context;
     private final Alarms alarms;
 
     public VersionActivation(Components components) {
         state = components.state();
+        lifecycle = components.lifecycle();
         context = components.context();
         alarms = components.alarms();
     }
@@ -42,7 +46,11 @@ public final class VersionActivation {
         if (state.group.isVersionActive(version)) {
             return;
         }
+        boolean leavesVersion1 = !state.group.isVersionActive(Versions.V2);
         state.group.set(GroupTable.ACTIVE_VERSION, version);
+        if (leavesVersion1) {
+            lifecycle.migrateOrders();
+        }
         alarms.assignBreakToSessions();
         state.group.set(GroupTable.LAST_UNRECORDED_DAY, state.group.getTradingDay());
         AccountMoveCommands.releaseUnroutedAccounts(state);

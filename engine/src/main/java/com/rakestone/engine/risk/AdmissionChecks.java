@@ -2,11 +2,13 @@ package com.rakestone.engine.risk;
 
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
+import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.HaltTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
+import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.engine.table.Column;
 import com.rakestone.protocol.sbe.HaltScope;
@@ -29,9 +31,9 @@ public final class AdmissionChecks {
     public boolean checkCandidate(Candidate candidate) {
         return checkPermission(candidate)
                 && checkQuantity(candidate)
-                && checkPrice(candidate)
+                && (candidate.isReducing || checkPrice(candidate))
                 && checkTradingState(candidate)
-                && checkSession(candidate.sessionId)
+                && checkSession(candidate.sessionId, candidate.strategyId)
                 && checkCapacities(candidate);
     }
 
@@ -83,32 +85,50 @@ public final class AdmissionChecks {
                                 HaltScope.VENUE, state.sessions.getInt(candidate.sessionId, SessionTable.VENUE_ID)));
     }
 
-    private boolean checkSession(int sessionId) {
+    private boolean checkSession(int sessionId, int strategyId) {
         SessionTable sessions = state.sessions;
         if (sessions.isSet(sessionId, SessionTable.IS_DOWN)) {
             return outcome.deny(Reason.SESSION_DOWN);
         }
         long unansweredCount = sessions.get(sessionId, SessionTable.UNANSWERED_COUNT);
         long requestsPerSecond = sessions.get(sessionId, SessionTable.MAX_REQUESTS_PER_SECOND);
-        return (requestsPerSecond == 0 || checkThrottle(requestsPerSecond, unansweredCount))
-                && checkCapacity(GroupTable.MAX_UNANSWERED_REQUESTS, unansweredCount);
+        long ownCount = state.strategies.get(strategyId, StrategyTable.UNANSWERED_ADMISSION_COUNT);
+        long cancelCount = sessions.get(sessionId, SessionTable.UNANSWERED_CANCEL_COUNT);
+        return (requestsPerSecond == 0 || checkThrottle(requestsPerSecond, unansweredCount, ownCount))
+                && checkCapacity(GroupTable.MAX_UNANSWERED_REQUESTS, unansweredCount - cancelCount, ownCount);
     }
 
     /** A request waits for those ahead of it, so the bound on its wait is a bound on the length of the queue. */
-    private boolean checkThrottle(long requestsPerSecond, long unansweredCount) {
+    private boolean checkThrottle(long requestsPerSecond, long unansweredCount, long ownCount) {
         long maxQueueLength =
                 1 + requestsPerSecond * group.get(GroupTable.MAX_THROTTLE_WAIT_MS) / MILLISECONDS_PER_SECOND;
-        return outcome.checkLimit(Reason.VENUE_THROTTLE, maxQueueLength, unansweredCount, 1);
+        return outcome.checkLimit(
+                Reason.VENUE_THROTTLE,
+                CapacityShares.computeLimit(group, maxQueueLength, ownCount),
+                unansweredCount,
+                1);
     }
 
     private boolean checkCapacities(Candidate candidate) {
         return (!group.isSet(GroupTable.IS_DISK_LOW) || outcome.deny(Reason.CAPACITY))
-                && (candidate.order != NO_ROW || checkCapacity(GroupTable.MAX_OPEN_ORDERS, state.orders.size()))
-                && (candidate.position != NO_ROW || checkCapacity(GroupTable.MAX_POSITIONS, state.positions.size()))
-                && checkCapacity(GroupTable.MAX_ORDERS_PER_SECOND, state.rateWindow.getAdmissionCount());
+                && (candidate.order != NO_ROW
+                        || checkCapacity(
+                                GroupTable.MAX_OPEN_ORDERS,
+                                state.orders.size(),
+                                state.strategies.get(candidate.strategyId, StrategyTable.OPEN_ORDER_COUNT)))
+                && (candidate.position != NO_ROW
+                        || checkCapacity(
+                                GroupTable.MAX_POSITIONS,
+                                state.positions.size(),
+                                state.strategies.get(candidate.strategyId, StrategyTable.ADDED_POSITION_COUNT)))
+                && checkCapacity(
+                        GroupTable.MAX_ORDERS_PER_SECOND,
+                        state.rateWindow.getAdmissionCount(),
+                        state.accounts.get(candidate.accountId, AccountTable.ORDERS_IN_WINDOW));
     }
 
-    private boolean checkCapacity(Column capacity, long used) {
-        return used < group.get(capacity) || outcome.deny(Reason.CAPACITY, group.get(capacity), used, 1);
+    private boolean checkCapacity(Column capacity, long used, long ownUsage) {
+        long limit = CapacityShares.computeLimit(group, group.get(capacity), ownUsage);
+        return used < limit || outcome.deny(Reason.CAPACITY, limit, used, 1);
     }
 }

@@ -204,6 +204,10 @@ public final class SessionHandler {
         if (!state.orders.isCancelable(order)) {
             return state.orders.getCancelReason(order);
         }
+        Reason bulkCancelReason = components.bulkCancels().getPendingReason(order);
+        if (bulkCancelReason != Reason.NONE) {
+            return bulkCancelReason;
+        }
         if (components.kills().isAwaitingCancel(order)) {
             return Reason.KILL_SWITCH;
         }
