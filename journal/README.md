@@ -12,6 +12,8 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [Keeping a replaced or diverged replica out](exclusion.md)
 - [Measuring a replica's lag](lag.md)
 - [Venue reconciliation](reconciliation.md)
+- [Venue breaks and dead venues](venue-breaks.md)
+- [Orders that must not be sent any more](withheld-orders.md)
 - [Failover time](failover-time.md)
 - [Replication transport: TCP or Aeron UDP](replication-transport.md)
 - [Pacing writes on a saturated network](write-pacing.md)

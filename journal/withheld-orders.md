@@ -22,6 +22,9 @@ The first version still sent an omitted order's cancel, for the venue to reject.
 Frames that a full socket does not take are removed from the send buffer and checked again. Closing the connection instead would make a
 cancel-on-disconnect venue cancel every order. Bytes that the kernel has taken cannot be recalled.
 
+Of 50 orders with a 100 ms deadline at 100 requests/s, 10 now fill, the last 92 ms after its ack, and 40 are canceled (one run on a busy
+machine). The simulator detects the mutation `omission-lost-at-failover` at seed 28, and `withheld-order-is-canceled` at seed 1.
+
 ## Direct cancel
 
 Rejecting only the orders that were journaled before it would miss those that wait in the strategies while there is no quorum. So the
