@@ -8,6 +8,9 @@ import com.rakestone.config.TextFiles;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.supervisor.LocalNode;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 
@@ -18,12 +21,13 @@ class TradingDayTest extends ClusterTestBase {
     private static final int RUNAWAY_POSITION_LIMIT = 200;
 
     @Test
-    void dayWithRunawayStrategyFailoverAndVenueOutageReconciles() {
+    void dayWithRunawayStrategyFailoverAndVenueOutageReconciles() throws IOException {
         int firstDay = getPrimary().engine().orElseThrow().tradingDay();
         openPositionAndCutLimit();
         killRunawayStrategyAcrossFailover();
         cancelOrderDuringVenueOutage();
         run("day close").expectDone().expectOutput("day_state: CLOSED");
+        auditCopiedArchives(firstDay);
         submitRestingOrder(1, 10).expectRefusal("DAY_CLOSED");
         run("reconcile").expectDone().expectOutput("break_count: 0", "ALPHA", "BRAVO");
         startNextDay();
@@ -81,6 +85,20 @@ class TradingDayTest extends ClusterTestBase {
         submitRestingOrder(2, 1).expectRefusal("HALTED");
         run("resume --strategy 2").expectDone();
         submitRestingOrder(2, 2).expectDone();
+    }
+
+    /** The documented copy of the archives is enough to audit the day. */
+    private void auditCopiedArchives(int tradingDay) throws IOException {
+        Path copy = Files.createDirectory(directory.resolve("archive-copy"));
+        try (DirectoryStream<Path> archives =
+                Files.newDirectoryStream(cluster.getGateway(1, 0).getDataDirectory(), "archive-*")) {
+            for (Path archive : archives) {
+                Files.copy(archive, copy.resolve(archive.getFileName()));
+            }
+        }
+        run("order explain --strategy 1 --id 3 --day=" + tradingDay, "--dir=" + copy)
+                .expectDone()
+                .expectOutput("ACKED", "DAY_EXPIRED");
     }
 
     private void auditStoppedCluster(int firstDay) {

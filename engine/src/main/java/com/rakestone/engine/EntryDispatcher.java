@@ -225,8 +225,11 @@ final class EntryDispatcher implements RequestProcessor {
                 commands.applyCommand(
                         CommandFrames.decodeCommand(buffer, frameOffset), CommandFrames.decodeKey(buffer, frameOffset));
             case AllocationEntryDecoder.TEMPLATE_ID -> allocations.applyMessage(decoders.allocation);
-            case AllocationConfirmationEntryDecoder.TEMPLATE_ID ->
+            case AllocationConfirmationEntryDecoder.TEMPLATE_ID -> {
+                coldStartCheck.checkConfirmation(
+                        decoders.allocationConfirmation.groupId(), decoders.allocationConfirmation.number());
                 allocations.applyConfirmation(decoders.allocationConfirmation);
+            }
             case StageBeginEntryDecoder.TEMPLATE_ID -> staging.beginCommand(decoders.stageBegin.commandId());
             case StagePrepareEntryDecoder.TEMPLATE_ID -> staging.prepareRows(decoders.stagePrepare.rowCount());
             default -> staging.stageFrame(buffer, frameOffset);

@@ -1,7 +1,9 @@
 package com.rakestone.gateway;
 
 import com.rakestone.admin.AdminJson;
+import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.InvalidInputException;
+import com.rakestone.config.Layout;
 import com.rakestone.config.TextFiles;
 import com.rakestone.eventstore.EventStoreCorruptedException;
 import com.rakestone.eventstore.EventStoreOptions;
@@ -45,6 +47,14 @@ public final class Backup {
                                     ::verifyFile);
         } catch (IOException | EventStoreCorruptedException damage) {
             throw new InvalidInputException("the backup in " + directory + " is damaged: " + damage.getMessage());
+        }
+    }
+
+    /** A restored group would hold allocations that it has since returned, so the firm could exceed its limits. */
+    public static void requireRestorableLayout(ClusterConfiguration configuration) {
+        if (configuration.deriveLayout() == Layout.PER_VENUE) {
+            throw new InvalidInputException(
+                    "groups of the per-venue layout share limits, so one cannot be restored from a backup; see docs/operations.md");
         }
     }
 

@@ -43,6 +43,7 @@ public final class BackupCommand extends ChangeCommand {
 
     @Override
     protected int runRequests(AdminSession session, Report report) {
+        Backup.requireRestorableLayout(configuration.get());
         GroupConfiguration group = groupOption.selectGroup(configuration.get());
         Path dataDirectory =
                 group.getReplica(GroupConfiguration.checkReplicaId(replicaId)).dataDirectory();

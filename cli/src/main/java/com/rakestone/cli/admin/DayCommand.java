@@ -30,7 +30,8 @@ public final class DayCommand {
 
     @CommandLine.Command(
             name = "close",
-            description = "Deny new orders, and wait until every venue has expired the day orders.")
+            description =
+                    "Deny new orders, wait until every venue has expired the day orders, and archive the journal.")
     static final class Close extends ChangeCommand {
         @Option(names = "--yes", description = "Do not ask at a terminal before working orders expire.")
         boolean isConfirmed;
@@ -49,11 +50,11 @@ public final class DayCommand {
             if (results.getExitCode() != ExitCodes.DONE) {
                 return results.reportOutcomes(report);
             }
-            boolean isClosed = Polling.pollUntil(session::getStatus, ClusterStatus::isDayClosed, timeout)
-                    .isDayClosed();
+            ClusterStatus status = Polling.pollUntil(session::getStatus, ClusterStatus::isDayClosed, timeout);
+            boolean isClosed = status.isDayClosed();
             report.addValue("day_state", isClosed ? EngineSummary.DayState.CLOSED : EngineSummary.DayState.CLOSING);
             results.reportOutcomes(report);
-            return isClosed ? ExitCodes.DONE : ExitCodes.UNKNOWN_OUTCOME;
+            return isClosed ? JournalArchiving.archiveJournals(session, status, report) : ExitCodes.UNKNOWN_OUTCOME;
         }
     }
 

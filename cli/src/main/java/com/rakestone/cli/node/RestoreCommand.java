@@ -50,6 +50,7 @@ public final class RestoreCommand extends ReportingCommand {
     @Override
     protected int buildReport(Report report) {
         ClusterConfiguration cluster = configuration.get();
+        Backup.requireRestorableLayout(cluster);
         int groupId = groupOption.selectGroup(cluster).id();
         ClusterSecret secret = new KeyDirectory(cluster).loadClusterSecret();
         IntStream replicaIds = replicaId == null

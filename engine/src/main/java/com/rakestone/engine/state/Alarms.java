@@ -115,6 +115,9 @@ public final class Alarms {
     }
 
     private Optional<String> describeHistoryProblem() {
+        if (state.group.isSet(GroupTable.IS_HISTORY_LOST) && state.group.isSet(GroupTable.HAS_SHARED_ACCOUNTS)) {
+            return Optional.of("the journal is incomplete and the group shares limits; create the cluster anew");
+        }
         if (state.group.isSet(GroupTable.IS_HISTORY_LOST)) {
             return Optional.of(
                     "a venue has requests that the journal lacks; run 'session resync' and 'day close', and open a day after "

@@ -7,6 +7,7 @@ import static com.rakestone.engine.state.SessionTable.FIRST_UNKNOWN_NUMBER;
 
 import com.rakestone.engine.order.Components;
 import com.rakestone.engine.state.GroupTable;
+import com.rakestone.engine.state.PeerTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.protocol.sbe.BreakCause;
 import java.util.Optional;
@@ -55,6 +56,16 @@ public final class ColdStartCheck {
         }
     }
 
+    /** A group that confirms an unknown message may have received allocation that this journal still holds. */
+    public void checkConfirmation(int groupId, long messageNumber) {
+        PeerTable peers = components.state().shared.peers;
+        if (group.isSet(GroupTable.HISTORY_CHECK_EPOCH)
+                && peers.isConfigured(groupId)
+                && messageNumber > peers.get(groupId, PeerTable.LAST_NUMBER)) {
+            group.setFlag(IS_HISTORY_LOST, true);
+        }
+    }
+
     /** The lost history may extend over later trading days, which only the venues' reports show. */
     void recordReportedDay(int tradingDay) {
         if (group.isSet(IS_HISTORY_LOST) || group.isSet(IS_AWAITING_VENUES)) {
@@ -72,6 +83,10 @@ public final class ColdStartCheck {
     public Optional<String> findOpeningProblem(int tradingDay) {
         if (!group.isSet(IS_HISTORY_LOST)) {
             return Optional.empty();
+        }
+        if (group.isSet(GroupTable.HAS_SHARED_ACCOUNTS)) {
+            return Optional.of(
+                    "the journal has lost allocations of shared limits, so the cluster must be created anew");
         }
         if (tradingDay <= group.getInt(LAST_DAY_IN_DOUBT)) {
             return Optional.of("tradingDay " + tradingDay + " must be after " + group.getInt(LAST_DAY_IN_DOUBT)
