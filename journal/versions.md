@@ -36,6 +36,8 @@ The first plan was to raise the version in `replica.meta` alone. The released au
 skipped new entries in the old active segment. So an upgraded replica starts a segment of format 3 before it writes any entry.
 
 We first refused admin protocol 1 too. That broke clients written from the documented JSON protocol, so it is accepted again.
+The released `status` then printed `NOT_TRADING` for a healthy cluster, because it refuses an unknown key. A version 1 connection now gets
+only the keys in a frozen list.
 
 ## Golden files
 

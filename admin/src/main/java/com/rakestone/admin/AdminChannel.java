@@ -8,6 +8,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.util.ByteArrayBuilder;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Carries JSON messages over a connection, for both the client and the gateway. A message is split into frames of at
@@ -40,7 +41,8 @@ public final class AdminChannel {
 
     /** Starts to send {@code message}; {@link #flush} sends the rest. Requires that {@link #isSending} is false. */
     public void send(Object message) {
-        sendJson(AdminJson.MAPPER.writeValueAsBytes(message));
+        JsonMapper mapper = isVersion1() ? Version1Json.MAPPER : AdminJson.MAPPER;
+        sendJson(mapper.writeValueAsBytes(message));
     }
 
     void sendJson(byte[] json) {
@@ -103,9 +105,14 @@ public final class AdminChannel {
         } catch (JacksonException cause) {
             connection.refuse(
                     RefusalReason.MALFORMED_FRAME,
-                    "invalid admin message: %.300s".formatted(cause.getOriginalMessage()));
+                    "invalid admin message: %.300s".formatted(cause.getOriginalMessage())
+                            + (isVersion1() ? "; if the client is from 0.1.0, upgrade it" : ""));
             return null;
         }
+    }
+
+    private boolean isVersion1() {
+        return connection.getProtocolVersion() == 1;
     }
 
     private boolean onFrame(int type, DirectBuffer buffer, int offset, int length) {
