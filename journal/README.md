@@ -25,6 +25,8 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [The engine stage's instruction count](engine-instruction-count.md)
 - [Engine snapshots by copy-on-write](engine-snapshots.md)
 - [The order rate window](rate-window.md)
+- [Replace chains and shared capacities](replace-chains.md)
+- [Streaming state images](state-images.md)
 - [Firm-wide limits across groups](allocations.md)
 
 ## Storage

@@ -35,7 +35,7 @@ Steps are bounded by row counts and driven by journal entries, never by time, so
   A command that is lost between its preparation and its entry, and never retried, leaves untradable names and empty positions behind.
 - **Overrides are double buffered**, in two sparse sets, and the last step switches them. An order for a position with an override reads
   one more row; that cost was not measured.
-- **Kills, over-limit reviews and state images continue at ticks.** The first step is part of the command, so small cases are unchanged.
+- **Kills and over-limit reviews continue at ticks.** The first step is part of the command, so small cases are unchanged.
   100,000 cancels were confirmed in 121 to 179 ms at 5,000 requests/s, against 80 to 137 ms at 200,000 requests/s for the single step.
 - **A band rises after its revaluation.** If one step does not revalue every sell, the command is incomplete, and the client's retry
   applies it. If no retry comes, those sells stay valued at the higher price.
@@ -60,10 +60,33 @@ Steps are bounded by row counts and driven by journal entries, never by time, so
 - **An account is a small unit of work.** In `per-venue`, cutting 3,000 overrides of one account sent its messages in one step of
   101 ms. Counting messages against the step's budget gave 25 ms (one run each).
 
+## Cancel-all and shared accounts
+
+`EntryWorkBenchmark` gives the longest entry in ms of CPU time, in compiled code on JDK 17 and a shared 32-core machine. There are a million
+orders, or 30,000 symbols in one shared account. Each column is one run.
+
+| Operation | 0.1.0 | Now |
+|---|---|---|
+| Cancel-all | 28 | 0.2 |
+| Cut of every override | 158 | 1.7 |
+| Then a change of the order rate | 30 | 1.8 |
+| Then a cut of the default position limit | 23 | 10 |
+| Then a raise of it | 72 | 1.8 |
+| The open orders of the firm | 1.6 | 0.2 |
+
+- **A cancel-all holds its strategy's later requests** until its last step. Marking orders with a generation would avoid the wait, but a new
+  order would then overtake the cancels, and could trade with the strategy's own old quote. Waiting in the strategy stage instead would cost every
+  small cancel-all a commit. On a local cluster, the order after a cancel-all of a million waited 1.9 s.
+- **A shared account's symbols are reviewed in steps,** and so are the deficits that the home group polls.
+- **Each scope's open orders are counted** as they start and end. The scan took only 1 ms when compiled, but 14 ms on its first use.
+
+Wrong guesses about the cut of every override: reviewing the symbols in steps left 131 to 156 ms, and a limit on the exclusions of equal shares
+left 145 ms. Stack samples then showed the poll, which scanned every symbol of a base row whose deficit had already ended. The limit on
+exclusions stayed, for the raise of a default; its gain was not measured alone. Keeping the rate window's cursors in local variables gained little.
+
 ## What is still one step
 
-- The review of one shared account's allocations visits all its symbols. With 30,000 positions in the account, `limits set` took 30 to
-  40 ms, its allocation query 39 to 53 ms, and a cut of all its overrides 197 ms, in a run in which no peer confirmed a message.
-- A strategy's cancel-all or cancel-on-disconnect, because its later orders must not overtake the cancels. One million orders took
-  103 to 134 ms.
-- `day open` and a venue's confirmation of `day close`, which were not measured. No order is admitted at that time.
+- The end of a deficit of a default position limit, and a member's release of that limit, scan the account's symbols. Each symbol must be
+  frozen or retained before the base row changes.
+- The expiry of the rate window after a pause: 1.4 ms for 200,000 admissions.
+- `day open`: 2.7 ms for 30,000 positions. No order is admitted at that time.
