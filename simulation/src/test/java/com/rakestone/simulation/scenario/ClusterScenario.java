@@ -20,6 +20,7 @@ import com.rakestone.simulation.cluster.StrategyNode;
 import com.rakestone.simulation.cluster.VenueNode;
 import com.rakestone.simulation.cluster.WireFrame;
 import com.rakestone.simulation.invariant.Invariants;
+import com.rakestone.storage.memory.MemoryDisk;
 import com.rakestone.venue.ledger.LedgerRow;
 import com.rakestone.venue.ledger.LedgerRowType;
 import java.time.Duration;
@@ -131,6 +132,22 @@ abstract class ClusterScenario {
 
     List<EventType> listEventTypes(TraceRow request) {
         return listEvents(request).stream().map(event -> event.type).toList();
+    }
+
+    List<MemoryDisk> copyDisks() {
+        return group.replicas().stream()
+                .map(replica -> replica.getDisk().getFiles().copy())
+                .toList();
+    }
+
+    /** Starts the stopped replicas on the result of {@link #copyDisks}. */
+    void startOnDisks(List<MemoryDisk> copies) {
+        for (GatewayNode replica : group.replicas()) {
+            replica.getDisk()
+                    .getFiles()
+                    .rollBackTo(copies.get(replica.getIdentity().replicaId()));
+            replica.start();
+        }
     }
 
     GatewayNode awaitTakeover() {

@@ -9,8 +9,12 @@ import com.rakestone.protocol.sbe.AllocationEntryDecoder;
 import com.rakestone.protocol.sbe.AllocationKind;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.simulation.cluster.GatewayNode;
+import com.rakestone.simulation.cluster.StrategyNode;
 import com.rakestone.simulation.cluster.WireFrame;
+import com.rakestone.storage.memory.MemoryDisk;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -54,6 +58,23 @@ class SharedLimitScenarioTest extends ClusterScenario {
 
         assertThat(awaitOutcome(sendOrder()).reason).isEqualTo(Reason.POSITION_LIMIT);
         invariants.settleAndCheck();
+    }
+
+    /** The group has sent no order, so only the other group's confirmations show that its disks are old. */
+    @Test
+    void groupOnOldDisksDoesNotUseAllocationThatItHasTransferred() {
+        invariants.detachListeners();
+        List<MemoryDisk> copies = copyDisks();
+        awaitOutcome(sendOrder(strategy, otherVenue, RESTING_PRICE));
+        awaitOutcome(sendOrder(strategy, otherVenue, RESTING_PRICE));
+        cluster.getStrategies().forEach(StrategyNode::kill);
+
+        group.replicas().forEach(GatewayNode::losePower);
+        startOnDisks(copies);
+        cluster.runFor(Duration.ofSeconds(2));
+
+        assertThat(group.findPrimary().orElseThrow().getEngine().getSummary().alarms())
+                .anyMatch(alarm -> alarm.detail().contains("shares limits"));
     }
 
     private void setGroupsPartitioned(boolean isPartitioned) {

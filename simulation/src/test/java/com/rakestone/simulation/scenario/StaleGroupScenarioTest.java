@@ -32,9 +32,7 @@ class StaleGroupScenarioTest extends ClusterScenario {
         invariants.detachListeners();
         awaitEvent(sendOrder(), EventType.ACCEPTED);
         cluster.runUntilSettled();
-        copies = group.replicas().stream()
-                .map(replica -> replica.getDisk().getFiles().copy())
-                .toList();
+        copies = copyDisks();
     }
 
     @Test
@@ -132,12 +130,7 @@ class StaleGroupScenarioTest extends ClusterScenario {
 
     private void restoreCopies(Consumer<GatewayNode> stopReplica) {
         group.replicas().forEach(stopReplica);
-        for (GatewayNode replica : group.replicas()) {
-            replica.getDisk()
-                    .getFiles()
-                    .rollBackTo(copies.get(replica.getIdentity().replicaId()));
-            replica.start();
-        }
+        startOnDisks(copies);
         startStrategies(ClusterOptions.FIRST_TRADING_DAY);
     }
 

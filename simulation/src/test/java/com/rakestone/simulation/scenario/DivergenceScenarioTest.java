@@ -1,0 +1,36 @@
+package com.rakestone.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rakestone.checker.history.TraceRow;
+import com.rakestone.engine.CommandEncoder;
+import com.rakestone.engine.Engine;
+import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.protocol.sbe.EventType;
+import java.time.Duration;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+
+class DivergenceScenarioTest extends ClusterScenario {
+    @Test
+    void twoReplicasThatDisagreeServeNothingUntilRestartDiscardsTheDivergedState() {
+        startCluster();
+        invariants.detachListeners();
+        standbyB.kill();
+        Engine engine = standbyA.getEngine();
+        for (byte[] frame : CommandEncoder.encodeFrames(1, "", "", new Command.Halt(HaltTarget.FIRM))) {
+            engine.applyEntry(engine.getAppliedIndex(), new UnsafeBuffer(frame), 0);
+        }
+        executeCommand(new Command.TakeSnapshot());
+        cluster.runFor(Duration.ofMillis(50));
+
+        TraceRow order = sendOrder();
+        cluster.runFor(Duration.ofSeconds(2));
+        assertThat(listEvents(order)).isEmpty();
+
+        standbyA.kill();
+        standbyA.start();
+        awaitEvent(order, EventType.ACCEPTED);
+    }
+}
