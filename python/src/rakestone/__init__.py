@@ -5,10 +5,11 @@ from .configuration import ClientConfiguration, Route
 from .errors import BackPressureError, ClientTerminatedError, ConfigurationError, UnansweredRequestsWarning
 from .key import Key
 from .messages import Event, EventType, OpenOrder, Position, Reason, Side, StateImage, TerminationReason, TimeInForce
-from .options import ClientOptions, ResumePoint
+from .options import PREVIOUS_DAY, ClientOptions, ResumePoint
 from .prices import format_price, parse_price
 
 __all__ = [
+    "PREVIOUS_DAY",
     "BackPressureError",
     "ClientConfiguration",
     "ClientOptions",

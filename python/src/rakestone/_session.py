@@ -12,7 +12,7 @@ from ._wire import MessageType
 from .configuration import ClientConfiguration
 from .errors import ClientTerminatedError, ProtocolError
 from .messages import Event, TerminationReason
-from .options import ClientOptions, ResumePoint
+from .options import PREVIOUS_DAY, ClientOptions, ResumePoint
 
 
 class GroupSession:
@@ -27,6 +27,7 @@ class GroupSession:
         self.group_id = group_id
         self.stream = EventStream(group_id, secrets.randbits(62) + 1, options)
         self.pending = PendingRequests()
+        self.day_end: ClientTerminatedError | None = None
         self._undelivered_events = undelivered_events
         self._epochs = {
             ReplicaConnection(address, configuration.key, selector, self): 0
@@ -39,6 +40,15 @@ class GroupSession:
     @property
     def is_ready(self) -> bool:
         return self._is_logon_accepted and self.stream.is_caught_up
+
+    @property
+    def is_catching_up(self) -> bool:
+        return self._is_logon_accepted and not self.stream.is_caught_up
+
+    def is_delivering_day(self, trading_day: int) -> bool:
+        """Whether more events of `trading_day` may arrive. PREVIOUS_DAY may be any day."""
+        days = {self.stream.trading_day, trading_day} - {PREVIOUS_DAY}
+        return self.day_end is None and (len(days) <= 1 or self.is_catching_up)
 
     def get_resume_point(self) -> ResumePoint:
         undelivered_count = sum(
@@ -103,7 +113,10 @@ class GroupSession:
     def _handle_logout(self, connection: ReplicaConnection, body: bytes) -> None:
         epoch, reason, _ = _wire.LOGOUT.unpack_from(body)
         if reason != _wire.LOGOUT_NOT_PRIMARY:
-            raise ClientTerminatedError(TerminationReason(reason), _wire.decode_detail(_wire.LOGOUT, body))
+            error = ClientTerminatedError(TerminationReason(reason), _wire.decode_detail(_wire.LOGOUT, body))
+            if error.reason is not TerminationReason.WRONG_TRADING_DAY:
+                raise error
+            self.day_end = error
         if epoch == self._epochs[connection]:
             self._update_epoch(connection, 0)
 
@@ -111,7 +124,7 @@ class GroupSession:
         if epoch == self._epochs[connection]:
             return
         self._epochs[connection] = epoch
-        if epoch and epoch >= self._highest_epoch:
+        if epoch and epoch >= self._highest_epoch and self.day_end is None:
             self._highest_epoch = epoch
             self._logon_connection = connection
             self._is_logon_accepted = False

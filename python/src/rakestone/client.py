@@ -12,6 +12,7 @@ from struct import Struct
 from typing import Self
 
 from . import _wire
+from ._day_end import DayEnd
 from ._session import GroupSession
 from ._signals import call_uninterrupted
 from ._wire import MessageType, encode_frame, encode_name
@@ -42,6 +43,7 @@ class GatewayClient:
             group_id: GroupSession(group_id, configuration, self._options, self._selector, self._undelivered_events)
             for group_id in configuration.addresses
         }
+        self._day_end = DayEnd(self._sessions.values())
         self._highest_client_order_id = 0
         self._termination: ClientTerminatedError | None = None
         _clients.add(self)
@@ -216,6 +218,7 @@ class GatewayClient:
         def exchange_frames() -> None:
             for key, _ in ready_keys:
                 key.data.handle_readiness(time.monotonic())
+            self._day_end.raise_if_complete(select_time_s)
             for session in self._sessions.values():
                 session.run_timers(select_time_s)
             self._flush_sessions()

@@ -4,6 +4,9 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import NamedTuple
 
+PREVIOUS_DAY = -1
+"""The `trading_day` that selects the last day with a request or an execution before the current one."""
+
 
 class ResumePoint(NamedTuple):
     """The last processed event of one group. The default is the start of the current trading day."""
@@ -30,7 +33,7 @@ class ClientOptions:
         require_integer("cancel_on_disconnect_ms", self.cancel_on_disconnect_ms or 0, 0, 2**31 - 1)
         require_integer("max_pending_requests", self.max_pending_requests, 1)
         for resume_point in (self.resume_points or {}).values():
-            require_integer("trading_day", resume_point.trading_day, 0, 9999_12_31)
+            require_integer("trading_day", resume_point.trading_day, PREVIOUS_DAY, 9999_12_31)
             require_integer("sequence", resume_point.sequence, 0)
 
 

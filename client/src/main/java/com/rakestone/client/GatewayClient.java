@@ -36,6 +36,7 @@ public final class GatewayClient implements AutoCloseable {
     private final CancelAllEncoder cancelAllEncoder = new CancelAllEncoder();
     private final Map<String, VenueRoute> venueRoutes = new HashMap<>();
     private final GroupSession[] sessions;
+    private final DayEnd dayEnd;
     private final ClientListener listener;
     private final TransportContext context;
     private final boolean isObserver;
@@ -50,6 +51,7 @@ public final class GatewayClient implements AutoCloseable {
         this.context = context;
         isObserver = options.isObserver();
         sessions = new GroupSession[options.routes().size()];
+        dayEnd = new DayEnd(sessions);
         for (int index = 0; index < sessions.length; index++) {
             GroupRoute route = options.routes().get(index);
             GroupSession session = new GroupSession(route, options, listener, context);
@@ -182,7 +184,9 @@ public final class GatewayClient implements AutoCloseable {
         for (GroupSession session : sessions) {
             workCount += session.receiveFrames(nowNs);
             ClientTerminatedException termination = session.getTermination();
-            if (termination != null && !isClosed) {
+            if (termination != null
+                    && !isClosed
+                    && !dayEnd.defersTermination(session, termination.getReason(), nowNs)) {
                 close(Duration.ZERO);
                 listener.onTerminated(termination);
                 return workCount;

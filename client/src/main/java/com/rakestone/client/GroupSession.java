@@ -1,6 +1,7 @@
 package com.rakestone.client;
 
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.TradingDays;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.LogonAcceptedDecoder;
 import com.rakestone.protocol.sbe.LogoutDecoder;
@@ -101,6 +102,17 @@ final class GroupSession implements AutoCloseable {
 
     boolean isReady() {
         return state == State.READY;
+    }
+
+    boolean isCatchingUp() {
+        return state == State.CATCHING_UP;
+    }
+
+    /** Returns whether more events of {@code tradingDay} may arrive. {@link TradingDays#PREVIOUS} may be any day. */
+    boolean isDeliveringDay(int tradingDay) {
+        int ownDay = getResumePoint().tradingDay();
+        return state != State.CLOSED
+                && (isCatchingUp() || ownDay == tradingDay || Math.min(ownDay, tradingDay) == TradingDays.PREVIOUS);
     }
 
     boolean isAwaitingAnswer() {

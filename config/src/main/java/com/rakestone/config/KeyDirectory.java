@@ -11,14 +11,19 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 
 /**
  * The key files of one cluster. A host needs only the files of its own role: a gateway the cluster secret, and a venue,
  * strategy or operator its own keys.
  */
 public final class KeyDirectory {
+    /** The second line of the secret's file. It lists the groups with which the cluster was created. */
+    private static final String INITIAL_GROUPS_PREFIX = "initial-groups:";
+
     private final ClusterConfiguration configuration;
 
     public KeyDirectory(ClusterConfiguration configuration) {
@@ -34,7 +39,10 @@ public final class KeyDirectory {
         if (Files.notExists(getClusterSecretFile())) {
             TextFiles.writeSecret(
                     getClusterSecretFile(),
-                    ClusterSecret.generate(configuration.clusterId(), random).format() + "\n");
+                    ClusterSecret.generate(configuration.clusterId(), random).format() + "\n"
+                            + configuration.groups().stream()
+                                    .map(group -> Integer.toString(group.id()))
+                                    .collect(Collectors.joining(",", INITIAL_GROUPS_PREFIX, "\n")));
             writtenFiles.add(getClusterSecretFile());
         }
         writtenFiles.addAll(issueKeys());
@@ -56,7 +64,24 @@ public final class KeyDirectory {
     }
 
     public ClusterSecret loadClusterSecret() {
-        return loadFile(getClusterSecretFile(), ClusterSecret::parse, ClusterSecret::getClusterId);
+        return loadFile(
+                getClusterSecretFile(),
+                text -> ClusterSecret.parse(text.split(INITIAL_GROUPS_PREFIX, 2)[0]),
+                ClusterSecret::getClusterId);
+    }
+
+    /** Returns the groups that were added after the secret was generated; all of several, if its file does not say. */
+    public Set<Integer> loadAddedGroupIds() {
+        String[] parts = TextFiles.read(getClusterSecretFile()).split(INITIAL_GROUPS_PREFIX, 2);
+        if (parts.length == 1 && configuration.groups().size() == 1) {
+            return Set.of();
+        }
+        List<String> initialIds =
+                parts.length == 1 ? List.of() : List.of(parts[1].strip().split(",", -1));
+        return configuration.groups().stream()
+                .map(GroupConfiguration::id)
+                .filter(groupId -> !initialIds.contains(groupId.toString()))
+                .collect(Collectors.toSet());
     }
 
     public Credential loadStrategyKey(int strategyId) {

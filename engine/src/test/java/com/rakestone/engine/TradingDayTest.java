@@ -6,6 +6,7 @@ import static com.rakestone.engine.EventAssertions.assertEvents;
 import static com.rakestone.engine.TestOrder.buy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rakestone.engine.api.AcceptedLogon;
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.CommandResult;
@@ -62,8 +63,12 @@ class TradingDayTest {
         fillAndOpenNextDay();
         fixture.applyEntry(fixture.prepareLogon(1).tradingDay(EngineFixture.FIRST_DAY));
         assertThat(fixture.output.logouts)
-                .hasSize(3)
+                .hasSize(2)
                 .allMatch(logout -> logout.reason() == LogoutReason.WRONG_TRADING_DAY);
+        assertThat(fixture.output.logons)
+                .last()
+                .extracting(AcceptedLogon::logonNumber)
+                .isEqualTo(0);
         assertThat(fixture.applyEntry(fixture.prepareOrder(order))).isEmpty();
         assertThat(venue.listRequests()).isEmpty();
     }

@@ -2,25 +2,24 @@ package com.rakestone.eventstore;
 
 import com.rakestone.protocol.Event;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
-/** Reads the day's events without affecting the engine thread. An instance belongs to one thread. */
+/** Reads a day's events without affecting the engine thread. An instance belongs to one thread. */
 public final class EventReader {
-    /** The store holds another trading day than the requested one. */
+    /** The requested trading day is neither the current nor the retained one. */
     public static final int WRONG_TRADING_DAY = -1;
 
     /** A non-blocking reader would have to read the disk. */
     public static final int NOT_IN_MEMORY = -2;
 
-    private final Supplier<DayHistory> currentDay;
+    private final StoredDays days;
     private final EpochReclaimer readers;
     private final PageLoader loader;
     private final Page page;
     private final EventPageDecoder decoder;
     private final Event event = new Event();
 
-    EventReader(StoreResources resources, Supplier<DayHistory> currentDay, PageLoader loader) {
-        this.currentDay = currentDay;
+    EventReader(StoreResources resources, StoredDays days, PageLoader loader) {
+        this.days = days;
         this.loader = loader;
         readers = resources.readers;
         page = resources.createPage();
@@ -41,8 +40,8 @@ public final class EventReader {
         }
         int epoch = readers.enterSection();
         try {
-            DayHistory day = currentDay.get();
-            if (day.tradingDay != tradingDay) {
+            DayHistory day = days.findDay(tradingDay);
+            if (day == null) {
                 return WRONG_TRADING_DAY;
             }
             StrategyHistory history = day.findHistory(strategyId);

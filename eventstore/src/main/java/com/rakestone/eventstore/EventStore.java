@@ -14,7 +14,8 @@ import org.agrona.CloseHelper;
  * {@link EventReader} and {@link OutcomeLookup}.
  */
 public final class EventStore implements EventHistory, AutoCloseable {
-    private static final int STATE_VERSION = 2;
+    private static final int STATE_VERSION = 3;
+    private static final int SINGLE_DAY_STATE_VERSION = 2;
     private static final int STATE_HEADER_LENGTH = 3 * Integer.BYTES;
 
     private final EventStoreOptions options;
@@ -25,7 +26,7 @@ public final class EventStore implements EventHistory, AutoCloseable {
     private final EventStoreAgent agent;
     private final OutcomeLookup engineLookup;
     private final IndexPrefetcher indexPrefetcher;
-    private volatile DayHistory day;
+    private final StoredDays days;
 
     private EventStore(EventStoreContext context) {
         options = context.options();
@@ -34,7 +35,7 @@ public final class EventStore implements EventHistory, AutoCloseable {
         logFiles = new PageLogFiles(resources, log);
         index = new SecondaryIndex(resources);
         agent = new EventStoreAgent(resources, log, logFiles, index, context.clock());
-        day = new DayHistory(0, log, options.pageLength());
+        days = new StoredDays(log, options.pageLength());
         engineLookup = createLookup();
         indexPrefetcher = new IndexPrefetcher(index);
     }
@@ -78,34 +79,37 @@ public final class EventStore implements EventHistory, AutoCloseable {
 
     @Override
     public void append(int strategyId, Event event, long fingerprint) {
-        day.getOrCreateHistory(strategyId).appendEvent(event, fingerprint, index);
+        days.getCurrentDay().getOrCreateHistory(strategyId).appendEvent(event, fingerprint, index);
     }
 
     @Override
     public long findOutcome(int strategyId, long clientOrderId, Event outcome) {
-        return engineLookup.findOutcome(day.tradingDay, strategyId, clientOrderId, outcome);
+        return engineLookup.findOutcome(days.getCurrentDay().tradingDay, strategyId, clientOrderId, outcome);
     }
 
     @Override
     public void prefetchOutcomes(int[] strategyIds, long[] clientOrderIds, int count) {
-        indexPrefetcher.prefetchIds(day, strategyIds, clientOrderIds, count);
+        indexPrefetcher.prefetchIds(days.getCurrentDay(), strategyIds, clientOrderIds, count);
+    }
+
+    @Override
+    public void retainDay() {
+        days.retainDay();
     }
 
     @Override
     public void startDay(int tradingDay) {
-        // Readers must be unable to reach the previous day before its files are retired.
-        day = new DayHistory(tradingDay, log, options.pageLength());
-        log.startDay();
+        days.startDay(tradingDay);
         index.discardEntries();
     }
 
     /** Captures the store as of the last append. Copies each strategy's open pages and does no I/O. */
     public EventStoreCapture capture() {
-        ByteBuffer state = ByteBuffer.allocate(STATE_HEADER_LENGTH + PageLog.STATE_LENGTH + day.getStateLength());
+        ByteBuffer state = ByteBuffer.allocate(STATE_HEADER_LENGTH + PageLog.STATE_LENGTH + days.getStateLength());
         state.putInt(STATE_VERSION).putInt(options.pageLength()).putInt(options.segmentPageCount());
         log.captureState(state);
-        day.captureState(state);
-        long firstPageNumber = log.getFirstPageOfDay();
+        days.captureState(state);
+        long firstPageNumber = log.getFirstRetainedPage();
         long endPageNumber = log.getPageCount();
         EventStoreCapture capture = new EventStoreCapture(log, resources.captures);
         index.runAfterFlush(() -> capture.setContents(
@@ -121,16 +125,16 @@ public final class EventStore implements EventHistory, AutoCloseable {
 
     /** Creates a reader that may block on the disk. */
     public EventReader createReader() {
-        return new EventReader(resources, () -> day, createLoader(PageLoader.Mode.READ_ONCE));
+        return new EventReader(resources, days, createLoader(PageLoader.Mode.READ_ONCE));
     }
 
     /** Creates a reader that returns {@link EventReader#NOT_IN_MEMORY} instead of reading the disk. */
     public EventReader createNonBlockingReader() {
-        return new EventReader(resources, () -> day, createLoader(PageLoader.Mode.MEMORY_ONLY));
+        return new EventReader(resources, days, createLoader(PageLoader.Mode.MEMORY_ONLY));
     }
 
     public OutcomeLookup createLookup() {
-        return new OutcomeLookup(resources, () -> day, index, createLoader(PageLoader.Mode.MEMORY_ONLY));
+        return new OutcomeLookup(resources, days::getCurrentDay, index, createLoader(PageLoader.Mode.MEMORY_ONLY));
     }
 
     /** Closes the files without writing. The agent and every reader must have stopped; it waits for lookups. */
@@ -148,11 +152,18 @@ public final class EventStore implements EventHistory, AutoCloseable {
     }
 
     private void restoreState(ByteBuffer state) {
-        requireStoredValue("version", state.getInt(), STATE_VERSION);
+        int version = state.getInt();
+        if (version != SINGLE_DAY_STATE_VERSION) {
+            requireStoredValue("version", version, STATE_VERSION);
+        }
         requireStoredValue("pageLength", state.getInt(), options.pageLength());
         requireStoredValue("segmentPageCount", state.getInt(), options.segmentPageCount());
         log.restoreState(state);
-        day = DayHistory.restoreState(log, options.pageLength(), state);
+        if (version == SINGLE_DAY_STATE_VERSION) {
+            days.restoreCurrentDay(state);
+        } else {
+            days.restoreState(state);
+        }
         index.runSet.restoreState(state);
     }
 

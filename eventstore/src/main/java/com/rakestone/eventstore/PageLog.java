@@ -23,7 +23,7 @@ final class PageLog {
     private final AtomicLong pageCount = new AtomicLong();
     private volatile long writtenPageCount;
     private volatile long capturedPageCount;
-    private volatile long firstPageOfDay;
+    private volatile long firstRetainedPage;
 
     PageLog(EventStoreOptions options) {
         bufferPageCount = options.bufferPageCount();
@@ -75,12 +75,13 @@ final class PageLog {
         return writtenPageCount < capturedPageCount;
     }
 
-    void startDay() {
-        firstPageOfDay = pageCount.get();
+    /** Lets the files of the pages before {@code pageNumber} be retired. */
+    void releasePagesBefore(long pageNumber) {
+        firstRetainedPage = pageNumber;
     }
 
-    long getFirstPageOfDay() {
-        return firstPageOfDay;
+    long getFirstRetainedPage() {
+        return firstRetainedPage;
     }
 
     long getPageCount() {
@@ -98,11 +99,11 @@ final class PageLog {
     /** Saves the log's extent, and requests that all of it be written. */
     void captureState(ByteBuffer state) {
         capturedPageCount = pageCount.get();
-        state.putLong(firstPageOfDay).putLong(capturedPageCount);
+        state.putLong(firstRetainedPage).putLong(capturedPageCount);
     }
 
     void restoreState(ByteBuffer state) {
-        firstPageOfDay = state.getLong();
+        firstRetainedPage = state.getLong();
         writtenPageCount = state.getLong();
         pageCount.set(writtenPageCount);
     }

@@ -42,8 +42,8 @@ final class PageLogFiles implements AutoCloseable {
 
     /** Opens the segments that hold the log's pages, and cuts whatever follows those pages. */
     void openSegments() {
-        firstSegmentNumber = log.getFirstPageOfDay() / segmentPageCount;
-        List<DerivedFile> files = listFiles(log.getFirstPageOfDay(), log.getPageCount());
+        firstSegmentNumber = log.getFirstRetainedPage() / segmentPageCount;
+        List<DerivedFile> files = listFiles(log.getFirstRetainedPage(), log.getPageCount());
         for (DerivedFile file : files) {
             PageFile segment = PageFile.openExisting(resources.disk, file, OpenMode.WRITE_DIRECT);
             addSegment(firstSegmentNumber + segments.size(), segment);
@@ -96,7 +96,7 @@ final class PageLogFiles implements AutoCloseable {
 
     /** Retires the segments that hold only pages of earlier trading days. */
     void retireExpiredSegments() {
-        long endNumber = Math.min(log.getFirstPageOfDay(), log.getWrittenPageCount()) / segmentPageCount;
+        long endNumber = Math.min(log.getFirstRetainedPage(), log.getWrittenPageCount()) / segmentPageCount;
         while (firstSegmentNumber < endNumber) {
             long number = firstSegmentNumber++;
             resources.retireFile(formatName(number), () -> CloseHelper.close(segments.remove(number)));

@@ -70,7 +70,31 @@ class EventStoreSnapshotTest {
         byte[] state = {0, 0, 0, 9};
 
         assertThatThrownBy(() -> EventStore.open(new StoreFixture(1).createContext(), state))
-                .hasMessage("Event store state has version=9, expected 2");
+                .hasMessage("Event store state has version=9, expected 3");
+    }
+
+    @Test
+    void retainedDaySurvivesRestartUntilAnotherIsRetained() {
+        StoreFixture fixture = new StoreFixture(1);
+        fixture.appendEvents(3_000);
+        HistoryModel firstDay = fixture.model;
+        fixture.store.retainDay();
+        fixture.startDay(firstDay.tradingDay + 1);
+        fixture.startDay(firstDay.tradingDay + 2);
+        fixture.appendEvents(3_000);
+
+        fixture.restoreSnapshot(fixture.takeSnapshot());
+        firstDay.assertEventsMatch(fixture.store);
+        fixture.model.assertMatches(fixture.store);
+
+        HistoryModel thirdDay = fixture.model;
+        fixture.store.retainDay();
+        fixture.startDay(firstDay.tradingDay + 3);
+        fixture.runAgentUntilIdle();
+        fixture.takeSnapshot();
+        fixture.takeSnapshot();
+        thirdDay.assertEventsMatch(fixture.store);
+        assertThat(fixture.disk.list("events-")).doesNotContain("events-0000000000.log");
     }
 
     private static void takeSnapshotsUnderLoad(StoreFixture fixture) {
@@ -78,6 +102,7 @@ class EventStoreSnapshotTest {
             fixture.takeSnapshot(() -> {
                 fixture.appendEvents(fixture.random.nextInt(300));
                 if (fixture.random.nextInt(15) == 0) {
+                    fixture.store.retainDay();
                     fixture.startDay(fixture.model.tradingDay + 1);
                     fixture.appendEvents(100);
                 }

@@ -62,7 +62,7 @@ final class HistoryModel {
         }
     }
 
-    void assertMatches(EventStore store) {
+    void assertEventsMatch(EventStore store) {
         EventReader reader = store.createReader();
         events.forEach((strategyId, expected) -> {
             List<List<Object>> actual = new ArrayList<>();
@@ -74,6 +74,10 @@ final class HistoryModel {
             assertThat(actual)
                     .isEqualTo(expected.stream().map(HistoryModel::listFields).toList());
         });
+    }
+
+    void assertMatches(EventStore store) {
+        assertEventsMatch(store);
         for (RequestKey key : outcomes.keySet()) {
             assertOutcomeMatches(store, key);
             assertOutcomeMatches(store, new RequestKey(key.strategyId(), key.clientOrderId() - 1));

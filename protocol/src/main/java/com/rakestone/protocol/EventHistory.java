@@ -24,6 +24,9 @@ public interface EventHistory {
     /** Hints that the outcomes of the first {@code count} pairs will be appended. It changes no answer. */
     default void prefetchOutcomes(int[] strategyIds, long[] clientOrderIds, int count) {}
 
-    /** Discards the previous day's events and outcomes. Every strategy's next sequence is 1. */
+    /** Keeps the current day's events readable after {@link #startDay}, instead of those of an earlier day. */
+    default void retainDay() {}
+
+    /** Discards the current day's outcomes, and its events unless they are retained. Every strategy's next sequence is 1. */
     void startDay(int tradingDay);
 }

@@ -8,6 +8,9 @@ public final class TradingDays {
     /** Selects every day where a filter takes a trading day. */
     public static final int ALL = 0;
 
+    /** In a logon, selects the last day with a request or an execution before the current one. */
+    public static final int PREVIOUS = -1;
+
     private TradingDays() {}
 
     public static int fromDate(LocalDate date) {

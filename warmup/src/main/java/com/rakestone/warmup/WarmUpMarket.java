@@ -6,6 +6,7 @@ import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** The reference data of the warm-up cluster. */
@@ -36,6 +37,6 @@ final class WarmUpMarket {
     private WarmUpMarket() {}
 
     static InitialData createInitialData() {
-        return new InitialData(SYMBOLS, new LimitTable(LIMITS, List.of()), 2000_01_01);
+        return new InitialData(SYMBOLS, new LimitTable(LIMITS, List.of()), 2000_01_01, Set.of());
     }
 }

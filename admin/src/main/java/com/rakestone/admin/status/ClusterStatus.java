@@ -6,6 +6,7 @@ import com.rakestone.config.Layout;
 import com.rakestone.engine.api.EngineSummary;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** The state of every group. The cluster is DEGRADED unless all of its groups have the same state. */
@@ -27,7 +28,12 @@ public record ClusterStatus(
     }
 
     public boolean isEveryNodeUp() {
-        return groups.stream().allMatch(GroupStatus::isEveryNodeUp);
+        return isEveryNodeUp(Set.of());
+    }
+
+    /** {@code addedGroupIds} have no trading day until an operator opens one. */
+    public boolean isEveryNodeUp(Set<Integer> addedGroupIds) {
+        return groups.stream().allMatch(group -> group.isEveryNodeUp(addedGroupIds.contains(group.groupId())));
     }
 
     /** Returns whether the primary of every group reports that the trading day is closed. */

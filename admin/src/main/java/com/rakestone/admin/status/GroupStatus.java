@@ -73,10 +73,10 @@ public record GroupStatus(int groupId, TradingState state, List<String> reasons,
     }
 
     /** Returns whether the group is initialized and every replica and session is up, whatever halts are in force. */
-    boolean isEveryNodeUp() {
+    boolean isEveryNodeUp(boolean isAddedGroup) {
         return findPrimary()
                         .filter(primary -> primary.engine()
-                                .filter(engine -> engine.tradingDay() != 0)
+                                .filter(engine -> isAddedGroup || engine.tradingDay() != 0)
                                 .isPresent())
                         .filter(primary -> primary.sessions().stream().allMatch(SessionStatus::isTrading))
                         .isPresent()

@@ -5,6 +5,7 @@ import com.rakestone.cli.ExitCodes;
 import com.rakestone.cli.Report;
 import com.rakestone.cli.ReportingCommand;
 import com.rakestone.cli.Table;
+import com.rakestone.config.KeyDirectory;
 import com.rakestone.supervisor.ClusterDirectory;
 import com.rakestone.supervisor.LocalCluster;
 import java.nio.file.Files;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -43,8 +45,9 @@ final class ClusterStartCommand extends ReportingCommand {
     protected int buildReport(Report report) {
         LocalCluster cluster = openOrCreateCluster();
         cluster.getNodes().forEach(node -> node.addJvmOptions(jvmOptions));
+        Set<Integer> addedGroupIds = new KeyDirectory(cluster.getConfiguration()).loadAddedGroupIds();
         // A halt or a closed day survives a restart, and only a running cluster can end it.
-        ClusterStatus status = cluster.startDetached(ClusterStatus::isEveryNodeUp, timeout);
+        ClusterStatus status = cluster.startDetached(current -> current.isEveryNodeUp(addedGroupIds), timeout);
         report.addValue("state", status.state());
         report.addValue("reasons", status.reasons());
         report.addValue("config", cluster.getConfigurationFile().toString());

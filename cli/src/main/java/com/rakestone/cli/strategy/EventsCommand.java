@@ -1,14 +1,19 @@
 package com.rakestone.cli.strategy;
 
+import com.rakestone.admin.AdminException;
+import com.rakestone.admin.Outcome;
 import com.rakestone.cli.Converters;
 import com.rakestone.cli.ExitCodes;
 import com.rakestone.client.ClientOptions;
 import com.rakestone.client.GroupRoute;
 import com.rakestone.client.ResumePoint;
 import com.rakestone.config.InvalidInputException;
+import com.rakestone.protocol.TradingDays;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
 
 /** {@code rakestone events}. */
@@ -27,8 +32,17 @@ public final class EventsCommand extends StrategyCommand {
     @Nullable
     Integer groupId;
 
+    @Option(
+            names = "--day",
+            paramLabel = "YYYYMMDD|previous",
+            converter = DayConverter.class,
+            description = "The current trading day (default), or the last one with trading before it.")
+    int tradingDay;
+
     @Option(names = "--follow", description = "Keep printing new events.")
     boolean isFollowing;
+
+    private final List<Integer> unavailableGroupIds = new ArrayList<>();
 
     @Override
     int runClient() {
@@ -42,13 +56,63 @@ public final class EventsCommand extends StrategyCommand {
             throw new InvalidInputException(
                     "--after " + lastSequence + " needs --group, because each group has its own sequence");
         }
+        if (tradingDay == TradingDays.PREVIOUS) {
+            tradingDay = findPreviousDay(routes);
+        }
+        List<GroupRoute> currentRoutes = new ArrayList<>();
+        for (GroupRoute route : routes) {
+            int currentDay = tradingDay == 0 ? 0 : resolveTradingDay(route, 0);
+            if (tradingDay == currentDay) {
+                currentRoutes.add(route);
+            } else {
+                printEndedDay(route, currentDay);
+            }
+        }
+        if (!unavailableGroupIds.isEmpty()) {
+            throw new AdminException(
+                    Outcome.REFUSED,
+                    "groups " + unavailableGroupIds + " retain no events of trading day " + tradingDay
+                            + "; each keeps only its last day with trading, and 'audit export' reads the others");
+        }
+        if (!currentRoutes.isEmpty()) {
+            printCurrentDay(currentRoutes);
+        }
+        return ExitCodes.DONE;
+    }
+
+    private void printCurrentDay(List<GroupRoute> routes) {
         ClientOptions.Builder options = buildOptions(routes);
-        routes.forEach(route -> options.resumeFrom(route.groupId(), new ResumePoint(0, lastSequence)));
+        routes.forEach(route -> options.resumeFrom(route.groupId(), new ResumePoint(tradingDay, lastSequence)));
         replayEvents(options, this::printEvent, client -> {
             while (isFollowing && !getOutput().checkError()) {
                 client.poll(timeout);
             }
         });
-        return ExitCodes.DONE;
+    }
+
+    private int findPreviousDay(List<GroupRoute> routes) {
+        return routes.stream()
+                .mapToInt(route -> resolveTradingDay(route, TradingDays.PREVIOUS))
+                .filter(day -> day != 0)
+                .max()
+                .orElseThrow(() -> new AdminException(Outcome.REFUSED, "no ended trading day is retained"));
+    }
+
+    /** A group has not traded on the days between the retained one and {@code currentDay}. */
+    private void printEndedDay(GroupRoute route, int currentDay) {
+        int retainedDay = resolveTradingDay(route, TradingDays.PREVIOUS);
+        if (tradingDay == retainedDay) {
+            replayDay(route, new ResumePoint(tradingDay, lastSequence), this::printEvent);
+        } else if (retainedDay == 0 || tradingDay < retainedDay || tradingDay > currentDay) {
+            unavailableGroupIds.add(route.groupId());
+        }
+    }
+
+    /** Converts a date, or the word {@code previous}. */
+    static final class DayConverter implements ITypeConverter<Integer> {
+        @Override
+        public Integer convert(String text) {
+            return text.equals("previous") ? TradingDays.PREVIOUS : new Converters.TradingDay().convert(text);
+        }
     }
 }

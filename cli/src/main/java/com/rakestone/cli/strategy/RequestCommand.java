@@ -2,6 +2,7 @@ package com.rakestone.cli.strategy;
 
 import com.rakestone.admin.AdminException;
 import com.rakestone.admin.Outcome;
+import com.rakestone.cli.Converters;
 import com.rakestone.cli.ExitCodes;
 import com.rakestone.client.ClientTerminatedException;
 import com.rakestone.client.GatewayClient;
@@ -12,8 +13,10 @@ import com.rakestone.protocol.sbe.EventType;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -35,6 +38,15 @@ abstract class RequestCommand extends StrategyCommand {
     Long requestId;
 
     @Option(
+            names = "--day",
+            paramLabel = "YYYYMMDD",
+            converter = Converters.TradingDay.class,
+            description =
+                    "The trading day of --id. The request is sent only in that day. Without it, an ID that only the previous day has used is refused.")
+    @Nullable
+    Integer requestDay;
+
+    @Option(
             names = "--wait",
             paramLabel = "SECONDS",
             description = "The timeout of the venue's first report after the ack (default: 1).")
@@ -53,10 +65,17 @@ abstract class RequestCommand extends StrategyCommand {
 
     @Override
     final int runClient() {
+        Map<Integer, Integer> checkedDaysByGroupId = checkRequestDay();
         long minAllocatedId = requestId == null ? findNextIdOfOtherGroups() : 1;
         try (GatewayClient client =
                 GatewayClient.connect(buildOptions(selectRoutes()).manual(true).build(), listener)) {
             awaitReady(client);
+            checkedDaysByGroupId.forEach((groupId, checkedDay) -> {
+                if (client.getResumePoint(groupId).tradingDay() != checkedDay) {
+                    throw new AdminException(
+                            Outcome.REFUSED, "trading day " + checkedDay + " has ended; nothing was sent");
+                }
+            });
             long clientOrderId =
                     requestId == null ? Math.max(minAllocatedId, client.allocateClientOrderId()) : requestId;
             List<Event> answers = awaitAnswers(client, clientOrderId, sendRequest(client, clientOrderId));
@@ -80,6 +99,17 @@ abstract class RequestCommand extends StrategyCommand {
         return routes;
     }
 
+    private Map<Integer, Integer> checkRequestDay() {
+        if (requestId != null) {
+            RetryDayCheck check = new RetryDayCheck(this, requestId, requestDay);
+            return selectRoutes().stream().collect(Collectors.toMap(GroupRoute::groupId, check::requireCurrentDay));
+        }
+        if (requestDay != null) {
+            throw new InvalidInputException("--day " + requestDay + " needs --id");
+        }
+        return Map.of();
+    }
+
     /** Returns an ID above those that the strategy has used in the groups that do not receive the request. */
     private long findNextIdOfOtherGroups() {
         List<GroupRoute> otherRoutes = new ArrayList<>(buildRoutes());
@@ -98,7 +128,8 @@ abstract class RequestCommand extends StrategyCommand {
     }
 
     private List<Event> awaitAnswers(GatewayClient client, long clientOrderId, int answerCount) {
-        String message = "the outcome is unknown; retry with --id " + clientOrderId;
+        int tradingDay = client.getResumePoint(selectRoutes().get(0).groupId()).tradingDay();
+        String message = "the outcome is unknown; retry with --id " + clientOrderId + " --day " + tradingDay;
         try {
             awaitCondition(client, () -> listener.getAnswers(clientOrderId).size() >= answerCount, message);
         } catch (ClientTerminatedException termination) {

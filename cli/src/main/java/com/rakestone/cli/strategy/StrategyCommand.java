@@ -11,6 +11,8 @@ import com.rakestone.client.ClientOptions;
 import com.rakestone.client.ClientTerminatedException;
 import com.rakestone.client.GatewayClient;
 import com.rakestone.client.GroupRoute;
+import com.rakestone.client.ResumePoint;
+import com.rakestone.client.TerminationReason;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.KeyDirectory;
 import com.rakestone.config.StrategyClients;
@@ -105,6 +107,40 @@ abstract class StrategyCommand extends BaseCommand {
                         "no primary sent the events");
             }
             afterReplay.accept(client);
+        }
+    }
+
+    /** As {@link #replayEvents}, for one group's events after {@code resumePoint}, whose day may have ended. */
+    final void replayDay(GroupRoute route, ResumePoint resumePoint, ClientListener listener) {
+        try {
+            replayEvents(buildOptions(List.of(route)).resumeFrom(route.groupId(), resumePoint), listener, client -> {});
+        } catch (ClientTerminatedException termination) {
+            requireEndOfDay(termination);
+        }
+    }
+
+    /** Returns the day that {@code selector} of a {@link ResumePoint} stands for, or 0 if the group has none. */
+    final int resolveTradingDay(GroupRoute route, int selector) {
+        ClientOptions options = buildOptions(List.of(route))
+                .resumeFrom(route.groupId(), new ResumePoint(selector, 0))
+                .observer(true)
+                .build();
+        try (GatewayClient client = GatewayClient.connect(options, (groupId, event) -> {})) {
+            try {
+                awaitCondition(
+                        client,
+                        () -> client.getResumePoint(route.groupId()).tradingDay() > 0,
+                        "no primary accepted the logon");
+            } catch (ClientTerminatedException termination) {
+                requireEndOfDay(termination);
+            }
+            return Math.max(0, client.getResumePoint(route.groupId()).tradingDay());
+        }
+    }
+
+    private static void requireEndOfDay(ClientTerminatedException termination) {
+        if (termination.getReason() != TerminationReason.WRONG_TRADING_DAY) {
+            throw termination;
         }
     }
 

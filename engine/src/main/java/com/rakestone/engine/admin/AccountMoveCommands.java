@@ -67,6 +67,14 @@ final class AccountMoveCommands {
         return 1;
     }
 
+    long registerGroup(int groupId) {
+        return state.registeredGroups.addId(Validation.requireId("groupId", groupId)) ? 1 : 0;
+    }
+
+    long unregisterGroup(int groupId) {
+        return state.registeredGroups.removeId(groupId) ? 1 : 0;
+    }
+
     private static void setExported(AccountTable accounts, int accountId, boolean isExported) {
         accounts.setFlag(accountId, AccountTable.IS_RELEASED, false);
         accounts.setFlag(accountId, AccountTable.IS_EXPORTED, isExported);

@@ -189,6 +189,8 @@ public final class CommandHandler {
             case REOPEN_DAY -> CommandEffect.ofCount(days.reopenDay(entry.targetId()));
             case BEGIN_ACCOUNT_IMPORT -> CommandEffect.ofCount(moves.beginImport(entry.targetName()));
             case END_ACCOUNT_EXPORT -> CommandEffect.ofCount(moves.endExport(entry.targetName()));
+            case REGISTER_GROUP -> CommandEffect.ofCount(moves.registerGroup(entry.targetId()));
+            case UNREGISTER_GROUP -> CommandEffect.ofCount(moves.unregisterGroup(entry.targetId()));
             case RESYNC_SESSIONS -> CommandEffect.ofCount(sessions.resyncSessions(entry.targetId()));
             case DETACH_SESSIONS -> CommandEffect.ofCount(sessions.detachSessions(entry.targetId()));
             case CLEAR_BREAKS -> CommandEffect.ofCount(components.alarms().clearAlarms());

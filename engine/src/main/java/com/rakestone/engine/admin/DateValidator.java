@@ -34,7 +34,10 @@ final class DateValidator {
             return;
         }
         require(tradingDay != currentDay, tradingDay, "is the closed day; 'day reopen' continues it");
-        require(tradingDay > currentDay, tradingDay, "must be after " + currentDay);
+        require(
+                !state.usedDays.containsId(tradingDay),
+                tradingDay,
+                "has ended, and its client order IDs would be reused");
         if (!isConfirmed && currentDay != 0) {
             requirePlausibleDate(date, TradingDays.toDate(currentDay));
         }

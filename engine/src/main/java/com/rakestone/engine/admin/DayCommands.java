@@ -12,6 +12,7 @@ import com.rakestone.engine.table.SlotTable;
 import com.rakestone.engine.venue.ColdStartCheck;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.LogoutReason;
+import java.util.stream.IntStream;
 
 /** Closes, opens and reopens trading days. */
 final class DayCommands {
@@ -63,7 +64,7 @@ final class DayCommands {
         state.group.setFlag(GroupTable.IS_HISTORY_LOST, false);
         boolean isCorrection = tradingDay < state.group.getTradingDay();
         if (state.group.isVersionActive(Versions.V2)) {
-            recordEndOfDay();
+            recordEndOfDay(isCorrection);
         }
         for (int strategyId = 1; strategyId < state.strategies.getRowLimit(); strategyId++) {
             logons.logOutStrategy(
@@ -112,7 +113,17 @@ final class DayCommands {
     }
 
     /** A day without trading does not displace the events of the day before it, and a correction frees its date. */
-    private void recordEndOfDay() {
+    private void recordEndOfDay(boolean isCorrection) {
+        int endedDay = state.group.getTradingDay();
+        boolean hasTraded = state.counters.hasRequestOrExecution();
+        if (hasTraded) {
+            state.group.set(GroupTable.PREVIOUS_TRADING_DAY, endedDay);
+            IntStream.range(1, state.strategies.getRowLimit()).forEach(state.strategies::retainDailyState);
+            components.events().getHistory().retainDay();
+        }
+        if (endedDay != 0 && (hasTraded || !isCorrection)) {
+            state.usedDays.addId(endedDay);
+        }
 
         state.group.setFlag(GroupTable.HAS_MOVE_SINCE_CLOSE, false);
         state.group.set(GroupTable.LATEST_PEER_DAY, 0);

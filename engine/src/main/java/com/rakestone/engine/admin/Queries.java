@@ -110,7 +110,7 @@ public final class Queries {
                                 accounts.isSet(accountId, AccountTable.IS_RELEASED),
                                 accounts.isSet(accountId, AccountTable.IS_EXPORTED)))
                         .toList(),
-                List.of());
+                state.registeredGroups.listIds());
     }
 
     ResultData.BookedPositions getBookedPositions(AccountPage page) {

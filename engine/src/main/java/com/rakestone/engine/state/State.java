@@ -22,6 +22,11 @@ public final class State {
     public final RevocationTable revocations = new RevocationTable();
     public final KeyTable keys = new KeyTable();
     public final HaltTable halts = new HaltTable();
+    /** The ended trading days, which cannot be opened again. */
+    public final IdSetTable usedDays = new IdSetTable();
+    /** The groups of the cluster that may hold accounts. */
+    public final IdSetTable registeredGroups = new IdSetTable();
+
     public final AlarmTable alarms = new AlarmTable();
     public final ChangedRowTable changedRows = new ChangedRowTable();
     public final ReviewTable review = new ReviewTable();
@@ -69,6 +74,8 @@ public final class State {
                 .addTable("revocations", revocations)
                 .addTable("keys", keys)
                 .addTable("halts", halts)
+                .addTable("used_days", usedDays)
+                .addTable("registered_groups", registeredGroups)
                 .addTable("alarms", alarms)
                 .addTable("staging", staging)
                 .addTable("staging_status", staging.status)

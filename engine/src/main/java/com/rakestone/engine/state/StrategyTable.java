@@ -37,6 +37,11 @@ public final class StrategyTable extends TopologyTable {
     public static final Column INSTANCE_ID = LAYOUT.addLong("instance_id");
     public static final Column INSTANCE_NUMBER = LAYOUT.addLong("instance_number");
 
+    /** The values at the end of {@link GroupTable#PREVIOUS_TRADING_DAY}. */
+    public static final Column PREVIOUS_LAST_SEQUENCE = LAYOUT.addLong("previous_last_sequence");
+
+    public static final Column PREVIOUS_HIGHEST_CLIENT_ORDER_ID = LAYOUT.addLong("previous_highest_client_order_id");
+
     private static final int MAX_UNCONFIRMED_INSTANCES = 32;
 
     /** Newest first: instances that were superseded unconfirmed, and so may log on again as if they were new. */
@@ -86,6 +91,11 @@ public final class StrategyTable extends TopologyTable {
         return instanceId != get(strategyId, INSTANCE_ID)
                 && (instanceNumber != 0
                         || SUPERSEDED_INSTANCE_IDS.stream().anyMatch(column -> get(strategyId, column) == instanceId));
+    }
+
+    public void retainDailyState(int strategyId) {
+        set(strategyId, PREVIOUS_HIGHEST_CLIENT_ORDER_ID, get(strategyId, HIGHEST_CLIENT_ORDER_ID));
+        set(strategyId, PREVIOUS_LAST_SEQUENCE, get(strategyId, LAST_SEQUENCE));
     }
 
     public void resetDailyState(int strategyId) {

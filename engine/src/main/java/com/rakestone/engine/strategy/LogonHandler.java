@@ -10,8 +10,10 @@ import com.rakestone.engine.api.EngineOutput;
 import com.rakestone.engine.order.Components;
 import com.rakestone.engine.order.StateImages;
 import com.rakestone.engine.state.EntryContext;
+import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
+import com.rakestone.protocol.TradingDays;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.DisconnectEntryDecoder;
 import com.rakestone.protocol.sbe.LogonEntryDecoder;
@@ -42,7 +44,16 @@ public final class LogonHandler {
         if (!checkAccess(entry) || !checkResumePoint(entry)) {
             return;
         }
-        if (entry.flags().observer()) {
+        if (isPreviousDayReplay(entry)) {
+            output.onLogonAccepted(new AcceptedLogon(
+                    entry.connectionToken(),
+                    entry.strategyId(),
+                    0,
+                    entry.instanceNumber(),
+                    strategies.get(entry.strategyId(), StrategyTable.PREVIOUS_LAST_SEQUENCE),
+                    strategies.get(entry.strategyId(), StrategyTable.PREVIOUS_HIGHEST_CLIENT_ORDER_ID),
+                    state.group.getInt(GroupTable.PREVIOUS_TRADING_DAY)));
+        } else if (entry.flags().observer()) {
             acceptLogon(entry, 0, 0);
         } else if (checkInstance(entry)) {
             int strategyId = entry.strategyId();
@@ -106,15 +117,26 @@ public final class LogonHandler {
                         "keyGeneration " + entry.keyGeneration() + " is below the minimum " + minGeneration);
     }
 
+    /** Such a logon only receives the rest of that day's events. It supersedes no instance, and sends no request. */
+    private boolean isPreviousDayReplay(LogonEntryDecoder entry) {
+        int previousDay = state.group.getInt(GroupTable.PREVIOUS_TRADING_DAY);
+        return previousDay != 0
+                && !entry.flags().stateImage()
+                && (entry.tradingDay() == previousDay || entry.tradingDay() == TradingDays.PREVIOUS);
+    }
+
     private boolean checkResumePoint(LogonEntryDecoder entry) {
         int tradingDay = state.group.getTradingDay();
-        if (entry.tradingDay() != 0 && entry.tradingDay() != tradingDay) {
+        boolean isReplay = isPreviousDayReplay(entry);
+        if (!isReplay && entry.tradingDay() != 0 && entry.tradingDay() != tradingDay) {
             return refuseLogon(
                     entry,
                     LogoutReason.WRONG_TRADING_DAY,
-                    "tradingDay " + entry.tradingDay() + " is not the current day " + tradingDay);
+                    "tradingDay " + entry.tradingDay() + " is not the current day " + tradingDay
+                            + ", and its events are not retained");
         }
-        long lastSequence = strategies.get(entry.strategyId(), LAST_SEQUENCE);
+        long lastSequence =
+                strategies.get(entry.strategyId(), isReplay ? StrategyTable.PREVIOUS_LAST_SEQUENCE : LAST_SEQUENCE);
         return entry.flags().stateImage()
                 || (entry.lastSequence() >= 0 && entry.lastSequence() <= lastSequence)
                 || refuseLogon(

@@ -91,7 +91,7 @@ public final class ExecutionHandler {
 
     /** A journal that was restored from a backup may lack days on which the venue traded. */
     private boolean isKnownDay(ExecutionReportEntryDecoder report) {
-        return report.tradingDay() <= state.group.getTradingDay();
+        return report.tradingDay() <= state.group.getTradingDay() || state.usedDays.containsId(report.tradingDay());
     }
 
     /** No position can take the execution, so the operator and the strategy must learn of it. */

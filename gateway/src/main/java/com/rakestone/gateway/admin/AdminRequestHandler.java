@@ -124,6 +124,9 @@ final class AdminRequestHandler {
 
     /** The state machine cannot decide this, because the heap is local to a replica. */
     private Optional<String> findHeapShortage(Command command) {
+        if (command instanceof Command.QueryTopologyChange query) {
+            return findHeapShortage(new Command.ApplyTopology(query.topology()));
+        }
         return command instanceof Command.ApplyTopology apply
                 ? options.heap()
                         .findShortage(

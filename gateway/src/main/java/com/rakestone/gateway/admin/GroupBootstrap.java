@@ -6,8 +6,10 @@ import com.rakestone.admin.GroupCommands;
 import com.rakestone.admin.Outcome;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.Topology;
 import com.rakestone.transport.TransportContext;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -18,7 +20,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Journals the configuration of a new group, one command at a time. Opening the first trading day is the last command,
- * and each earlier one is idempotent, so a primary that finds no trading day starts again from the first.
+ * and each earlier one is idempotent, so a primary that finds no trading day starts again from the first. A group that is
+ * added to a cluster ends with its sessions instead: other groups may hold the halts and positions of its accounts.
  */
 final class GroupBootstrap {
     private static final Logger LOG = LoggerFactory.getLogger(GroupBootstrap.class);
@@ -32,6 +35,7 @@ final class GroupBootstrap {
     private @Nullable CompletableFuture<AdminReply> pendingReply;
     private volatile @Nullable String failure;
     private long failureTimeNs;
+    private volatile boolean isAwaitingAccounts;
 
     GroupBootstrap(TransportContext context, AdminOptions options, GatewayControl control, CommandSubmitter submitter) {
         this.context = context;
@@ -41,11 +45,15 @@ final class GroupBootstrap {
     }
 
     boolean isComplete() {
-        return control.getReferenceData().tradingDay() != 0;
+        return isAwaitingAccounts || control.getReferenceData().tradingDay() != 0;
     }
 
-    /** Returns why the group is still not initialized, if an attempt has failed. */
+    /** Returns why the group is still not initialized, if an attempt has failed or it needs an operator. */
     Optional<String> findFailure() {
+        if (isAwaitingAccounts && control.getReferenceData().tradingDay() == 0) {
+            return Optional.of("group " + options.groupId()
+                    + " was added to the cluster, and needs 'config apply' and 'day open'");
+        }
         return isComplete() ? Optional.empty() : Optional.ofNullable(failure);
     }
 
@@ -81,11 +89,38 @@ final class GroupBootstrap {
             return;
         }
         GroupCommands group = options.createGroupCommands();
+        if (data.addedGroupIds().contains(options.groupId())) {
+            joinCluster(group.buildTopology(), data);
+            return;
+        }
         remainingCommands.add(new Command.ApplyTopology(group.buildTopology()));
         remainingCommands.add(new Command.ApplyKeys(GroupCommands.listKeys(options.configuration())));
         remainingCommands.add(new Command.ApplySymbols(data.symbols()));
         remainingCommands.add(new Command.ApplyLimits(group.selectLimits(data.limits()), false));
+        if (options.configuration().groups().size() > 1) {
+            options.configuration()
+                    .groups()
+                    .forEach(other -> remainingCommands.add(new Command.RegisterGroup(other.id())));
+        }
         remainingCommands.add(new Command.OpenDay(data.tradingDay()));
+    }
+
+    private void joinCluster(Topology planned, InitialData data) {
+        isAwaitingAccounts = !control.getReferenceData().sessions().isEmpty();
+        if (!isAwaitingAccounts) {
+            // The first topology sets the capacities, and the sessions of the second mark the end.
+            remainingCommands.add(buildUnroutedTopology(planned, List.of()));
+            remainingCommands.add(new Command.ApplyKeys(GroupCommands.listKeys(options.configuration())));
+            remainingCommands.add(new Command.ApplySymbols(data.symbols()));
+            remainingCommands.add(buildUnroutedTopology(planned, planned.sessions()));
+        }
+    }
+
+    private Command buildUnroutedTopology(Topology planned, List<Topology.Session> sessions) {
+        Topology.Sharing sharing =
+                new Topology.Sharing(options.groupId(), planned.sharing().maxWaitMs(), List.of());
+        return new Command.ApplyTopology(
+                new Topology(planned.rulesVersion(), planned.capacities(), sessions, List.of(), List.of(), sharing));
     }
 
     private void onReply(AdminReply reply) {

@@ -1,6 +1,7 @@
 package com.rakestone.gateway.admin;
 
 import com.rakestone.config.ClusterConfiguration;
+import com.rakestone.config.KeyDirectory;
 import com.rakestone.config.LimitsFile;
 import com.rakestone.config.SymbolsFile;
 import com.rakestone.protocol.TradingDays;
@@ -10,16 +11,24 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Set;
 import org.agrona.concurrent.EpochNanoClock;
 
-/** What a new group starts with, besides the topology. {@code tradingDay} is YYYYMMDD. */
-public record InitialData(List<SymbolDefinition> symbols, LimitTable limits, int tradingDay) {
+/**
+ * What a new group starts with, besides the topology.
+ *
+ * @param tradingDay YYYYMMDD
+ * @param addedGroupIds the groups that join an existing cluster, and so start without accounts and without a trading day
+ */
+public record InitialData(
+        List<SymbolDefinition> symbols, LimitTable limits, int tradingDay, Set<Integer> addedGroupIds) {
     /** Reads the configured symbol and limit files. The trading day is the current date in UTC. */
     public static InitialData read(ClusterConfiguration configuration, EpochNanoClock clock) {
         LocalDate date = LocalDate.ofInstant(Instant.EPOCH.plusNanos(clock.nanoTime()), ZoneOffset.UTC);
         return new InitialData(
                 SymbolsFile.read(configuration.symbolsFile()),
                 LimitsFile.read(configuration.limitsFile()),
-                TradingDays.fromDate(date));
+                TradingDays.fromDate(date),
+                new KeyDirectory(configuration).loadAddedGroupIds());
     }
 }

@@ -1,6 +1,7 @@
 package com.rakestone.gateway.pipeline;
 
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.sbe.LogoutDecoder;
 import com.rakestone.protocol.sbe.LogoutEncoder;
 import com.rakestone.protocol.sbe.LogoutReason;
 import org.agrona.DirectBuffer;
@@ -11,6 +12,12 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** Encodes the Logout frame, which both the engine stage and the strategy stages send. */
 public final class LogoutFrames {
     private LogoutFrames() {}
+
+    public static LogoutReason getReason(DirectBuffer buffer, int frameOffset) {
+        return new LogoutDecoder()
+                .wrap(buffer, frameOffset + Frame.HEADER_LENGTH, LogoutDecoder.BLOCK_LENGTH, 0)
+                .reason();
+    }
 
     /** Returns a buffer that holds exactly the frame, header included. */
     public static DirectBuffer encodeFrame(long epoch, LogoutReason reason, String detail) {

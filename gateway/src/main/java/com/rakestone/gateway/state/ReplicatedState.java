@@ -205,6 +205,11 @@ final class ReplicatedState implements AutoCloseable {
         }
 
         @Override
+        public void retainDay() {
+            eventStore.retainDay();
+        }
+
+        @Override
         public void startDay(int tradingDay) {
             eventStore.startDay(tradingDay);
         }

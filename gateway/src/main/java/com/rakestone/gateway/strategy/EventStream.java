@@ -22,6 +22,7 @@ final class EventStream {
     private final FrameOutbox outbox;
     private final DiskRead diskRead;
     private long lastKnownSequence;
+    private boolean hasDayEnded;
 
     // The history thread owns these fields while a disk read is pending.
 
@@ -31,6 +32,7 @@ final class EventStream {
     private int maxReadCount;
     private int readCount;
     private int readLength;
+    private boolean isExhausted;
 
     EventStream(HistoryAccess history, LogonScope scope, FrameOutbox outbox, long resumeSequence, long lastSequence) {
         this.history = history;
@@ -42,11 +44,30 @@ final class EventStream {
     }
 
     void onLiveEvent(long sequence, DirectBuffer buffer, int frameOffset) {
+        if (hasDayEnded) {
+            // The event may belong to the next day.
+            return;
+        }
         boolean isNext = lastSentSequence == lastKnownSequence && sequence == lastSentSequence + 1;
         lastKnownSequence = sequence;
         if (isNext && outbox.offerFrames(buffer, frameOffset, Frame.getFrameLength(buffer, frameOffset))) {
             lastSentSequence = sequence;
         }
+    }
+
+    /** Takes the remaining events from the history, which is complete once the logon's trading day has ended. */
+    void endDay() {
+        hasDayEnded = true;
+        lastKnownSequence = Long.MAX_VALUE;
+    }
+
+    boolean hasDayEnded() {
+        return hasDayEnded;
+    }
+
+    /** Returns whether the day has ended, and the history has no further event of it. */
+    boolean isComplete() {
+        return hasDayEnded && !diskRead.isPending() && isExhausted;
     }
 
     boolean hasSent(long sequence) {
@@ -79,7 +100,10 @@ final class EventStream {
     }
 
     private int readEvents(EventReader reader) {
-        return reader.read(scope.tradingDay(), scope.strategyId(), lastSentSequence + 1, maxReadCount, frameEncoder);
+        int result =
+                reader.read(scope.tradingDay(), scope.strategyId(), lastSentSequence + 1, maxReadCount, frameEncoder);
+        isExhausted = result == 0 || result == EventReader.WRONG_TRADING_DAY;
+        return result;
     }
 
     private void encodeFrame(Event event) {

@@ -48,6 +48,19 @@ final class StrategyLogon implements RetryFilter.Journal {
         return scope.tradingDay();
     }
 
+    /** From now on, the logon only delivers the rest of its trading day's events. */
+    void endDay() {
+        events.endDay();
+    }
+
+    boolean hasDayEnded() {
+        return events.hasDayEnded();
+    }
+
+    boolean hasSentLastEventOfDay() {
+        return events.isComplete();
+    }
+
     /** Returns false if this strategy must wait. Its later requests stay in the socket, in order. */
     boolean offerRequest(int type, DirectBuffer buffer, int offset, int length) {
         return retryFilter.offerRequest(type, buffer, offset, length);
@@ -55,11 +68,11 @@ final class StrategyLogon implements RetryFilter.Journal {
 
     /** Returns the number of queued requests that it journaled or answered. */
     int pollRequests() {
-        return retryFilter.pollRequests();
+        return hasDayEnded() ? 0 : retryFilter.pollRequests();
     }
 
     boolean hasUnjournaledRequest() {
-        return retryFilter.hasUnjournaledRequest();
+        return !hasDayEnded() && retryFilter.hasUnjournaledRequest();
     }
 
     /** Returns whether the next request may have to wait until the strategy has read more events. */
@@ -96,7 +109,7 @@ final class StrategyLogon implements RetryFilter.Journal {
         if (sequence != 0) {
             events.onLiveEvent(sequence, buffer, frameOffset);
         }
-        if (isObserver()) {
+        if (isObserver() || hasDayEnded()) {
             return;
         }
         if (sequence == 0) {
@@ -121,7 +134,7 @@ final class StrategyLogon implements RetryFilter.Journal {
     }
 
     void journalDisconnect() {
-        if (!isObserver()) {
+        if (!isObserver() && !hasDayEnded()) {
             stage.journal.appendDisconnect(scope);
         }
     }

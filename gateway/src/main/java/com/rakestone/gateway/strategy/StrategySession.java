@@ -104,6 +104,9 @@ final class StrategySession implements FrameHandler, AutoCloseable {
         if (connection.isOpen()) {
             image.requestDuePart();
         }
+        if (logon != null && logon.hasSentLastEventOfDay()) {
+            logOut(LogoutReason.WRONG_TRADING_DAY, "trading day " + logon.getTradingDay() + " has no further event");
+        }
         int byteCount = logon == null ? connection.flush() : logon.sendEvents(nowNs);
         hasSentSinceTick |= byteCount > 0;
         if (byteCount > 0 && isBlockedByUnreadFrames()) {
@@ -184,9 +187,18 @@ final class StrategySession implements FrameHandler, AutoCloseable {
             return;
         }
         if (referenceData.tradingDay() != logon.getTradingDay()) {
-            logOut(LogoutReason.WRONG_TRADING_DAY, "the trading day is now " + referenceData.tradingDay());
+            endDay(logon);
         } else if (!referenceData.strategyIds().contains(getStrategyId())) {
             logOut(LogoutReason.UNKNOWN_STRATEGY, "strategy " + getStrategyId() + " was removed");
+        }
+    }
+
+    /** The logout waits for the day's last event, unless the client has no state to apply the events to. */
+    private void endDay(StrategyLogon endedLogon) {
+        if (outbox.isImagePending()) {
+            logOut(LogoutReason.WRONG_TRADING_DAY, "trading day " + endedLogon.getTradingDay() + " has ended");
+        } else {
+            endedLogon.endDay();
         }
     }
 
@@ -206,7 +218,7 @@ final class StrategySession implements FrameHandler, AutoCloseable {
 
     /** Returns false if the request must wait in the socket. */
     private boolean offerRequest(int type, DirectBuffer buffer, int offset, int length) {
-        if (logon == null) {
+        if (logon == null || logon.hasDayEnded()) {
             // The request was sent before the client learned that its logon had ended.
             return true;
         }
@@ -241,6 +253,12 @@ final class StrategySession implements FrameHandler, AutoCloseable {
         int type = Frame.getType(buffer, frameOffset);
         if (type == Notification.IMAGE_PART_END) {
             image.onPartAvailable();
+            return;
+        }
+        if (type == LogoutDecoder.TEMPLATE_ID
+                && logon != null
+                && LogoutFrames.getReason(buffer, frameOffset) == LogoutReason.WRONG_TRADING_DAY) {
+            endDay(logon);
             return;
         }
         outbox.sendFrame(buffer, frameOffset);

@@ -7,6 +7,7 @@ import com.rakestone.admin.CommandOrigin;
 import com.rakestone.config.Address;
 import com.rakestone.config.ClusterBuilder;
 import com.rakestone.config.ClusterConfiguration;
+import com.rakestone.config.KeyDirectory;
 import com.rakestone.config.LimitsFile;
 import com.rakestone.config.SymbolsFile;
 import com.rakestone.engine.api.Capacities;
@@ -58,6 +59,7 @@ final class AdminFixture {
         LimitsFile.write(
                 configuration.limitsFile(),
                 new LimitTable(List.of(new AccountLimits(account, 1, 2, 3, 4, 5, 6)), List.of()));
+        new KeyDirectory(configuration).generateKeys(random);
         gateway = new FakeGateway(clock);
         agent = new AdminAgent(
                 context,

@@ -17,6 +17,7 @@ import com.rakestone.storage.journal.Batch;
 import com.rakestone.transport.BufferSizes;
 import com.rakestone.venue.VenueSizes;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -44,6 +45,9 @@ public final class ClusterOptions {
 
     /** A power of two that multiplies every buffer and window. At 1, a few dozen orders cause back-pressure. */
     public int bufferScale = 1;
+
+    /** The groups that start as if they had been added to a running cluster. */
+    public Set<Integer> addedGroupIds = Set.of();
 
     public int strategyStageCount = 1;
     public long snapshotIntervalEntries = 1_000_000;

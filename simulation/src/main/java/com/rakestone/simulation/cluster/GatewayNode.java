@@ -216,7 +216,10 @@ public final class GatewayNode extends Node {
                 disk.getFiles(),
                 witness,
                 () -> new InitialData(
-                        ClusterOptions.SYMBOLS, cluster.getInitialLimits(), ClusterOptions.FIRST_TRADING_DAY));
+                        ClusterOptions.SYMBOLS,
+                        cluster.getInitialLimits(),
+                        ClusterOptions.FIRST_TRADING_DAY,
+                        cluster.getOptions().addedGroupIds));
     }
 
     /** Every stage is polled in every step, so none needs a wakeup. */

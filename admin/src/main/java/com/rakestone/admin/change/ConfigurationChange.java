@@ -1,0 +1,130 @@
+package com.rakestone.admin.change;
+
+import com.rakestone.admin.AdminException;
+import com.rakestone.admin.CommandOrigin;
+import com.rakestone.admin.GroupCommands;
+import com.rakestone.admin.GroupRequests;
+import com.rakestone.admin.GroupResult;
+import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.ResultData.GroupState;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Gives every group the topology of the configuration file. What a group gains cannot trade there until its halts, limits
+ * and positions have arrived, and has stopped trading in the group that loses it. See journal/account-moves.md.
+ */
+public final class ConfigurationChange {
+    private final GroupRequests requests;
+    private final GroupStates initialStates;
+    private final Map<Integer, TopologyChange> changesByGroupId = new TreeMap<>();
+
+    /**
+     * Reads every group's state. Throws {@link AdminException} if one does not answer or would refuse its topology.
+     *
+     * @param abandonedGroupIds groups that the file may omit although they hold accounts
+     */
+    public ConfigurationChange(GroupRequests requests, Set<Integer> abandonedGroupIds) {
+        this.requests = requests;
+        initialStates = GroupStates.read(requests).requireEveryGroup();
+        initialStates
+                .statesByGroupId()
+                .forEach((groupId, state) -> changesByGroupId.put(
+                        groupId,
+                        new TopologyChange(
+                                state.topology(),
+                                new GroupCommands(requests.configuration(), groupId).buildTopology())));
+        new ConfigurationChecks(requests, initialStates).validateChange(changesByGroupId, abandonedGroupIds);
+    }
+
+    /** Returns each group's result for its final topology. After an {@link AdminException}, a new instance continues. */
+    public List<GroupResult> applyChange(CommandOrigin origin) {
+        if (changesByGroupId.size() == 1) {
+            unregisterEmptyGroups(initialStates);
+            return applyPlannedTopologies(origin);
+        }
+        try {
+            prepareGroups();
+            if (changesByGroupId.values().stream()
+                    .anyMatch(change -> !change.findGainedTargets().isEmpty())) {
+                transferState();
+            }
+            List<GroupResult> results = applyPlannedTopologies(origin);
+            results.forEach(GroupResult::requireDone);
+            GroupStates finalStates = GroupStates.read(requests).requireEveryGroup();
+            removeMovedState(finalStates);
+            unregisterEmptyGroups(finalStates);
+            openAddedGroups(finalStates);
+            return results;
+        } catch (AdminException failure) {
+            throw new AdminException(
+                    failure.getOutcome(),
+                    failure.getMessage() + "; the change is incomplete until 'config apply' is repeated");
+        }
+    }
+
+    /** Also completes an earlier change, so that no account has two former holders. */
+    private void prepareGroups() {
+        removeMovedState(initialStates);
+        initialStates.statesByGroupId().forEach((groupId, state) -> {
+            new ControlTransfers(requests, initialStates).copyRevocations(groupId);
+            changesByGroupId.keySet().stream()
+                    .filter(otherId -> hasPlannedRoute(otherId)
+                            && !state.registeredGroupIds().contains(otherId))
+                    .forEach(otherId -> requests.executeStep(groupId, new Command.RegisterGroup(otherId)));
+        });
+    }
+
+    private void transferState() {
+        changesByGroupId.forEach((groupId, change) ->
+                requests.executeStep(groupId, new Command.ApplyTopology(change.buildInterimTopology())));
+        // A group refuses halts of what it has released, so this state has them all.
+        GroupStates states = GroupStates.read(requests).requireEveryGroup();
+        AccountTransfers accounts = new AccountTransfers(requests, states);
+        changesByGroupId.forEach((groupId, change) -> {
+            new ControlTransfers(requests, states).copyHalts(groupId, change);
+            accounts.importAccounts(groupId, change.listGainedAccounts());
+        });
+    }
+
+    private List<GroupResult> applyPlannedTopologies(CommandOrigin origin) {
+        Map<Integer, Command> commands = new TreeMap<>();
+        changesByGroupId.forEach(
+                (groupId, change) -> commands.put(groupId, new Command.ApplyTopology(change.planned())));
+        return requests.executeCommands(commands, origin);
+    }
+
+    private void removeMovedState(GroupStates states) {
+        AccountTransfers accounts = new AccountTransfers(requests, states);
+        changesByGroupId.forEach((groupId, change) -> {
+            accounts.exportAccounts(groupId);
+            new ControlTransfers(requests, states).removeMovedHalts(groupId, change.planned());
+        });
+    }
+
+    private void unregisterEmptyGroups(GroupStates states) {
+        states.statesByGroupId()
+                .forEach((groupId, state) -> state.registeredGroupIds().stream()
+                        .filter(otherId -> !hasPlannedRoute(otherId))
+                        .forEach(otherId -> requests.executeStep(groupId, new Command.UnregisterGroup(otherId))));
+    }
+
+    /** A group that is added during a trading day joins that day. */
+    private void openAddedGroups(GroupStates states) {
+        int openDay = states.streamStates()
+                .filter(GroupState::isDayOpen)
+                .mapToInt(GroupState::tradingDay)
+                .max()
+                .orElse(0);
+        states.getGroupIds().stream()
+                .filter(groupId -> openDay != 0 && states.getState(groupId).tradingDay() == 0)
+                .forEach(groupId -> requests.executeStep(groupId, new Command.OpenConfirmedDay(openDay)));
+    }
+
+    private boolean hasPlannedRoute(int groupId) {
+        TopologyChange change = changesByGroupId.get(groupId);
+        return change != null && !change.planned().routes().isEmpty();
+    }
+}

@@ -1,0 +1,64 @@
+package com.rakestone.admin.change;
+
+import com.rakestone.admin.AdminException;
+import com.rakestone.admin.GroupCommands;
+import com.rakestone.admin.GroupRequests;
+import com.rakestone.admin.Outcome;
+import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.EngineSummary;
+import com.rakestone.engine.api.Topology;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Refuses a configuration before any group has applied a part of it. */
+record ConfigurationChecks(GroupRequests requests, GroupStates states) {
+    void validateChange(Map<Integer, TopologyChange> changesByGroupId, Set<Integer> abandonedGroupIds) {
+        requireRegisteredGroups(abandonedGroupIds);
+        changesByGroupId.forEach(this::requireSessionsStay);
+        if (states.streamStates().anyMatch(state -> state.dayState() != EngineSummary.DayState.CLOSED)) {
+            changesByGroupId.forEach(this::requireNoRemoval);
+        }
+        changesByGroupId.forEach((groupId, change) -> {
+            if (!change.findGainedTargets().isEmpty()) {
+                states.requireSameDay("adding an account, strategy or venue to group " + groupId);
+            }
+            requests.executeStep(groupId, new Command.QueryTopologyChange(change.planned()));
+        });
+    }
+
+    private void requireRegisteredGroups(Set<Integer> abandonedGroupIds) {
+        abandonedGroupIds.stream()
+                .filter(states.getGroupIds()::contains)
+                .forEach(groupId -> refuseChange("--abandon-group " + groupId + " names a group of the file"));
+        states.streamStates()
+                .flatMap(state -> state.registeredGroupIds().stream())
+                .filter(groupId -> !states.getGroupIds().contains(groupId) && !abandonedGroupIds.contains(groupId))
+                .forEach(groupId -> refuseChange("the file omits group " + groupId
+                        + ", which holds accounts; move them while it is in the file, or give up their halts, limits and positions with --abandon-group "
+                        + groupId));
+    }
+
+    /** A session's request numbers and report sequence are in its group's journal. */
+    private void requireSessionsStay(int groupId, TopologyChange change) {
+        Set<Integer> sessionIds = change.current().sessions().stream()
+                .map(Topology.Session::sessionId)
+                .collect(Collectors.toSet());
+        requests.configuration().sessions().stream()
+                .filter(session -> session.group() != groupId && sessionIds.contains(session.id()))
+                .forEach(session -> refuseChange("session " + session.id() + " cannot move from group " + groupId
+                        + " to group " + session.group() + "; give it a new id"));
+    }
+
+    /** A move between groups looks like an addition to the new group, so no single group can refuse all of it. */
+    private void requireNoRemoval(int groupId, TopologyChange change) {
+        new GroupCommands(requests.configuration(), groupId)
+                .findRemoval(change.current())
+                .ifPresent(
+                        removal -> refuseChange(removal + " can leave group " + groupId + " only after 'day close'"));
+    }
+
+    private static void refuseChange(String problem) {
+        throw new AdminException(Outcome.REFUSED, problem + "; nothing was changed");
+    }
+}

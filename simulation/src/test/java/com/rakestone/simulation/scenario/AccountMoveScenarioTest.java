@@ -1,0 +1,195 @@
+package com.rakestone.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.rakestone.admin.GroupRequests;
+import com.rakestone.admin.Outcome;
+import com.rakestone.admin.change.ConfigurationChange;
+import com.rakestone.admin.change.DayRoll;
+import com.rakestone.config.ClusterConfiguration;
+import com.rakestone.config.GroupConfiguration;
+import com.rakestone.config.Layout;
+import com.rakestone.config.SessionConfiguration;
+import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.engine.api.LimitValues;
+import com.rakestone.engine.api.ResultData;
+import com.rakestone.engine.api.ResultData.GroupState;
+import com.rakestone.protocol.reference.SymbolLimits;
+import com.rakestone.protocol.sbe.Role;
+import com.rakestone.simulation.cluster.ClusterOptions;
+import com.rakestone.simulation.cluster.SimulatedCluster;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** ACCOUNT1 and its strategy move between groups 1 and 2. Group 1 also routes a spare account. */
+class AccountMoveScenarioTest extends GroupChangeScenario {
+    private static final HaltTarget ACCOUNT = HaltTarget.ofAccount("ACCOUNT1");
+    private static final HaltTarget STRATEGY = HaltTarget.ofStrategy(1);
+    private static final LimitValues OVERRIDE = LimitValues.ofSymbol(new SymbolLimits("ACCOUNT1", "AAA", 77, 0));
+
+    @BeforeEach
+    void configureGroups() {
+        options.builder.layout(Layout.PER_ACCOUNT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void moveThatStopsAtAnyStepCanBeCompletedOrReverted(boolean isReverted) {
+        startCluster();
+        fillOrder(venue);
+        Stream.of(new Command.Kill(ACCOUNT), new Command.Halt(STRATEGY), new Command.SetLimits(OVERRIDE))
+                .forEach(this::executeCommand);
+        closeDay();
+        int holderId = 1;
+        for (int stepCount = 0; !tryMove(3 - holderId, stepCount); stepCount++) {
+            assertThat(listRoutingGroupIds()).hasSizeLessThan(2).allSatisfy(this::assertHoldsAccountState);
+
+            holderId = isReverted ? holderId : 3 - holderId;
+            moveAccount(holderId);
+
+            assertThat(listRoutingGroupIds()).containsExactly(holderId);
+            assertHoldsAccountState(holderId);
+            assertThat(queryPosition(3 - holderId)).isZero();
+            assertThat(queryState(3 - holderId).halts()).isEmpty();
+        }
+    }
+
+    @Test
+    void formerGroupRefusesHaltsAndDayCannotReopen() {
+        startCluster();
+        assertThatThrownBy(() -> moveAccount(2)).hasMessageContaining("only after 'day close'");
+        closeDay();
+
+        moveAccount(2);
+
+        for (Command command : List.of(new Command.Kill(ACCOUNT), new Command.SetLimits(OVERRIDE))) {
+            assertThatThrownBy(() -> createRequests().executeStep(1, command))
+                    .hasMessageContaining("has left this group");
+        }
+        assertThat(new DayRoll(createRequests()).reopenDay(createOrigin()).groupResults())
+                .allMatch(result -> result.outcome() == Outcome.REFUSED);
+    }
+
+    @Test
+    void addedGroupGetsHaltsAndRevocationsBeforeItsFirstRoute() {
+        options.addedGroupIds = Set.of(2);
+        cluster = new SimulatedCluster(1, options);
+        group = cluster.getGroup(1);
+        List<HaltTarget> targets = List.of(HaltTarget.FIRM, HaltTarget.ofSymbol("AAA"), HaltTarget.ofVenue(1));
+        targets.forEach(target -> executeCommand(new Command.Halt(target)));
+        Command.RevokeKeys revocation = new Command.RevokeKeys(Role.STRATEGY, 9, 2);
+        executeCommand(revocation);
+        assertThat(queryState(2).topology().routes()).isEmpty();
+        cluster.getGroup(2).findPrimary().orElseThrow().kill();
+        assertThat(queryState(2).tradingDay()).isZero();
+
+        new ConfigurationChange(createRequests(), Set.of()).applyChange(createOrigin());
+
+        GroupState state = queryState(2);
+        assertThat(state.halts()).extracting(ResultData.ActiveHalt::target).hasSameElementsAs(targets);
+        assertThat(state.revocations()).contains(revocation);
+        assertThat(state.topology().routes()).isNotEmpty();
+        assertThat(state.tradingDay()).isEqualTo(ClusterOptions.FIRST_TRADING_DAY);
+    }
+
+    @Test
+    void fileCannotOmitGroupThatHoldsAccounts() {
+        startCluster();
+        closeDay();
+        ClusterConfiguration base = cluster.getConfiguration();
+        List<SessionConfiguration> sessions = base.getSessionsOfGroup(1).stream()
+                .map(session -> new SessionConfiguration(session.id(), session.venue(), 1, List.of()))
+                .toList();
+        GroupRequests requests =
+                createRequests(buildConfiguration(List.of(base.getGroup(1)), sessions), this::createOrigin);
+
+        assertThatThrownBy(() -> new ConfigurationChange(requests, Set.of())).hasMessageContaining("omits group 2");
+
+        new ConfigurationChange(requests, Set.of(2)).applyChange(createOrigin());
+        assertThat(queryState(1).registeredGroupIds()).doesNotContain(2);
+    }
+
+    private void assertHoldsAccountState(int groupId) {
+        assertThat(queryPosition(groupId)).isEqualTo(QUANTITY);
+        assertThat(queryState(groupId).halts().stream()
+                        .collect(Collectors.toMap(ResultData.ActiveHalt::target, ResultData.ActiveHalt::isKill)))
+                .isEqualTo(Map.of(ACCOUNT, true, STRATEGY, false));
+        assertThat(queryGroup(groupId, new Command.QueryLimits("ACCOUNT1"), ResultData.LimitRows.class)
+                        .rows())
+                .containsExactly(LimitValues.ofAccount(options.limits.apply("ACCOUNT1")), OVERRIDE);
+    }
+
+    private List<Integer> listRoutingGroupIds() {
+        return Stream.of(1, 2)
+                .filter(groupId -> queryState(groupId).topology().routes().stream()
+                        .anyMatch(route -> route.account().equals("ACCOUNT1")))
+                .toList();
+    }
+
+    private GroupState queryState(int groupId) {
+        return queryGroup(groupId, new Command.QueryGroupState(), GroupState.class);
+    }
+
+    private void moveAccount(int groupId) {
+        assertThat(tryMove(groupId, Integer.MAX_VALUE)).isTrue();
+    }
+
+    /** Returns false if the change was stopped after {@code maxStepCount} steps. */
+    private boolean tryMove(int groupId, int maxStepCount) {
+        strategy.kill();
+        List<SessionConfiguration> sessions = new ArrayList<>();
+        for (SessionConfiguration session : cluster.getConfiguration().sessions()) {
+            String ownAccount = session.group() == 1 ? "SPARE" : "ACCOUNT2";
+            sessions.add(new SessionConfiguration(
+                    session.id(),
+                    session.venue(),
+                    session.group(),
+                    session.group() == groupId ? List.of(ownAccount, "ACCOUNT1") : List.of(ownAccount)));
+        }
+        AtomicInteger stepCount = new AtomicInteger();
+        GroupRequests requests =
+                createRequests(buildConfiguration(cluster.getConfiguration().groups(), sessions), () -> {
+                    if (stepCount.incrementAndGet() > maxStepCount) {
+                        throw new CancellationException();
+                    }
+                    return createOrigin();
+                });
+        try {
+            new ConfigurationChange(requests, Set.of()).applyChange(createOrigin());
+            return true;
+        } catch (CancellationException stopped) {
+            return false;
+        }
+    }
+
+    private ClusterConfiguration buildConfiguration(
+            List<GroupConfiguration> groups, List<SessionConfiguration> sessions) {
+        ClusterConfiguration base = cluster.getConfiguration();
+        return new ClusterConfiguration(
+                base.version(),
+                base.clusterId(),
+                base.keyDirectory(),
+                base.symbolsFile(),
+                base.limitsFile(),
+                base.durability(),
+                base.gateway(),
+                base.capacities(),
+                groups,
+                base.venues(),
+                sessions,
+                base.adminKeys(),
+                base.strategies());
+    }
+}

@@ -1,0 +1,65 @@
+package com.rakestone.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rakestone.admin.change.DayRoll;
+import com.rakestone.checker.history.TraceRow;
+import com.rakestone.client.TerminationReason;
+import com.rakestone.config.Layout;
+import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.simulation.cluster.GatewayNode;
+import com.rakestone.venue.ledger.LedgerRowType;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a strategy receives around the end of a trading day. */
+class DayRollScenarioTest extends GroupChangeScenario {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void strategyGetsEveryFillOfThePreviousDay(boolean isDisconnected) {
+        options.builder.layout(Layout.PER_VENUE);
+        startCluster();
+        GatewayNode secondPrimary = cluster.getGroup(2).findPrimary().orElseThrow();
+        cluster.setPartitioned(otherVenue, cluster.getGroup(2).replicas(), true);
+        List<TraceRow> orders = Stream.generate(() -> sendOrder(strategy, otherVenue, CROSSING_PRICE))
+                .limit(150)
+                .toList();
+        awaitOutcome(orders.get(orders.size() - 1));
+        cluster.setPartitioned(strategy, List.of(primary, secondPrimary), true);
+        cluster.setPartitioned(otherVenue, cluster.getGroup(2).replicas(), false);
+        cluster.runUntilSettled();
+        closeDay();
+        openNextDay();
+        if (isDisconnected) {
+            strategy.kill();
+            secondPrimary.kill();
+            strategy.start();
+        }
+        TraceRow lateOrder = sendOrder(strategy, otherVenue, CROSSING_PRICE);
+
+        cluster.setPartitioned(strategy, List.of(primary, secondPrimary), false);
+        cluster.runUntil(() -> strategy.getTerminationReason() == TerminationReason.WRONG_TRADING_DAY);
+
+        assertThat(orders).allMatch(order -> listEventTypes(order).contains(EventType.FILLED));
+        assertThat(listEvents(lateOrder)).isEmpty();
+        assertThat(otherVenue.listRows(LedgerRowType.NEW)).hasSameSizeAs(orders);
+    }
+
+    @Test
+    void retryInReopenedDayReturnsTheOriginalOutcome() {
+        startCluster();
+        TraceRow order = sendOrder(strategy, venue, CROSSING_PRICE);
+        awaitEvent(order, EventType.FILLED);
+        closeDay();
+        new DayRoll(createRequests()).reopenDay(createOrigin());
+
+        strategy.sendRequest(order);
+        TraceRow nextOrder = sendOrder();
+
+        invariants.settleAndCheck();
+        assertArrivedOrders(order, nextOrder);
+    }
+}

@@ -1,0 +1,65 @@
+package com.rakestone.simulation.scenario;
+
+import com.rakestone.admin.CommandOrigin;
+import com.rakestone.admin.GroupRequests;
+import com.rakestone.admin.change.DayRoll;
+import com.rakestone.config.ClusterConfiguration;
+import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.ResultData;
+import com.rakestone.protocol.TradingDays;
+import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.simulation.cluster.ClusterOptions;
+import com.rakestone.simulation.cluster.ReplicaGroup;
+import com.rakestone.simulation.cluster.VenueNode;
+import java.time.Duration;
+import java.util.function.Supplier;
+
+/** The steps of a scenario in which the operator changes several groups. */
+abstract class GroupChangeScenario extends ClusterScenario {
+    static final int NEXT_DAY = ClusterOptions.FIRST_TRADING_DAY + 1;
+
+    CommandOrigin createOrigin() {
+        return CommandOrigin.generate(cluster.getRandom(), "ana", "test");
+    }
+
+    GroupRequests createRequests() {
+        return createRequests(cluster.getConfiguration(), this::createOrigin);
+    }
+
+    GroupRequests createRequests(ClusterConfiguration configuration, Supplier<CommandOrigin> originFactory) {
+        return new GroupRequests(
+                configuration, cluster.getOperator().getClient(), Duration.ofSeconds(1), originFactory);
+    }
+
+    void closeDay() {
+        cluster.getOperator().executeInEveryGroup(new Command.CloseDay());
+        cluster.runUntil(() -> cluster.getGroups().stream().allMatch(ReplicaGroup::isSettled));
+    }
+
+    DayRoll.Result openNextDay() {
+        return new DayRoll(createRequests())
+                .openNextDay(TradingDays.toDate(ClusterOptions.FIRST_TRADING_DAY), createOrigin());
+    }
+
+    void fillOrder(VenueNode destination) {
+        awaitEvent(sendOrder(strategy, destination, CROSSING_PRICE), EventType.FILLED);
+    }
+
+    void setReachableByOperator(int groupId, boolean isReachable) {
+        cluster.getGroup(groupId)
+                .replicas()
+                .forEach(replica -> cluster.getNetwork().setPartitioned("operator", replica.getHost(), !isReachable));
+    }
+
+    <T extends ResultData> T queryGroup(int groupId, Command query, Class<T> type) {
+        return cluster.getOperator().executeCommand(groupId, query).getData(type);
+    }
+
+    /** Returns the sum of the group's positions of ACCOUNT1. */
+    long queryPosition(int groupId) {
+        return queryGroup(groupId, new Command.QueryBookedPositions(), ResultData.BookedPositions.class).rows().stream()
+                .filter(row -> row.account().equals("ACCOUNT1"))
+                .mapToLong(ResultData.BookedPosition::netQuantity)
+                .sum();
+    }
+}
