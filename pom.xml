@@ -195,6 +195,13 @@
   </build>
 
   <profiles>
+    <!-- The reference systems, which keep Aeron out of the default build. -->
+    <profile>
+      <id>peer</id>
+      <modules>
+        <module>peer-benchmark</module>
+      </modules>
+    </profile>
     <!-- The formatter check, Error Prone and NullAway. -Dquick omits them, as the launcher does. -->
     <profile>
       <id>static-checks</id>
