@@ -2,7 +2,7 @@
 <project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
          xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
   <modelVersion>4.0.0</modelVersion>
-  <!-- The parent supplies only versions and static checks. This project is not one of its modules. -->
+  <!-- A module of the parent only in its "peer" profile. -->
   <parent>
     <groupId>com.rakestone</groupId>
     <artifactId>rakestone-parent</artifactId>
@@ -15,7 +15,23 @@
     <dependency>
       <groupId>io.aeron</groupId>
       <artifactId>aeron-all</artifactId>
-      <version>1.47.4</version>
+      <version>1.49.3</version>
+    </dependency>
+    <dependency>
+      <groupId>com.rakestone</groupId>
+      <artifactId>rakestone-bench</artifactId>
+      <version>${project.version}</version>
+      <exclusions>
+        <!-- aeron-all contains the Agrona version that Aeron was released with. -->
+        <exclusion>
+          <groupId>org.agrona</groupId>
+          <artifactId>agrona</artifactId>
+        </exclusion>
+        <exclusion>
+          <groupId>ch.qos.logback</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
     <dependency>
       <groupId>org.hdrhistogram</groupId>
@@ -32,7 +48,6 @@
     <dependency>
       <groupId>net.openhft</groupId>
       <artifactId>affinity</artifactId>
-      <version>2026.3</version>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>
@@ -40,4 +55,32 @@
       <version>2.0.20</version>
     </dependency>
   </dependencies>
+
+  <!-- target/lib holds everything that a run needs. -->
+  <build>
+    <finalName>peer-benchmark</finalName>
+    <plugins>
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <executions>
+          <execution>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>copy-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeScope>runtime</includeScope>
+              <outputDirectory>${project.build.directory}/lib</outputDirectory>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <outputDirectory>${project.build.directory}/lib</outputDirectory>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -1,7 +1,8 @@
 package com.rakestone.peer;
 
-import com.rakestone.peer.aeron.AeronCommand;
+import com.rakestone.peer.aeron.EchoCommand;
 import com.rakestone.peer.floor.FloorCommand;
+import com.rakestone.peer.orders.OrdersCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -10,7 +11,7 @@ import picocli.CommandLine.Command;
         name = "peer-benchmark/run",
         scope = CommandLine.ScopeType.INHERIT,
         showDefaultValues = true,
-        subcommands = {AeronCommand.class, FloorCommand.class},
+        subcommands = {EchoCommand.class, OrdersCommand.class, FloorCommand.class},
         description = "Measures a reference system on loopback and prints one line of JSON.")
 public final class PeerBenchmark {
     @CommandLine.Option(

@@ -2,12 +2,17 @@ package com.rakestone.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rakestone.bench.workload.TrafficOptions;
+import com.rakestone.bench.workload.Workload;
 import com.rakestone.peer.harness.Json;
+import com.rakestone.peer.orders.OrdersCommand;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.collections.MutableLong;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -35,8 +40,29 @@ class PeerBenchmarkTest {
         assertThat(directory).isEmptyDirectory();
     }
 
+    @Test
+    void orderServiceAnswersEveryRequestOfTheBenchTraceAcrossAFailover() {
+        String command = "aeron-orders --rate 500 --warmup 1 --duration 3 --seed 7 --fault KILL";
+        assertThat(runCommand(command + " --heartbeat-timeout-ms 2000"))
+                .as("%s", output)
+                .isZero();
+
+        MutableLong expectedCount = new MutableLong();
+        Workload.generate(TrafficOptions.createSteady(500, 3, 7), 60, 3_000)
+                .trace()
+                .forEachRow(row -> expectedCount.increment());
+        OrdersCommand.Result result = Json.parseValue(output.toString(), OrdersCommand.Result.class);
+        assertThat(result.leaderChanges()).isPositive();
+        assertThat(result.measurement().requests()).isEqualTo(expectedCount.get());
+        assertThat(result.measurement().events()).containsKeys("ACKED", "ACCEPTED", "FILLED");
+        assertThat(ProcessHandle.current().children()).isEmpty();
+        assertThat(directory).isEmptyDirectory();
+    }
+
     @ParameterizedTest
     @CsvSource({
+        "aeron-orders --egress-streams 0,--egress-streams 0",
+        "floor --sync-cpu first,--sync-cpu first",
         "floor --rate 0,--rate 0",
         "aeron --term-length-mib 3,power of two",
         "aeron --fault KILL --duration 1,--duration 1"

@@ -3,35 +3,33 @@ package com.rakestone.peer.aeron;
 import com.rakestone.peer.harness.BenchmarkCommand;
 import com.rakestone.peer.harness.ChildProcess;
 import com.rakestone.peer.harness.LoadSettings;
-import com.rakestone.peer.harness.Measurement;
-import com.rakestone.peer.harness.Threading;
 import com.rakestone.peer.harness.Workspace;
+import io.aeron.driver.ThreadingMode;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.SocketException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.agrona.BitUtil;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** Measures the round trip through an Aeron Cluster echo service, and its outage when the leader fails. */
-@Command(name = "aeron", description = "An Aeron Cluster echo service on three members.")
-public final class AeronCommand extends BenchmarkCommand {
+/** The options and the members of an Aeron Cluster run. */
+public abstract class AeronCommand extends BenchmarkCommand {
     private static final int FAILOVER_HEARTBEAT_TIMEOUT_MS = 100;
     private static final int FAILOVER_TERM_LENGTH_MIB = 4;
     private static final int MIN_FIRST_PORT = 10_000;
     private static final int MAX_FIRST_PORT = 32_000;
 
     @Option(names = "--fault", description = "KILL or STOP: signals the leader one second into the measurement.")
-    private @Nullable Fault fault;
+    protected @Nullable Fault fault;
 
     @Option(names = "--heartbeat-timeout-ms", description = "Default: 100 with --fault, otherwise Aeron's own.")
     private @Nullable Integer heartbeatTimeoutMs;
@@ -51,36 +49,39 @@ public final class AeronCommand extends BenchmarkCommand {
             description = "Overrides a setting, for example --jvm-option=-Daeron.mtu.length=16k.")
     private List<String> extraJvmOptions = new ArrayList<>();
 
-    @Override
-    protected int getPollingThreadCount() {
-        return EchoClient.THREAD_COUNT + AeronSettings.MEMBER_COUNT * ClusterNode.THREAD_COUNT;
+    @Option(names = "--shared-network-thread", description = "Each media driver sends and receives on one thread.")
+    private boolean hasSharedNetworkThread;
+
+    /** Returns a mutable list with a group of one for each thread of the {@code kinds}. */
+    protected final List<List<String>> listExclusiveThreads(AeronThread... kinds) {
+        return Stream.of(kinds)
+                .filter(kind -> kind != AeronThread.RECEIVER || !hasSharedNetworkThread)
+                .flatMap(kind -> kind.listNames().stream())
+                .map(List::of)
+                .collect(Collectors.toCollection(ArrayList::new));
     }
 
-    @Override
-    protected Result runBenchmark(LoadSettings load, Workspace workspace, Path directory)
-            throws IOException, InterruptedException {
+    protected final AeronSettings createSettings(LoadSettings load, Workspace workspace) throws IOException {
         requireOption(
                 fault == null || load.durationSeconds() >= 3,
                 "--duration " + load.durationSeconds() + " must be at least 3 with --fault");
-        AeronTuning tuning = createTuning();
-        Path driverDirectory =
-                load.threading() == Threading.PINNED ? workspace.createDirectory(Path.of("/dev/shm")) : directory;
-        AeronSettings settings =
-                new AeronSettings(load, tuning, directory, driverDirectory, findFreePorts(), fault != null);
-        List<String> jvmOptions = tuning.toJvmOptions(load.durability(), writeHostsFile(directory));
-        List<ChildProcess> nodes = new ArrayList<>();
+        AeronSettings settings = new AeronSettings(
+                load, createTuning(), workspace.getDataDirectory(), workspace.getMemoryDirectory(), findFreePorts());
+        // The media driver resolves the local host name. A private hosts file keeps that lookup away from DNS.
+        Files.writeString(settings.getHostsFile(), "127.0.0.1 localhost\n");
+        return settings;
+    }
+
+    /** Returns after the first election. The settings of {@code mainClass} are a {@link ClusterNode}. */
+    protected static List<ChildProcess> startMembers(
+            Workspace workspace, AeronSettings settings, Class<?> mainClass, List<String> jvmOptions)
+            throws IOException {
+        List<ChildProcess> members = new ArrayList<>();
         for (int memberId = 0; memberId < AeronSettings.MEMBER_COUNT; memberId++) {
-            nodes.add(workspace.startProcess(ClusterNode.class, new ClusterNode(settings, memberId), jvmOptions));
+            members.add(workspace.startProcess(mainClass, new ClusterNode(settings, memberId), jvmOptions));
         }
-        for (ChildProcess node : nodes) {
-            node.readMessage(String.class);
-        }
-        ChildProcess client = workspace.startProcess(EchoClient.class, settings, jvmOptions);
-        if (fault != null) {
-            nodes.get(client.readMessage(Integer.class)).sendSignal(fault.name());
-        }
-        return new Result(
-                "aeron", load, tuning, fault, client.readMessage(Measurement.class), client.readMessage(Integer.class));
+        ChildProcess.awaitReady(members);
+        return members;
     }
 
     private AeronTuning createTuning() {
@@ -94,19 +95,15 @@ public final class AeronCommand extends BenchmarkCommand {
                 Objects.requireNonNullElse(heartbeatTimeoutMs, fault == null ? 0 : FAILOVER_HEARTBEAT_TIMEOUT_MS),
                 Objects.requireNonNullElse(termLengthMib, fault == null ? 0 : FAILOVER_TERM_LENGTH_MIB),
                 purgeSegments,
+                hasSharedNetworkThread ? ThreadingMode.SHARED_NETWORK : ThreadingMode.DEDICATED,
                 extraJvmOptions);
-    }
-
-    /** The media driver resolves the local host name. A private hosts file keeps that lookup away from DNS. */
-    private static Path writeHostsFile(Path directory) throws IOException {
-        return Files.writeString(directory.resolve("hosts"), "127.0.0.1 localhost\n");
     }
 
     /** Avoids the ephemeral range, in which one member's sending sockets could take another member's ports. */
     private static List<Integer> findFreePorts() {
         return IntStream.iterate(ThreadLocalRandom.current().nextInt(MIN_FIRST_PORT, MAX_FIRST_PORT), port -> port + 1)
                 .filter(AeronCommand::isPortFree)
-                .limit((long) AeronSettings.MEMBER_COUNT * AeronSettings.Endpoint.values().length)
+                .limit((long) AeronSettings.DRIVER_COUNT * AeronSettings.Endpoint.values().length)
                 .boxed()
                 .toList();
     }
@@ -124,13 +121,4 @@ public final class AeronCommand extends BenchmarkCommand {
         KILL,
         STOP
     }
-
-    /** The JSON output. {@code leaderChanges} includes the warm-up; a valid run has one with a fault and none without. */
-    public record Result(
-            String system,
-            LoadSettings load,
-            AeronTuning tuning,
-            @Nullable Fault fault,
-            Measurement measurement,
-            int leaderChanges) {}
 }

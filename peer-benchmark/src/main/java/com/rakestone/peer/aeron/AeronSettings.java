@@ -1,58 +1,90 @@
 package com.rakestone.peer.aeron;
 
+import com.rakestone.peer.harness.CpuPlan;
 import com.rakestone.peer.harness.LoadSettings;
-import com.rakestone.peer.harness.Threading;
+import io.aeron.cluster.client.AeronCluster;
 import io.aeron.driver.MediaDriver;
-import io.aeron.driver.ThreadingMode;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.agrona.concurrent.IdleStrategy;
 import org.agrona.concurrent.NoOpIdleStrategy;
 
-/** The settings that the members and the client share. */
-record AeronSettings(
-        LoadSettings load,
-        AeronTuning tuning,
-        Path dataDirectory,
-        Path driverDirectory,
-        List<Integer> ports,
-        boolean hasFault) {
-    static final int MEMBER_COUNT = 3;
-    static final int DRIVER_THREAD_COUNT = 3;
+/** The settings that the members and the clients share. Each member has a media driver, and the clients share one. */
+public record AeronSettings(
+        LoadSettings load, AeronTuning tuning, Path dataDirectory, Path driverDirectory, List<Integer> ports) {
+    public static final int MEMBER_COUNT = 3;
+
+    /** A member's driver has the member's ID. */
+    public static final int CLIENT_DRIVER_ID = MEMBER_COUNT;
+
+    static final int DRIVER_COUNT = MEMBER_COUNT + 1;
     static final String EPHEMERAL_CHANNEL = "aeron:udp?endpoint=127.0.0.1:0";
+    private static final long CLIENT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
 
     @SuppressWarnings("EnumOrdinal") // The ordinal only selects a free port.
-    String formatEndpoint(int memberId, Endpoint endpoint) {
-        return "127.0.0.1:" + ports.get(endpoint.ordinal() * MEMBER_COUNT + memberId);
+    public String formatEndpoint(int driverId, Endpoint endpoint) {
+        return "127.0.0.1:" + ports.get(endpoint.ordinal() * DRIVER_COUNT + driverId);
+    }
+
+    public String getDriverDirectoryName(int driverId) {
+        return driverDirectory.resolve("driver-" + driverId).toString();
     }
 
     /** Starts an embedded media driver and makes it the default for the Aeron clients of this JVM. */
-    void launchDriver(int firstThreadIndex) {
-        System.setProperty(
-                "aeron.dir",
-                driverDirectory.resolve("driver-" + firstThreadIndex).toString());
-        Threading threading = load.threading();
-        Supplier<IdleStrategy> socketIdleStrategy =
-                threading == Threading.PINNED ? NoOpIdleStrategy::new : threading::createIdleStrategy;
+    public void launchDriver(int driverId) {
+        System.setProperty("aeron.dir", getDriverDirectoryName(driverId));
+        CpuPlan cpus = load.cpus();
+        String conductor = AeronThread.CONDUCTOR.formatName(driverId);
+        String sender = AeronThread.SENDER.formatName(driverId);
+        String receiver = AeronThread.RECEIVER.formatName(driverId);
         MediaDriver.launch(new MediaDriver.Context()
                 .errorHandler(System.err::println)
-                .threadingMode(ThreadingMode.DEDICATED)
-                .conductorIdleStrategy(threading.createIdleStrategy())
-                .senderIdleStrategy(socketIdleStrategy.get())
-                .receiverIdleStrategy(socketIdleStrategy.get())
-                .conductorThreadFactory(threading.createThreadFactory(firstThreadIndex))
-                .senderThreadFactory(threading.createThreadFactory(firstThreadIndex + 1))
-                .receiverThreadFactory(threading.createThreadFactory(firstThreadIndex + 2)));
+                .threadingMode(tuning.driverThreading())
+                .conductorIdleStrategy(cpus.createIdleStrategy(conductor))
+                .senderIdleStrategy(createSocketIdleStrategy(sender))
+                .receiverIdleStrategy(createSocketIdleStrategy(receiver))
+                .sharedNetworkIdleStrategy(createSocketIdleStrategy(sender))
+                .conductorThreadFactory(cpus.createThreadFactory(conductor))
+                .senderThreadFactory(cpus.createThreadFactory(sender))
+                .receiverThreadFactory(cpus.createThreadFactory(receiver))
+                .sharedNetworkThreadFactory(cpus.createThreadFactory(sender)));
     }
 
-    /** A member's UDP endpoints. The first five are in the order of Aeron's member list. */
-    enum Endpoint {
+    /** Returns a context with the members' endpoints and the timeouts. The caller sets the channels. */
+    public AeronCluster.Context createClientContext() {
+        return new AeronCluster.Context()
+                .messageTimeoutNs(CLIENT_TIMEOUT_NS)
+                .newLeaderTimeoutNs(CLIENT_TIMEOUT_NS)
+                .ingressEndpoints(IntStream.range(0, MEMBER_COUNT)
+                        .mapToObj(id -> id + "=" + formatEndpoint(id, Endpoint.INGRESS))
+                        .collect(Collectors.joining(",")));
+    }
+
+    /** Returns the options of a JVM of this run. {@code --jvm-option} overrides {@code processOptions}. */
+    public List<String> buildJvmOptions(List<String> processOptions) {
+        return tuning.toJvmOptions(load.durability(), getHostsFile(), processOptions);
+    }
+
+    Path getHostsFile() {
+        return dataDirectory.resolve("hosts");
+    }
+
+    private IdleStrategy createSocketIdleStrategy(String threadName) {
+        CpuPlan cpus = load.cpus();
+        return cpus.hasExclusiveCpu(threadName) ? NoOpIdleStrategy.INSTANCE : cpus.createIdleStrategy(threadName);
+    }
+
+    /** A driver's UDP endpoints. The first five are in the order of Aeron's member list. */
+    public enum Endpoint {
         INGRESS,
         CONSENSUS,
         LOG,
         CATCHUP,
         ARCHIVE,
-        LOG_CONTROL
+        LOG_CONTROL,
+        EGRESS
     }
 }

@@ -1,6 +1,7 @@
 package com.rakestone.peer.aeron;
 
 import com.rakestone.peer.harness.LoadSettings;
+import io.aeron.driver.ThreadingMode;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,8 +14,12 @@ import java.util.concurrent.TimeUnit;
  * @param termLengthMib 0 selects long terms, which suit throughput; short ones are mapped faster after an election
  */
 public record AeronTuning(
-        int heartbeatTimeoutMs, int termLengthMib, boolean purgeSegments, List<String> extraJvmOptions) {
-    List<String> toJvmOptions(LoadSettings.Durability durability, Path hostsFile) {
+        int heartbeatTimeoutMs,
+        int termLengthMib,
+        boolean purgeSegments,
+        ThreadingMode driverThreading,
+        List<String> extraJvmOptions) {
+    List<String> toJvmOptions(LoadSettings.Durability durability, Path hostsFile, List<String> processOptions) {
         int syncLevel = durability == LoadSettings.Durability.DISK ? 1 : 0;
         List<String> options = new ArrayList<>(List.of(
                 "-Djdk.net.hosts.file=" + hostsFile,
@@ -25,6 +30,9 @@ public record AeronTuning(
                 "-Daeron.socket.so_sndbuf=4m",
                 "-Daeron.socket.so_rcvbuf=4m",
                 "-Daeron.rcv.initial.window.length=2m",
+                "-Daeron.nak.multicast.max.backoff=500us",
+                "-Daeron.nak.multicast.group.size=2",
+                "-Daeron.retransmit.unicast.linger=2ms",
                 "-Daeron.driver.async.executor.threads=0",
                 "-Daeron.archive.segment.file.length=64m",
                 "-Daeron.archive.file.sync.level=" + syncLevel,
@@ -40,6 +48,7 @@ public record AeronTuning(
                     "-Daeron.rcv.status.message.timeout=10ms",
                     "-Daeron.client.idle.sleep.duration=1ms"));
         }
+        options.addAll(processOptions);
         options.addAll(extraJvmOptions);
         return options;
     }

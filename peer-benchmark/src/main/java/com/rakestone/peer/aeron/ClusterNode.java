@@ -2,13 +2,14 @@ package com.rakestone.peer.aeron;
 
 import com.rakestone.peer.aeron.AeronSettings.Endpoint;
 import com.rakestone.peer.harness.ChildProcess;
-import com.rakestone.peer.harness.Threading;
+import com.rakestone.peer.harness.CpuPlan;
 import io.aeron.archive.Archive;
 import io.aeron.archive.ArchiveThreadingMode;
 import io.aeron.archive.client.AeronArchive;
 import io.aeron.cluster.ConsensusModule;
 import io.aeron.cluster.ElectionState;
 import io.aeron.cluster.NanosecondClusterClock;
+import io.aeron.cluster.service.ClusteredService;
 import io.aeron.cluster.service.ClusteredServiceContainer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,38 +20,29 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** One member's process: a media driver, an archive, a consensus module and the echo service. */
-record ClusterNode(AeronSettings settings, int memberId) {
-    private static final int RECORDER_THREAD = AeronSettings.DRIVER_THREAD_COUNT;
-    private static final int CONSENSUS_THREAD = RECORDER_THREAD + 1;
-    private static final int SERVICE_THREAD = CONSENSUS_THREAD + 1;
-    static final int THREAD_COUNT = SERVICE_THREAD + 1;
-
+/** One member's process: a media driver, an archive, a consensus module and a clustered service. */
+public record ClusterNode(AeronSettings settings, int memberId) {
     private static final String LOCAL_CONTROL_CHANNEL = "aeron:ipc?term-length=64k";
     private static final int RETAINED_SEGMENT_COUNT = 3;
     private static final long POLL_INTERVAL_MS = 50;
 
-    public static void main(String[] arguments) throws IOException, InterruptedException {
-        ChildProcess.initializeChild(arguments, ClusterNode.class).runNode();
-    }
-
-    private void runNode() throws IOException, InterruptedException {
-        Threading threading = settings.load().threading();
-        settings.launchDriver(getFirstThreadIndex());
-        launchArchive();
-        ConsensusModule consensus = launchConsensusModule(threading);
-        launchService(threading);
+    public void runNode(ClusteredService service) throws IOException, InterruptedException {
+        CpuPlan cpus = settings.load().cpus();
+        settings.launchDriver(memberId);
+        launchArchive(cpus);
+        ConsensusModule consensus = launchConsensusModule(cpus);
+        launchService(cpus, service);
         while (ElectionState.get(consensus.context().electionStateCounter()) != ElectionState.CLOSED) {
             Thread.sleep(POLL_INTERVAL_MS);
         }
-        ChildProcess.sendMessage("ready");
+        ChildProcess.reportReady();
         while (settings.tuning().purgeSegments()) {
             deleteOldSegments();
             Thread.sleep(POLL_INTERVAL_MS);
         }
     }
 
-    private void launchArchive() {
+    private void launchArchive(CpuPlan cpus) {
         Archive.launch(new Archive.Context()
                 .archiveDir(getDirectory("archive").toFile())
                 .controlChannel("aeron:udp?endpoint=" + settings.formatEndpoint(memberId, Endpoint.ARCHIVE))
@@ -58,12 +50,13 @@ record ClusterNode(AeronSettings settings, int memberId) {
                 .replicationChannel(AeronSettings.EPHEMERAL_CHANNEL)
                 .recordingEventsEnabled(false)
                 .threadingMode(ArchiveThreadingMode.DEDICATED)
-                .recorderIdleStrategySupplier(settings.load()::createSyncIdleStrategy)
-                .recorderThreadFactory(settings.load().createSyncThreadFactory(getFirstThreadIndex() + RECORDER_THREAD))
+                .recorderIdleStrategySupplier(() -> cpus.createSyncIdleStrategy(memberId))
+                .recorderThreadFactory(cpus.createSyncThreadFactory(memberId))
                 .errorHandler(this::printError));
     }
 
-    private ConsensusModule launchConsensusModule(Threading threading) {
+    private ConsensusModule launchConsensusModule(CpuPlan cpus) {
+        String threadName = AeronThread.CONSENSUS.formatName(memberId);
         return ConsensusModule.launch(new ConsensusModule.Context()
                 .clusterMemberId(memberId)
                 .clusterMembers(IntStream.range(0, AeronSettings.MEMBER_COUNT)
@@ -76,18 +69,19 @@ record ClusterNode(AeronSettings settings, int memberId) {
                         + settings.formatEndpoint(memberId, Endpoint.LOG_CONTROL))
                 .replicationChannel(AeronSettings.EPHEMERAL_CHANNEL)
                 .archiveContext(createArchiveContext())
-                .idleStrategySupplier(threading::createIdleStrategy)
-                .threadFactory(threading.createThreadFactory(getFirstThreadIndex() + CONSENSUS_THREAD))
+                .idleStrategySupplier(() -> cpus.createIdleStrategy(threadName))
+                .threadFactory(cpus.createThreadFactory(threadName))
                 .errorHandler(this::printError));
     }
 
-    private void launchService(Threading threading) {
+    private void launchService(CpuPlan cpus, ClusteredService service) {
+        String threadName = AeronThread.SERVICE.formatName(memberId);
         ClusteredServiceContainer.launch(new ClusteredServiceContainer.Context()
-                .clusteredService(new EchoService())
+                .clusteredService(service)
                 .clusterDir(getDirectory("cluster").toFile())
                 .archiveContext(createArchiveContext())
-                .idleStrategySupplier(threading::createIdleStrategy)
-                .threadFactory(threading.createThreadFactory(getFirstThreadIndex() + SERVICE_THREAD))
+                .idleStrategySupplier(() -> cpus.createIdleStrategy(threadName))
+                .threadFactory(cpus.createThreadFactory(threadName))
                 .errorHandler(this::printError));
     }
 
@@ -110,10 +104,6 @@ record ClusterNode(AeronSettings settings, int memberId) {
                 Files.delete(Path.of(segment));
             }
         }
-    }
-
-    private int getFirstThreadIndex() {
-        return EchoClient.THREAD_COUNT + memberId * THREAD_COUNT;
     }
 
     private Path getDirectory(String component) {

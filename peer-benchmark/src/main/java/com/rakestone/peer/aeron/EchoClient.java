@@ -9,18 +9,17 @@ import io.aeron.cluster.client.EgressListener;
 import io.aeron.logbuffer.Header;
 import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.IdleStrategy;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** The load client's process. A message that a failed leader loses is not resent, and counts as unanswered. */
 final class EchoClient implements EgressListener {
-    static final int THREAD_COUNT = AeronSettings.DRIVER_THREAD_COUNT + 1;
+    static final String THREAD_NAME = "client";
     private static final int MAX_BATCH_SIZE = 32;
 
     private final AeronSettings settings;
+    private final boolean hasFault;
     private final UnsafeBuffer message = new UnsafeBuffer(ByteBuffer.allocateDirect(LoadSettings.MESSAGE_LENGTH));
     private final AeronCluster cluster;
     private final long startTimeNs;
@@ -28,27 +27,25 @@ final class EchoClient implements EgressListener {
     private final LatencyRecorder recorder;
     private int leaderChangeCount;
 
-    private EchoClient(AeronSettings settings) {
+    private EchoClient(AeronSettings settings, boolean hasFault) {
+        this.hasFault = hasFault;
         this.settings = settings;
-        settings.launchDriver(0);
-        cluster = AeronCluster.connect(new AeronCluster.Context()
+        settings.launchDriver(AeronSettings.CLIENT_DRIVER_ID);
+        cluster = AeronCluster.connect(settings.createClientContext()
                 .egressListener(this)
-                .messageTimeoutNs(TimeUnit.SECONDS.toNanos(20))
                 .isIngressExclusive(true)
                 .ingressChannel("aeron:udp")
-                .ingressEndpoints(IntStream.range(0, AeronSettings.MEMBER_COUNT)
-                        .mapToObj(id -> id + "=" + settings.formatEndpoint(id, AeronSettings.Endpoint.INGRESS))
-                        .collect(Collectors.joining(",")))
                 .egressChannel(AeronSettings.EPHEMERAL_CHANNEL));
         // A new thread inherits its creator's affinity, so this thread is pinned after Aeron has started its own.
-        settings.load().threading().pinThread(AeronSettings.DRIVER_THREAD_COUNT);
+        settings.load().cpus().pinThread(THREAD_NAME);
         startTimeNs = System.nanoTime();
         schedule = new SendSchedule(settings.load(), startTimeNs);
         recorder = new LatencyRecorder(settings.load(), startTimeNs);
     }
 
     public static void main(String[] arguments) {
-        new EchoClient(ChildProcess.initializeChild(arguments, AeronSettings.class)).runLoad();
+        Settings settings = ChildProcess.initializeChild(arguments, Settings.class);
+        new EchoClient(settings.aeron(), settings.hasFault()).runLoad();
     }
 
     @Override
@@ -63,12 +60,12 @@ final class EchoClient implements EgressListener {
 
     /** Sends the parent the leader's ID when the fault is due, then the measurement and the count of leader changes. */
     private void runLoad() {
-        IdleStrategy idleStrategy = settings.load().threading().createIdleStrategy();
+        IdleStrategy idleStrategy = settings.load().cpus().createIdleStrategy(THREAD_NAME);
         long faultTimeNs =
                 startTimeNs + TimeUnit.SECONDS.toNanos(settings.load().warmupSeconds() + 1L);
-        boolean isFaultPending = settings.hasFault();
+        boolean isFaultPending = hasFault;
         for (long nowNs = startTimeNs; !recorder.isComplete(nowNs); nowNs = System.nanoTime()) {
-            idleStrategy.idle(sendDueMessages(nowNs) + pollResponses());
+            idleStrategy.idle(sendDueMessages(nowNs) + Egress.pollBatch(cluster));
             if (isFaultPending && nowNs >= faultTimeNs) {
                 isFaultPending = false;
                 ChildProcess.sendMessage(cluster.leaderMemberId());
@@ -91,11 +88,5 @@ final class EchoClient implements EgressListener {
         return sentCount;
     }
 
-    private int pollResponses() {
-        int pollCount = 0;
-        while (pollCount < MAX_BATCH_SIZE && cluster.pollEgress() > 0) {
-            pollCount++;
-        }
-        return pollCount;
-    }
+    record Settings(AeronSettings aeron, boolean hasFault) {}
 }

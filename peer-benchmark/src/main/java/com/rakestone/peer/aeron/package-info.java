@@ -1,2 +1,2 @@
-/** A three-member Aeron Cluster with an echo service, and its load client. */
+/** A three-member Aeron Cluster for any service, and an echo service with its load client. */
 package com.rakestone.peer.aeron;

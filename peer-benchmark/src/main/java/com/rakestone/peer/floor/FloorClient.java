@@ -21,6 +21,8 @@ final class FloorClient {
         IdleStrategy idleStrategy = settings.prepareNetworkThread();
         ByteBuffer unsent = ByteBuffer.allocateDirect(1024 * LoadSettings.MESSAGE_LENGTH);
         MutableDirectBuffer messages = new UnsafeBuffer(unsent);
+        StageTimestamps sendTimes = settings.createTimestamps(Stage.CLIENT_SEND);
+        long sentPosition = 0;
         SendSchedule schedule = new SendSchedule(settings.load(), System.nanoTime());
         while (!schedule.isComplete() || unsent.position() > 0) {
             long nowNs = System.nanoTime();
@@ -29,7 +31,9 @@ final class FloorClient {
                 schedule.markSent();
                 unsent.position(unsent.position() + LoadSettings.MESSAGE_LENGTH);
             }
+            sendTimes.recordPosition(sentPosition + unsent.position());
             int byteCount = unsent.flip().hasRemaining() ? primary.write(unsent) : 0;
+            sentPosition += byteCount;
             unsent.compact();
             idleStrategy.idle(byteCount);
         }

@@ -13,6 +13,7 @@ final class FloorPrimary {
     public static void main(String[] arguments) throws IOException {
         FloorSettings settings = ChildProcess.initializeChild(arguments, FloorSettings.class);
         ReplicaLog log = ReplicaLog.openLog(settings);
+        StageTimestamps commitTimes = settings.createTimestamps(Stage.COMMIT);
         SocketChannel sink =
                 LoopbackSockets.openConnection(settings.targetPorts().get(0));
         StandbyLink first = new StandbyLink(settings.targetPorts().get(1));
@@ -26,6 +27,7 @@ final class FloorPrimary {
             byteCount += first.sendLog(log) + second.sendLog(log);
             byteCount += first.readAcknowledgements() + second.readAcknowledgements();
             long commitPosition = getMedian(log.getDurablePosition(), first.durablePosition, second.durablePosition);
+            commitTimes.recordPosition(commitPosition);
             int forwardedLength = log.sendBytes(sink, forwardedPosition, commitPosition);
             forwardedPosition += forwardedLength;
             idleStrategy.idle(byteCount + forwardedLength);

@@ -17,6 +17,7 @@ final class FloorSink {
 
     public static void main(String[] arguments) throws IOException {
         FloorSettings settings = ChildProcess.initializeChild(arguments, FloorSettings.class);
+        StageTimestamps readTimes = settings.createTimestamps(Stage.VENUE_READ);
         IdleStrategy idleStrategy = settings.prepareNetworkThread();
         SocketChannel primary = LoopbackSockets.acceptConnection();
         ByteBuffer received = ByteBuffer.allocateDirect(1024 * LoadSettings.MESSAGE_LENGTH);
@@ -26,9 +27,12 @@ final class FloorSink {
         }
         LatencyRecorder recorder =
                 new LatencyRecorder(settings.load(), messages.getLong(SendSchedule.INTENDED_TIME_OFFSET));
+        long receivedPosition = received.position();
         while (!recorder.isComplete(System.nanoTime())) {
             int byteCount = readBytes(primary, received);
             long nowNs = System.nanoTime();
+            receivedPosition += byteCount;
+            readTimes.recordPosition(receivedPosition);
             received.flip();
             while (received.remaining() >= LoadSettings.MESSAGE_LENGTH) {
                 recorder.recordMessage(messages, received.position(), nowNs);

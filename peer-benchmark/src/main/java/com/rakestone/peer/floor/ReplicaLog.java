@@ -1,5 +1,6 @@
 package com.rakestone.peer.floor;
 
+import com.rakestone.peer.harness.CpuPlan;
 import com.rakestone.peer.harness.LoadSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,20 +22,28 @@ final class ReplicaLog {
 
     private final ByteBuffer ring = ByteBuffer.allocateDirect(CAPACITY);
     private final boolean isDiskMode;
+    private final StageTimestamps readTimes;
+    private final StageTimestamps syncStartTimes;
+    private final StageTimestamps syncEndTimes;
     private volatile long receivedPosition;
     private volatile long syncedPosition;
 
-    private ReplicaLog(LoadSettings load) {
-        isDiskMode = load.durability() == LoadSettings.Durability.DISK;
+    private ReplicaLog(FloorSettings settings) {
+        isDiskMode = settings.load().durability() == LoadSettings.Durability.DISK;
+        boolean isPrimary = settings.role() == FloorSettings.Role.PRIMARY;
+        readTimes = settings.createTimestamps(isPrimary ? Stage.PRIMARY_READ : Stage.STANDBY_READ);
+        syncStartTimes = settings.createTimestamps(Stage.SYNC_START);
+        syncEndTimes = settings.createTimestamps(Stage.SYNC_END);
     }
 
     /** Creates the journal file and starts its writer thread. */
     static ReplicaLog openLog(FloorSettings settings) throws IOException {
-        ReplicaLog log = new ReplicaLog(settings.load());
-        JournalFile file = new JournalFile(settings.journalFile());
-        settings.load()
-                .createSyncThreadFactory(settings.firstThreadIndex() + 1)
-                .newThread(() -> log.runWriter(file, settings.load().createSyncIdleStrategy()))
+        ReplicaLog log = new ReplicaLog(settings);
+        int replicaIndex = settings.role().replicaIndex;
+        JournalFile file = new JournalFile(settings.dataDirectory().resolve("journal-" + replicaIndex));
+        CpuPlan cpus = settings.load().cpus();
+        cpus.createSyncThreadFactory(replicaIndex)
+                .newThread(() -> log.runWriter(file, cpus.createSyncIdleStrategy(replicaIndex)))
                 .start();
         return log;
     }
@@ -55,6 +64,7 @@ final class ReplicaLog {
         if (length <= 0) {
             return 0;
         }
+        readTimes.recordPosition(position + length);
         receivedPosition = position + length;
         return length;
     }
@@ -76,7 +86,9 @@ final class ReplicaLog {
                 long position = syncedPosition;
                 int length = Math.min(JournalFile.MAX_WRITE_LENGTH, getContiguousLength(position, receivedPosition));
                 if (length > 0) {
+                    syncStartTimes.recordPosition(position + length);
                     file.appendBytes(source, toOffset(position), length);
+                    syncEndTimes.recordPosition(position + length);
                     syncedPosition = position + length;
                 }
                 if (isDiskMode) {

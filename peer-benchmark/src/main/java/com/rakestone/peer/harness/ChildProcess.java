@@ -2,6 +2,7 @@ package com.rakestone.peer.harness;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 
 /** A child JVM. It receives its settings as a JSON argument, and sends JSON lines to its parent on standard output. */
 public record ChildProcess(String name, Process process) {
@@ -18,6 +19,17 @@ public record ChildProcess(String name, Process process) {
     /** In the child: sends a value to the parent's {@link #readMessage}. */
     public static void sendMessage(Object value) {
         System.out.println(Json.formatValue(value));
+    }
+
+    /** In the child: ends the parent's {@link #awaitReady}. */
+    public static void reportReady() {
+        sendMessage("ready");
+    }
+
+    public static void awaitReady(List<ChildProcess> children) throws IOException {
+        for (ChildProcess child : children) {
+            child.readMessage(String.class);
+        }
     }
 
     public <T> T readMessage(Class<T> type) throws IOException {

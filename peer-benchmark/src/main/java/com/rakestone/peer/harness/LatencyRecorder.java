@@ -9,7 +9,7 @@ public final class LatencyRecorder {
     private static final long DRAIN_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
     private final LoadSettings load;
-    private final Histogram latenciesNs = new Histogram(TimeUnit.HOURS.toNanos(1), 3);
+    private final Histogram latenciesNs = Percentiles.createHistogram();
     private final long measurementStartNs;
     private final long measurementEndNs;
     private long lastIndex = -1;
@@ -47,19 +47,15 @@ public final class LatencyRecorder {
         long elapsedNs = Math.max(measurementEndNs, lastReceiveTimeNs) - measurementStartNs;
         long outageNs = Math.max(maxGapNs, hasLastMessage() ? 0 : nowNs - lastReceiveTimeNs);
         return new Measurement(
+                measurementStartNs,
                 messageCount,
                 messageCount - receivedCount,
                 Math.round(receivedCount * 1e9 / elapsedNs),
-                new Measurement.Percentiles(
-                        getLatencyUs(50), getLatencyUs(90), getLatencyUs(99), getLatencyUs(99.9), getLatencyUs(100)),
+                Percentiles.fromHistogram(latenciesNs),
                 outageNs / 1e6);
     }
 
     private boolean hasLastMessage() {
         return lastIndex == load.countMessages() - 1;
-    }
-
-    private double getLatencyUs(double percentile) {
-        return latenciesNs.getValueAtPercentile(percentile) / 1e3;
     }
 }

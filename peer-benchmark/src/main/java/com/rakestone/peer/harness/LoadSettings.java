@@ -1,17 +1,9 @@
 package com.rakestone.peer.harness;
 
-import java.util.concurrent.ThreadFactory;
-import org.agrona.concurrent.IdleStrategy;
-import org.agrona.concurrent.YieldingIdleStrategy;
+import java.util.concurrent.TimeUnit;
 
-/**
- * The parameters of one run. Messages are evenly paced, and those due during the warm-up are not measured.
- *
- * @param syncCpu the CPU that all threads that sync share, or {@link #NO_CPU} for one each
- */
-public record LoadSettings(
-        Durability durability, int rate, int warmupSeconds, int durationSeconds, Threading threading, int syncCpu) {
-    public static final int NO_CPU = -1;
+/** The parameters of one run. Messages that are due during the warm-up are not measured. */
+public record LoadSettings(Durability durability, int rate, int warmupSeconds, int durationSeconds, CpuPlan cpus) {
     public static final int MESSAGE_LENGTH = 64;
 
     public long countWarmupMessages() {
@@ -22,23 +14,9 @@ public record LoadSettings(
         return (long) rate * (warmupSeconds + durationSeconds);
     }
 
-    /** With {@code syncCpu}, a second thread keeps that CPU from idling during a sync, as in the gateway. */
-    public ThreadFactory createSyncThreadFactory(int threadIndex) {
-        if (syncCpu == NO_CPU) {
-            return threading.createThreadFactory(threadIndex);
-        }
-        ThreadFactory factory = threading.createThreadFactory(syncCpu - Threading.FIRST_PINNED_CPU);
-        factory.newThread(() -> {
-                    while (true) {
-                        YieldingIdleStrategy.INSTANCE.idle();
-                    }
-                })
-                .start();
-        return factory;
-    }
-
-    public IdleStrategy createSyncIdleStrategy() {
-        return syncCpu == NO_CPU ? threading.createIdleStrategy() : YieldingIdleStrategy.INSTANCE;
+    /** Returns the time from the start of the warm-up until an evenly paced message is due. */
+    public long toSendOffsetNs(long messageIndex) {
+        return TimeUnit.SECONDS.toNanos(messageIndex) / rate;
     }
 
     /** When a replica counts as holding a message. */

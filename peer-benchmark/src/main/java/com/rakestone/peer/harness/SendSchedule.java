@@ -1,6 +1,5 @@
 package com.rakestone.peer.harness;
 
-import java.util.concurrent.TimeUnit;
 import org.agrona.MutableDirectBuffer;
 
 /** An open-loop schedule. Each message carries its index and its intended send time, which a late send does not move. */
@@ -35,6 +34,6 @@ public final class SendSchedule {
     }
 
     private long getIntendedTimeNs() {
-        return startTimeNs + TimeUnit.SECONDS.toNanos(sentCount) / load.rate();
+        return startTimeNs + load.toSendOffsetNs(sentCount);
     }
 }

@@ -1,2 +1,2 @@
-/** The load schedule, latency recording and process control that both reference systems use. */
+/** The load schedule, latency recording and process control that all reference systems use. */
 package com.rakestone.peer.harness;

@@ -3,12 +3,14 @@ package com.rakestone.peer.harness;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
+import java.util.Map;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 class LatencyRecorderTest {
-    private static final LoadSettings LOAD =
-            new LoadSettings(LoadSettings.Durability.DISK, 10, 1, 1, Threading.SHARED, LoadSettings.NO_CPU);
+    private static final LoadSettings LOAD = new LoadSettings(
+            LoadSettings.Durability.DISK, 10, 1, 1, new CpuPlan(Threading.SHARED, Map.of(), List.of()));
 
     private final SendSchedule schedule = new SendSchedule(LOAD, 0);
     private final LatencyRecorder recorder = new LatencyRecorder(LOAD, 0);
