@@ -7,7 +7,7 @@ commit with no order logic, run on the same machine.
 
 ## Decisions
 
-- Both systems share one open-loop schedule and one recorder, so their figures have the same definition.
+- The echo and the floor share one open-loop schedule and one recorder, so their figures have the same definition.
 - Aeron gets dedicated, pinned, spinning threads, pre-touched terms and an 8 KiB MTU. Latency runs use its own timeouts and long
   terms; failover runs use a 100 ms timeout and short terms. No single configuration has to be best at both.
 - `--purge-segments` deletes old archive segments so that the kernel reuses their pages. It is off by default because the log
@@ -29,3 +29,42 @@ Single short runs on a shared, busy 32-vCPU machine. They show that each mode wo
 
 With the 100 ms timeout, both followers logged "failed to join live log" before the fault. The client saw one leader
 change in each of those runs.
+
+## The same job on Aeron
+
+The echo has one connection, no state and no venue, so it understates what Aeron needs for the gateway's job.
+
+- **The trace.** The peer links the `bench` module instead of exporting CSV files. That also gives it the strategies' placement,
+  and costs a Maven profile. The warm-up is a second trace with its own accounts, so the measured one starts with unused limits.
+- **Venues are cluster clients.** Their reports need a session anyway, and only the leader's egress is sent. Aeron loses ingress
+  and egress at a failover, so each session sequences both directions, and every member keeps a replay buffer.
+- **CPUs.** Spinning every thread of four media drivers, three members and four venues takes 25 CPUs, and 60 strategy processes
+  leave 18 of 32. So conductors back off, the followers' services share a CPU, and so do the three smaller venues.
+- **Tuning.** The driver settings follow the low-latency configuration of real-logic/benchmarks. The NAK timers follow
+  aeron-tuning.com, a third-party guide: with the defaults, a lost log packet costs 10 to 20 ms. Their gain was not measured.
+- **Streams.** Aeron's Best Practices Guide advises few channels and multiplexing. Sessions therefore share streams by default.
+
+Single runs of 3 or 4 s with `--threading shared` in memory mode, on 16 vCPUs of a machine with a load average of 20 to 60.
+They chose the defaults, and are no speed claims. `--spin-conductors` and `--shared-network-thread` have no measured gain.
+
+| Streams at 100,000 requests/s | p50 / p99 to the venue, µs |
+|---|---|
+| Shared ingress, 4 egress streams | 898 / 1,817 |
+| Shared ingress, 1 egress stream | 881 / 5,186 |
+| One ingress and one egress stream per session | 1,132 / 5,710 |
+
+The first failovers took 3.7 and 4.9 s. The guess was that 64 sessions reconnect one after another, but timestamps showed that
+this takes about 0.3 s. Elections were timing out and repeating, and sparse terms that are not pre-touched ended that. The load of
+the machine varied between these runs.
+
+| Failover at 5,000 requests/s | Longest wait, ms | Leader changes |
+|---|---|---|
+| SIGSTOP, pre-touched terms | 4,603 | 3 |
+| SIGSTOP, sparse terms | 1,042 and 567 | 1 |
+| SIGKILL, sparse terms | 607 | 1 |
+| The same with a 250 ms heartbeat timeout | 965 | 1 |
+
+## The floor's stages
+
+The floor moves an unframed byte stream, so its messages carry no timestamps. Each thread records when its position passed every
+16th message in a memory-mapped file, and the files are joined after the run. That costs one clock read per stage and sample.

@@ -293,7 +293,9 @@ def main() -> int:
     if options.busy_share:
         start_busy_processes(options.busy_share)
     print("# Latencies are in microseconds; venue_us is p50/p99/p99.9/max. Waits are median/max.")
-    print("# Stages are [p50/p99 tail=mean,share]: the mean in the slowest 1%, and the share of those that it dominated.")
+    print(
+        "# Stages are [p50/p99 tail=mean,share]: the mean in the slowest 1%, and the share of those that it dominated."
+    )
     for run_number in range(1, options.repeats + 1):
         for variant in variants:
             run_variant = run_peer if variant.arguments and variant.arguments[0] in PEER_SYSTEMS else run_gateway

@@ -49,6 +49,16 @@ public abstract class AeronCommand extends BenchmarkCommand {
             description = "Overrides a setting, for example --jvm-option=-Daeron.mtu.length=16k.")
     private List<String> extraJvmOptions = new ArrayList<>();
 
+    // Shortens an election, which maps new terms. It is off without --fault because their pages then fault on the order
+    // path. See journal/peer-benchmark.md.
+    @Option(
+            names = "--sparse-terms",
+            arity = "1",
+            description = "true skips pre-touching terms. Default: true with --fault.")
+    private @Nullable Boolean hasSparseTerms;
+
+    // Saves four CPUs. It is off because Aeron's low-latency configuration has dedicated threads; turn it on with fewer
+    // than 32 CPUs. See journal/peer-benchmark.md.
     @Option(names = "--shared-network-thread", description = "Each media driver sends and receives on one thread.")
     private boolean hasSharedNetworkThread;
 
@@ -95,6 +105,7 @@ public abstract class AeronCommand extends BenchmarkCommand {
                 Objects.requireNonNullElse(heartbeatTimeoutMs, fault == null ? 0 : FAILOVER_HEARTBEAT_TIMEOUT_MS),
                 Objects.requireNonNullElse(termLengthMib, fault == null ? 0 : FAILOVER_TERM_LENGTH_MIB),
                 purgeSegments,
+                Objects.requireNonNullElse(hasSparseTerms, fault != null),
                 hasSharedNetworkThread ? ThreadingMode.SHARED_NETWORK : ThreadingMode.DEDICATED,
                 extraJvmOptions);
     }

@@ -17,14 +17,15 @@ public record AeronTuning(
         int heartbeatTimeoutMs,
         int termLengthMib,
         boolean purgeSegments,
+        boolean sparseTerms,
         ThreadingMode driverThreading,
         List<String> extraJvmOptions) {
     List<String> toJvmOptions(LoadSettings.Durability durability, Path hostsFile, List<String> processOptions) {
         int syncLevel = durability == LoadSettings.Durability.DISK ? 1 : 0;
         List<String> options = new ArrayList<>(List.of(
                 "-Djdk.net.hosts.file=" + hostsFile,
-                "-Daeron.term.buffer.sparse.file=false",
-                "-Daeron.pre.touch.mapped.memory=true",
+                "-Daeron.term.buffer.sparse.file=" + sparseTerms,
+                "-Daeron.pre.touch.mapped.memory=" + !sparseTerms,
                 "-Daeron.term.buffer.length=" + (termLengthMib == 0 ? 16 : termLengthMib) + "m",
                 "-Daeron.mtu.length=8k",
                 "-Daeron.socket.so_sndbuf=4m",

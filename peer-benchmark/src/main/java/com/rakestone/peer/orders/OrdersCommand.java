@@ -58,7 +58,12 @@ public final class OrdersCommand extends AeronCommand {
     @Option(names = "--egress-streams", description = "The number of egress streams that the strategies share.")
     private int egressStreamCount = 4;
 
-    /** Needs at most 18 CPUs, which is what the strategies of {@code bench} leave of 32. The first venue is the busiest. */
+    // Speeds up flow control updates and new publications. It is off because 60 strategy processes need those CPUs; try
+    // it with two. See journal/peer-benchmark.md.
+    @Option(names = "--spin-conductors", description = "The four media driver conductors spin too.")
+    private boolean hasSpinningConductors;
+
+    /** Reserves 18 CPUs by default, which the strategies of {@code bench} leave of 32. The first venue is the busiest. */
     @Override
     protected List<List<String>> listThreadGroups() {
         List<String> venues = IntStream.range(0, ClusterBuilder.DEFAULT_VENUES.size())
@@ -66,6 +71,9 @@ public final class OrdersCommand extends AeronCommand {
                 .toList();
         List<List<String>> groups =
                 listExclusiveThreads(AeronThread.SENDER, AeronThread.RECEIVER, AeronThread.CONSENSUS);
+        if (hasSpinningConductors) {
+            groups.addAll(listExclusiveThreads(AeronThread.CONDUCTOR));
+        }
         groups.add(List.of(OrderService.LEADER_THREAD_NAME));
         groups.add(venues.subList(0, 1));
         groups.add(venues.subList(1, venues.size()));
