@@ -18,12 +18,7 @@ import org.agrona.DirectBuffer;
  */
 final class RetryFilter {
     /** Further requests wait in the socket. */
-    static final int MAX_QUEUED_REQUESTS = 4096;
-
-    /** Beyond this, the stage's logons share {@link #MAX_EXCESS_REQUESTS}, which take about 10 MB. */
-    private static final int RESERVED_REQUESTS = 512;
-
-    private static final int MAX_EXCESS_REQUESTS = 32_768;
+    static final int MAX_QUEUED_REQUESTS = 512;
 
     /** Receives the requests whose ID is unused. */
     interface Journal {
@@ -32,7 +27,6 @@ final class RetryFilter {
         void appendRequest(int type, DirectBuffer buffer, int offset);
     }
 
-    private final StageState stage;
     private final LogonScope scope;
     private final Journal journal;
     private final RetryResponder responder;
@@ -53,7 +47,6 @@ final class RetryFilter {
     private long highestId;
 
     RetryFilter(StageState stage, LogonScope scope, long highestId, Journal journal, RetryResponder responder) {
-        this.stage = stage;
         this.scope = scope;
         this.highestId = highestId;
         this.journal = journal;
@@ -63,7 +56,7 @@ final class RetryFilter {
     }
 
     boolean isFull() {
-        return queuedCount >= (stage.excessQueuedCount < MAX_EXCESS_REQUESTS ? MAX_QUEUED_REQUESTS : RESERVED_REQUESTS);
+        return queuedCount == MAX_QUEUED_REQUESTS;
     }
 
     /** Returns whether a request that may be new is not journaled yet. */
@@ -113,7 +106,6 @@ final class RetryFilter {
 
     /** Follows the end of the logon. The client resends the queued requests under its next one. */
     void cancelLookups() {
-        stage.excessQueuedCount -= Math.max(0, queuedCount - RESERVED_REQUESTS);
         orderedRequests.forEach(request -> request.lookup.cancel());
     }
 
@@ -151,9 +143,7 @@ final class RetryFilter {
     }
 
     private QueuedRequest copyRequest(int type, DirectBuffer buffer, int offset, int length) {
-        if (++queuedCount > RESERVED_REQUESTS) {
-            stage.excessQueuedCount++;
-        }
+        queuedCount++;
         QueuedRequest request = freeRequests.isEmpty()
                 ? new QueuedRequest(lookups.createLookup(scope.tradingDay(), scope.strategyId()))
                 : freeRequests.pop();
@@ -162,11 +152,7 @@ final class RetryFilter {
     }
 
     private void freeRequest(QueuedRequest request) {
-        if (queuedCount-- > RESERVED_REQUESTS) {
-            stage.excessQueuedCount--;
-        }
-        if (freeRequests.size() < RESERVED_REQUESTS) {
-            freeRequests.push(request);
-        }
+        queuedCount--;
+        freeRequests.push(request);
     }
 }

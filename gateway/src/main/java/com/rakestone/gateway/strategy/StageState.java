@@ -26,9 +26,6 @@ final class StageState {
     @Nullable
     HistoryAccess history;
 
-    /** The requests that the {@link RetryFilter}s have queued beyond their reserved capacity. */
-    int excessQueuedCount;
-
     private int logonSerial;
 
     StageState(Pipeline pipeline, StrategyChannel channel, NanoClock clock, InFlightLimit inFlightLimit) {
