@@ -43,6 +43,41 @@ pool would queue a new random ID behind other strategies' disk reads, so filters
 The engine's prefetch no longer touches mapped filters. It also no longer stops when two memtables wait for their flush, which
 happened whenever a snapshot closely followed a full memtable.
 
+## Measurements
+
+A 32-vCPU virtual machine that ran nothing else, with all nodes on one disk. The builds alternated: 6971359 with the new workload
+option, and this design. The latter also has other changes since 6971359, which were not measured apart.
+
+```sh
+bin/rakestone bench --output D --rate 170000 --random-ids --duration 20 --old-retry-rate 25000
+bin/rakestone bench --output D --rate 170000 --random-ids --duration 26 --old-retry-rate 5000 --faults F
+```
+
+`F` has the row `18000000,KILL,primary:ALPHA,1000000`.
+
+| Three runs each | 6971359 | This design |
+|---|---|---|
+| 25,000 retries/s: p50 to the venue, ms | 0.81, 0.58, 0.62 | 0.38, 0.51, 0.38 |
+| p99, ms | 28,993, 16,987, 18,153 | 2.3, 7.5, 2.1 |
+| Longest wait, ms | 29,010, 17,094, 18,243 | 125, 85, 65 |
+| Steal time, % | 2.8, 0.1, 0.1 | 1.1, 3.9, 0.8 |
+| 5,000 retries/s: longest wait from the kill on, ms | 1,680, 3,368, 1,615 | 87, 39, 144 |
+| Restart until caught up, s | 15.2, 13.3, 15.3 | 4.2, 3.0, 3.1 |
+| Steal time, % | 0.2, 0.4, 0.6 | 6.9, 0.5, 0.7 |
+
+At 25,000 retries/s, each run's longest wait was during a snapshot. The cause was not examined. The builds define "caught up"
+differently: by entries and by time.
+
+Two variants ran at 25,000 retries/s on 8 cores of an overloaded machine, so these are no speed claims:
+
+| Variant | p99 to the venue, ms | Chosen design |
+|---|---|---|
+| Direct reads instead of the page cache; one run of 30 s | 9,594 | 1,033 |
+| A queue of 4,096 requests per logon instead of 512 | 2,484, 1,031, 77 | 222, 54, 52 |
+
+**Wrong guess: the queue of 512 throttles the busiest strategy on a busy host.** One run there had waits of 11 s. The longer queue
+showed no gain, so the commit "Try a queue of 4,096 requests behind an ID lookup" was reverted.
+
 ## Names
 
 The fingerprint held 31 bits of each name's hash, and `SYM12443` collides with `SYM56112`. Name IDs would be exact, but a denied
