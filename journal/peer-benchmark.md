@@ -53,6 +53,10 @@ They chose the defaults, and are no speed claims. `--spin-conductors` and `--sha
 | Shared ingress, 1 egress stream | 881 / 5,186 |
 | One ingress and one egress stream per session | 1,132 / 5,710 |
 
+Sixty polling processes can saturate their CPUs. In disk mode at 200,000 requests/s, two alternating runs each had a p50 of 6.3 and
+7.5 ms with `--answer-poll-us 20`, and 4.7 and 3.6 ms with 100, which is now the default. With idle CPUs, a shorter park should
+lower the latency to the ack.
+
 The first failovers took 3.7 and 4.9 s. The guess was that 64 sessions reconnect one after another, but timestamps showed that
 this takes about 0.3 s. Elections were timing out and repeating, and sparse terms that are not pre-touched ended that. The load of
 the machine varied between these runs.

@@ -58,6 +58,9 @@ public final class OrdersCommand extends AeronCommand {
     @Option(names = "--egress-streams", description = "The number of egress streams that the strategies share.")
     private int egressStreamCount = 4;
 
+    @Option(names = "--answer-poll-us", description = "The park of a strategy that does not spin and awaits an answer.")
+    private int answerPollUs = ParticipantProcess.MAX_PARK_US;
+
     // Speeds up flow control updates and new publications. It is off because 60 strategy processes need those CPUs; try
     // it with two. See journal/peer-benchmark.md.
     @Option(names = "--spin-conductors", description = "The four media driver conductors spin too.")
@@ -86,6 +89,9 @@ public final class OrdersCommand extends AeronCommand {
         requireCount("--strategy-processes", processCount, 0);
         requireCount("--strategy-threads", threadsPerProcess, 0);
         requireCount("--egress-streams", egressStreamCount, 1);
+        requireOption(
+                answerPollUs >= 1 && answerPollUs <= ParticipantProcess.MAX_PARK_US,
+                "--answer-poll-us " + answerPollUs + " must be from 1 to " + ParticipantProcess.MAX_PARK_US);
         requireOption(
                 load.countMessages() <= MAX_REQUEST_COUNT,
                 "--rate, --warmup and --duration give " + load.countMessages() + " requests; the limit is "
@@ -133,7 +139,7 @@ public final class OrdersCommand extends AeronCommand {
     }
 
     private SessionTuning getSessionTuning() {
-        return new SessionTuning(hasExclusiveIngress, egressStreamCount);
+        return new SessionTuning(hasExclusiveIngress, egressStreamCount, answerPollUs);
     }
 
     /** Starts the clients' media driver too. Returns the members. */

@@ -21,9 +21,7 @@ record ParticipantProcess(AeronSettings settings, SessionTuning tuning, List<Lis
     private static final int FIRST_EGRESS_STREAM_ID = 1_000;
 
     /** Aeron has no blocking receive, so a thread that does not spin parks for as long as those of {@code bench}. */
-    private static final long MAX_PARK_NS = TimeUnit.MICROSECONDS.toNanos(100);
-
-    private static final long ANSWER_POLL_INTERVAL_NS = TimeUnit.MICROSECONDS.toNanos(20);
+    static final int MAX_PARK_US = 100;
 
     public static void main(String[] arguments) throws IOException {
         ChildProcess.initializeChild(arguments, ParticipantProcess.class).startThreads();
@@ -68,7 +66,7 @@ record ParticipantProcess(AeronSettings settings, SessionTuning tuning, List<Lis
     private void runSessions(List<ParticipantSession> sessions) {
         while (true) {
             int workCount = 0;
-            long parkNs = MAX_PARK_NS;
+            long parkNs = TimeUnit.MICROSECONDS.toNanos(MAX_PARK_US);
             // An index loop, because the C1 compiler would allocate an iterator.
             for (int index = 0; index < sessions.size(); index++) {
                 ParticipantSession session = sessions.get(index);
@@ -80,7 +78,7 @@ record ParticipantProcess(AeronSettings settings, SessionTuning tuning, List<Lis
                     parkNs = Math.min(parkNs, dueTimeNs - nowNs);
                 }
                 if (session.hasUnconfirmedMessages()) {
-                    parkNs = Math.min(parkNs, ANSWER_POLL_INTERVAL_NS);
+                    parkNs = Math.min(parkNs, TimeUnit.MICROSECONDS.toNanos(tuning.answerPollUs()));
                 }
             }
             if (spin) {

@@ -6,5 +6,6 @@ package com.rakestone.peer.orders;
  *
  * @param exclusiveIngress whether each session has its own ingress publication; otherwise all share one
  * @param egressStreams the number of streams for all strategies; a session skips the others' messages in its stream
+ * @param answerPollUs how long a strategy that does not spin parks while it awaits an answer
  */
-public record SessionTuning(boolean exclusiveIngress, int egressStreams) {}
+public record SessionTuning(boolean exclusiveIngress, int egressStreams, int answerPollUs) {}
