@@ -100,7 +100,7 @@ final class DayCommands {
         }
         if (state.group.isSet(GroupTable.HAS_MOVE_SINCE_CLOSE)) {
             throw new CommandRefusal(
-                    "an account or strategy has joined or left the group since trading day " + currentDay
+                    "an account, strategy or venue has joined or left the group since trading day " + currentDay
                             + " closed, without that day's client order IDs and filled notional; open the next day");
         }
         // Allocation that a later day has freed must not be used a second time in this one.

@@ -1,6 +1,7 @@
 package com.rakestone.engine.admin;
 
 import com.rakestone.engine.api.Topology;
+import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.SessionAddressTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.StagingTable;
@@ -14,6 +15,7 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the sessions of a staged topology, and refuses changes that would separate a session from its history. */
@@ -52,6 +54,14 @@ final class SessionChanges {
         SessionTable sessions = state.sessions;
         planned.sessions().forEach(session -> requireSameVenue(sessions, session));
         Set<Topology.Route> plannedRoutes = Set.copyOf(planned.routes());
+        Set<Integer> plannedIds =
+                planned.sessions().stream().map(Topology.Session::sessionId).collect(Collectors.toSet());
+        Stream.concat(
+                        sessions.streamIds().boxed().filter(sessionId -> !plannedIds.contains(sessionId)),
+                        current.routes().stream()
+                                .filter(route -> !plannedRoutes.contains(route))
+                                .map(Topology.Route::sessionId))
+                .forEach(sessionId -> requireAgreementWithVenue(state, sessionId));
         for (Topology.Route route : current.routes()) {
             if (sessions.isSet(route.sessionId(), SessionTable.IS_DETACHED)
                     && !plannedRoutes.contains(route)
@@ -63,6 +73,21 @@ final class SessionChanges {
                         + " is detached with reserved exposure, so the route of account '" + route.account()
                         + "' must stay until the venue answers");
             }
+        }
+    }
+
+    /** Otherwise the venue may have fills that only this session and its routes can book. */
+    private static void requireAgreementWithVenue(State state, int sessionId) {
+        SessionTable sessions = state.sessions;
+        if (sessions.isSet(sessionId, SessionTable.HAS_BREAK)) {
+            throw new CommandRefusal(sessions.describeSession(sessionId)
+                    + " has a break; run 'session resync' before removing it or one of its routes");
+        }
+        if (state.group.isSet(GroupTable.IS_AWAITING_VENUES)
+                && sessions.isSet(sessionId, SessionTable.FIRST_UNKNOWN_NUMBER)) {
+            throw new CommandRefusal(
+                    sessions.describeSession(sessionId)
+                            + " has not confirmed the journal; it and its routes must stay until it has, or until 'accept-journal'");
         }
     }
 

@@ -73,10 +73,17 @@ final class TopologyCommands {
                 .map(Topology.Strategy::strategyId)
                 .toList();
         boolean hasMove = !oldRoutedAccountIds.equals(state.routes.findRoutedAccountIds())
-                || !oldStrategyIds.equals(state.strategies.streamIds().boxed().toList());
+                || !oldStrategyIds.equals(state.strategies.streamIds().boxed().toList())
+                || oldTopology.routes().stream().anyMatch(this::isVenueUnreachable);
         if (hasMove && !state.group.isSet(GroupTable.IS_DAY_OPEN)) {
             state.group.setFlag(GroupTable.HAS_MOVE_SINCE_CLOSE, true);
         }
+    }
+
+    /** Another group may now route the account to that venue, and would not recognize a retry. */
+    private boolean isVenueUnreachable(Topology.Route oldRoute) {
+        int venueId = state.sessions.getInt(oldRoute.sessionId(), SessionTable.VENUE_ID);
+        return state.routes.findSessionId(state.accounts.internName(oldRoute.account()), venueId) == 0;
     }
 
     private void replaceTopology(Topology topology) {

@@ -103,7 +103,9 @@ public final class LogonHandler {
         if (state.group.getTradingDay() == 0) {
             return refuseLogon(entry, LogoutReason.NOT_PRIMARY, "the first trading day has not opened yet");
         }
-        if (!strategies.isConfigured(strategyId)) {
+        // A strategy that has moved to another group may not have received its last fills here.
+        boolean mayReplay = isPreviousDayReplay(entry) && strategyId > 0 && strategyId < strategies.getRowLimit();
+        if (!strategies.isConfigured(strategyId) && !mayReplay) {
             return refuseLogon(
                     entry,
                     LogoutReason.UNKNOWN_STRATEGY,

@@ -48,7 +48,7 @@ public final class SessionHandler {
 
     public void applyReconciled(SessionReconciledEntryDecoder entry) {
         int sessionId = entry.sessionId();
-        if (!checkSessionId(sessionId) || isStale(entry)) {
+        if (!checkConnectionEntry(sessionId) || isStale(entry)) {
             return;
         }
         long venueRequestNumber = entry.lastRequestNumber();
@@ -73,7 +73,7 @@ public final class SessionHandler {
     }
 
     public void applyDown(int sessionId) {
-        if (checkSessionId(sessionId) && !sessions.isSet(sessionId, IS_DOWN)) {
+        if (checkConnectionEntry(sessionId) && !sessions.isSet(sessionId, IS_DOWN)) {
             sessions.setFlag(sessionId, IS_DOWN, true);
             notifyStrategies(sessionId, EventType.SESSION_DOWN);
             alarms.raiseSessionDown(sessionId);
@@ -82,7 +82,7 @@ public final class SessionHandler {
 
     public void applyBreak(SessionBreakEntryDecoder entry) {
         int sessionId = entry.sessionId();
-        if (!checkSessionId(sessionId)) {
+        if (!checkConnectionEntry(sessionId)) {
             return;
         }
         alarms.raiseBreak(sessionId, entry.cause(), entry.number());
@@ -95,7 +95,7 @@ public final class SessionHandler {
     /** A venue that has lost reports uses their sequences again, so the new reports must not be taken for duplicates. */
     public void applyVenueRestart(VenueRestartEntryDecoder entry) {
         int sessionId = entry.sessionId();
-        if (!checkSessionId(sessionId)) {
+        if (!checkConnectionEntry(sessionId)) {
             return;
         }
         sessions.set(sessionId, SessionTable.INCARNATION, entry.incarnation());
@@ -149,6 +149,15 @@ public final class SessionHandler {
             alarms.raiseBreak(sessionId, BreakCause.REPORT_GAP, expectedSequence);
         }
         return sequence == expectedSequence;
+    }
+
+    /** The primary can journal a change of a connection before it has applied the removal of its session. */
+    private boolean checkConnectionEntry(int sessionId) {
+        boolean isRemoved = !sessions.isConfigured(sessionId)
+                && sessionId < sessions.getRowLimit()
+                && sessions.isSet(sessionId, SessionTable.VENUE_ID)
+                && state.group.isVersionActive(Versions.V2);
+        return !isRemoved && checkSessionId(sessionId);
     }
 
     private boolean checkSessionId(int sessionId) {
