@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
 /** The successive limits of one account. */
 final class LimitSchedule {
     /** The value of every limit of an account that has none. */
-    static final long UNDEFINED = -1;
+    static final long UNDEFINED = Long.MIN_VALUE;
 
     private final boolean hasCommonClock;
     private final List<Version> versions = new ArrayList<>(1);
