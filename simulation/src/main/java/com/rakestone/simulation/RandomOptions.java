@@ -27,10 +27,9 @@ final class RandomOptions {
 
     private RandomOptions() {}
 
-    /** The history checker does not model a bust of an earlier day's fill, so runs of several days have no busts. */
-    static ClusterOptions drawOptions(RandomGenerator random, Layout layout, int dayCount) {
+    static ClusterOptions drawOptions(RandomGenerator random, Layout layout) {
         ClusterOptions options = new ClusterOptions();
-        options.builder.layout(layout).strategies(STRATEGIES).venueSwitches(drawSwitches(random, dayCount == 1));
+        options.builder.layout(layout).strategies(STRATEGIES).venueSwitches(drawSwitches(random));
         if (random.nextInt(4) == 0) {
             options.builder.durability(Durability.MEMORY);
         }
@@ -45,6 +44,14 @@ final class RandomOptions {
             drawContention(random, options);
         }
         return options;
+    }
+
+    /** Lets thousands of orders rest. */
+    static void allowBulkOrders(ClusterOptions options) {
+        options.builder.venueSwitches(VenueSwitches.DEFAULTS);
+        options.limits = ClusterOptions::createAmpleLimits;
+        options.bufferScale = 4;
+        options.snapshotIntervalEntries *= 10;
     }
 
     /** Gives every link and disk its own latency, so that messages and syncs complete in unusual orders. */
@@ -92,7 +99,7 @@ final class RandomOptions {
         }
     }
 
-    private static VenueSwitches drawSwitches(RandomGenerator random, boolean allowsBusts) {
+    private static VenueSwitches drawSwitches(RandomGenerator random) {
         return new VenueSwitches(
                 Choices.pickElement(random, List.of(0.0, 5.0, 40.0)),
                 Choices.pickElement(random, List.of(0, 0, 2000, 20_000)),
@@ -101,7 +108,7 @@ final class RandomOptions {
                 drawProbability(random),
                 drawProbability(random),
                 drawProbability(random),
-                allowsBusts ? drawProbability(random) : 0,
+                random.nextInt(4) == 0 ? 0 : drawProbability(random),
                 random.nextInt(8) == 0 ? random.nextInt(200, 1000) : 0,
                 random.nextInt(6) == 0,
                 false);

@@ -10,15 +10,15 @@ import com.rakestone.simulation.cluster.ClusterListener;
 import com.rakestone.simulation.cluster.ClusterOptions;
 import com.rakestone.simulation.cluster.SimulatedCluster;
 import com.rakestone.simulation.cluster.StrategyNode;
-import com.rakestone.simulation.cluster.VenueNode;
 import com.rakestone.simulation.fault.Choices;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** Sends a strategy's random requests: orders, cancels, replaces, retries, conflicting retries and bursts. */
@@ -27,26 +27,35 @@ final class RandomTrader implements ClusterListener {
     private static final long IDS_PER_STRATEGY = 1_000_000;
 
     private static final int BURST_LENGTH = 40;
+
+    /** More than the state machine cancels in one step. */
+    private static final int BULK_ORDER_COUNT = 4400;
+
     private static final int MAX_QUANTITY = 100;
     private static final int MAX_UNANSWERED_REQUESTS = 100;
 
     private final SimulatedCluster cluster;
     private final StrategyNode strategy;
     private final RandomGenerator random;
+    private final BooleanSupplier isTrading;
     private final long meanIntervalNs;
     /** Unused IDs below the highest one, which take the secondary index. */
-    private final Deque<Long> skippedIds = new ArrayDeque<>();
+    private final List<Long> skippedIds = new ArrayList<>();
+
+    /** With many skipped IDs, the IDs have no order. */
+    private final int minSkippedIdCount;
 
     private final Set<Long> probeIds = new HashSet<>();
     private long highestId;
     private long nextRequestTimeNs;
-    private long endTimeNs;
 
-    RandomTrader(SimulatedCluster cluster, StrategyNode strategy) {
+    RandomTrader(SimulatedCluster cluster, StrategyNode strategy, BooleanSupplier isTrading) {
+        this.isTrading = isTrading;
         this.cluster = cluster;
         this.strategy = strategy;
         random = cluster.getRandom();
         meanIntervalNs = TimeUnit.MILLISECONDS.toNanos(Choices.drawLogUniform(random, 12, 100));
+        minSkippedIdCount = random.nextInt(4) == 0 ? 200 : 0;
         highestId = strategy.getStrategyId() * IDS_PER_STRATEGY;
         strategy.setResumeSequenceSelector(
                 lastSequence -> random.nextBoolean() ? lastSequence : random.nextLong(lastSequence + 1));
@@ -58,16 +67,32 @@ final class RandomTrader implements ClusterListener {
         }
     }
 
-    void startTrading(Duration duration) {
-        endTimeNs = cluster.getTimeNs() + duration.toNanos();
+    /** Sends small orders far from the reference price, which rest. */
+    void sendBulkOrders() {
+        strategy.setSendTimeout(Duration.ZERO);
+        for (int count = 0; count < BULK_ORDER_COUNT; count++) {
+            TraceRow order = drawOrder();
+            order.side = Side.BUY;
+            order.timeInForce = TimeInForce.DAY;
+            order.quantity = 1;
+            order.price = ClusterOptions.REFERENCE_PRICE - 50 * ClusterOptions.TICK_SIZE;
+            strategy.sendRequest(order);
+        }
+    }
+
+    /** The requests after it arrive while its cancels are being queued. */
+    void sendCancelAllAndOrders() {
+        strategy.sendRequest(
+                createRequest(Action.CANCEL_ALL, strategy.listVenueNames().get(0)));
+        sendRequests(BURST_LENGTH, this::drawOrder);
     }
 
     /** Sends one order to each venue, none of which may be denied. */
     void sendProbeOrders() {
         strategy.setSendTimeout(Duration.ZERO);
-        for (VenueNode venue : cluster.getVenues()) {
+        for (String venue : strategy.listVenueNames()) {
             TraceRow order = drawOrder();
-            order.venue = venue.getName();
+            order.venue = venue;
             probeIds.add(order.clientOrderId);
             strategy.sendRequest(order);
         }
@@ -84,21 +109,42 @@ final class RandomTrader implements ClusterListener {
     public void onStep() {
         long nowNs = cluster.getTimeNs();
         if (nowNs >= nextRequestTimeNs
-                && nowNs < endTimeNs
+                && isTrading.getAsBoolean()
+                && strategy.canTrade()
                 && strategy.getLog().getUnansweredRequests().size() < MAX_UNANSWERED_REQUESTS) {
             nextRequestTimeNs = nowNs + random.nextLong(2 * meanIntervalNs);
-            for (int count = random.nextInt(60) == 0 ? BURST_LENGTH : 1; count > 0; count--) {
-                sendRandomRequest();
+            if (random.nextInt(50) == 0) {
+                sendBurst();
+            } else {
+                sendRequests(1, this::drawRequest);
             }
         }
     }
 
-    private void sendRandomRequest() {
-        long previousHighestId = highestId;
-        TraceRow request = drawRequest();
-        strategy.sendRequest(request);
-        if (request.clientOrderId > previousHighestId && random.nextInt(20) == 0) {
-            strategy.sendDuplicate(request);
+    /** Sends replaces of one order, retries of any age, or mixed requests. */
+    private void sendBurst() {
+        TraceRow order = drawOrder();
+        strategy.sendRequest(order);
+        sendRequests(
+                BURST_LENGTH,
+                switch (random.nextInt(4)) {
+                    case 0 -> () -> drawAmendment(Action.REPLACE, order);
+                    case 1 ->
+                        () -> drawRetry(
+                                Choices.pickElement(random, strategy.getLog().getRequests()));
+                    default -> this::drawRequest;
+                });
+    }
+
+    private void sendRequests(int requestCount, Supplier<TraceRow> requestFactory) {
+        for (int count = 0; count < requestCount; count++) {
+            TraceRow request = requestFactory.get();
+            boolean isRetry =
+                    strategy.getLog().findRequest(request.clientOrderId).isPresent();
+            strategy.sendRequest(request);
+            if (!isRetry && random.nextInt(20) == 0) {
+                strategy.sendDuplicate(request);
+            }
         }
     }
 
@@ -118,8 +164,7 @@ final class RandomTrader implements ClusterListener {
     }
 
     private TraceRow drawOrder() {
-        TraceRow order = createRequest(
-                Action.NEW, Choices.pickElement(random, cluster.getVenues()).getName());
+        TraceRow order = createRequest(Action.NEW, Choices.pickElement(random, strategy.listVenueNames()));
         order.account = cluster.getConfiguration()
                 .getStrategy(strategy.getStrategyId())
                 .accounts()
@@ -167,9 +212,11 @@ final class RandomTrader implements ClusterListener {
     }
 
     private long drawUnusedId() {
-        if (random.nextInt(4) == 0) {
+        while (skippedIds.size() < minSkippedIdCount || random.nextInt(5) == 0) {
             skippedIds.add(++highestId);
         }
-        return !skippedIds.isEmpty() && random.nextInt(4) == 0 ? skippedIds.remove() : ++highestId;
+        return !skippedIds.isEmpty() && (minSkippedIdCount > 0 || random.nextInt(4) == 0)
+                ? skippedIds.remove(random.nextInt(skippedIds.size()))
+                : ++highestId;
     }
 }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.config.Layout;
 import com.rakestone.simulation.fault.FaultInjector;
+import com.rakestone.simulation.operator.Operation;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,6 +21,9 @@ class SimulatorTest {
         assertThat(summary.getPaths().keySet())
                 .containsAll(FaultInjector.FAULTS.stream()
                         .map(fault -> "fault." + fault.name())
+                        .toList())
+                .containsAll(Stream.of(Operation.values())
+                        .map(operation -> "admin." + operation)
                         .toList())
                 .contains(
                         "durability.MEMORY",

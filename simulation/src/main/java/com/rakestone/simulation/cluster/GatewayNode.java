@@ -1,5 +1,6 @@
 package com.rakestone.simulation.cluster;
 
+import com.rakestone.config.InvalidInputException;
 import com.rakestone.engine.Engine;
 import com.rakestone.engine.api.UnsupportedJournalException;
 import com.rakestone.gateway.Gateway;
@@ -36,10 +37,11 @@ public final class GatewayNode extends Node {
     private static final long NO_RESTART = Long.MAX_VALUE;
     private static final long MAX_CLOCK_ORIGIN_NS = 1L << 50;
 
-    private final GatewayIdentity identity;
     private final GatewayDisk disk;
     private final Witness witness;
     private final Set<Stage> stalledStages = EnumSet.noneOf(Stage.class);
+    private GatewayIdentity identity;
+    private boolean isReplaced;
     private @Nullable Gateway gateway;
     private List<StageAgent> agents = List.of();
     private VersionRange versions = Versions.SUPPORTED;
@@ -47,8 +49,8 @@ public final class GatewayNode extends Node {
     private long wallClockOffsetNs;
     private long restartTimeNs = NO_RESTART;
 
-    GatewayNode(SimulatedCluster cluster, GatewayIdentity identity) {
-        super(cluster, "gateway-" + identity.groupId() + "-" + identity.replicaId());
+    GatewayNode(SimulatedCluster cluster, String host, GatewayIdentity identity) {
+        super(cluster, host);
         this.identity = identity;
         disk = new GatewayDisk(batch -> cluster.notifyListeners(listener -> listener.onBatchSynced(this, batch)));
         witness = Witness.inMemory(identity.toReplicaIdentity());
@@ -117,6 +119,11 @@ public final class GatewayNode extends Node {
         wallClockOffsetNs = offset.toNanos();
     }
 
+    /** Another host has taken this replica ID. This one keeps its configuration file. */
+    void markReplaced() {
+        isReplaced = true;
+    }
+
     String describeState() {
         return isRunning()
                 ? this + ": " + getReplica().getStatus() + " " + getEngine().getSummary()
@@ -125,6 +132,10 @@ public final class GatewayNode extends Node {
 
     @Override
     void startProcess() {
+        if (!isReplaced) {
+            identity = new GatewayIdentity(
+                    cluster.getConfiguration(), identity.secret(), identity.groupId(), identity.replicaId());
+        }
         disk.onProcessStart();
         restartTimeNs = NO_RESTART;
         try {
@@ -178,9 +189,9 @@ public final class GatewayNode extends Node {
     }
 
     private void handleFailure(Exception failure) {
-        Throwable cause = isBuildReplaced && failure instanceof UnsupportedJournalException
-                ? failure
-                : disk.findInjectedCause(failure);
+        boolean isExpected = (isBuildReplaced && failure instanceof UnsupportedJournalException)
+                || (isReplaced && String.valueOf(failure.getMessage()).contains("another process has replaced it"));
+        Throwable cause = isExpected ? failure : disk.findInjectedCause(failure);
         if (cause == null) {
             throw new AssertionError("UNEXPECTED_EXCEPTION: " + this + " threw " + failure, failure);
         }
@@ -194,6 +205,9 @@ public final class GatewayNode extends Node {
             gateway.recordFailure(failure);
         }
         exitProcess();
+        if (failure instanceof InvalidInputException) {
+            restartTimeNs = NO_RESTART;
+        }
     }
 
     private void exitProcess() {

@@ -33,6 +33,11 @@ public abstract class Node {
         discardProcess();
     }
 
+    public final void restart() {
+        kill();
+        start();
+    }
+
     /** Ends the process without closing its sockets. */
     public void losePower() {
         cluster.getNetwork().powerOffHost(host);

@@ -1,37 +1,59 @@
 package com.rakestone.simulation.cluster;
 
 import com.rakestone.admin.AdminClient;
+import com.rakestone.admin.CommandOrigin;
+import com.rakestone.admin.GroupCommands;
+import com.rakestone.admin.GroupRequests;
 import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.Outcome;
 import com.rakestone.config.AdminKeyConfiguration;
+import com.rakestone.config.ClusterConfiguration;
+import com.rakestone.config.Layout;
 import com.rakestone.engine.api.Command;
-import com.rakestone.protocol.sbe.Role;
+import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.engine.api.ResultData;
 import com.rakestone.transport.Poller;
 import com.rakestone.transport.Principal;
 import com.rakestone.transport.TransportContext;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The production admin client. While one of its calls waits, the cluster runs. */
 public final class Operator {
     private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration CUT_POLL_INTERVAL = Duration.ofMillis(10);
 
     private final TransportContext transport;
-    private final AdminClient client;
     private final SimulatedCluster cluster;
+    private AdminClient client;
 
     Operator(SimulatedCluster cluster) {
         this.cluster = cluster;
-        AdminKeyConfiguration key = cluster.getConfiguration().getAdminKey("operate");
         transport = new TransportContext(
                 cluster.getNetwork().getHost("operator"),
                 new SteppingPoller(cluster),
                 cluster::getTimeNs,
                 cluster.getRandom());
-        client = new AdminClient(
-                cluster.getConfiguration(),
-                cluster.deriveCredential(new Principal(Role.ADMIN_OPERATE, key.id(), key.keyGeneration())),
-                transport);
+        client = openClient(cluster.getConfiguration().getAdminKey("operate"));
+    }
+
+    public AdminClient openClient(AdminKeyConfiguration key) {
+        Principal principal = new Principal(key.role().getConnectionRole(), key.id(), key.keyGeneration());
+        return new AdminClient(cluster.getConfiguration(), cluster.deriveCredential(principal), transport);
+    }
+
+    void reloadConfiguration() {
+        client.close();
+        client = openClient(cluster.getConfiguration().getAdminKey("operate"));
+    }
+
+    public CommandOrigin createOrigin() {
+        return CommandOrigin.generate(cluster.getRandom(), "", "");
+    }
+
+    public GroupRequests createRequests(ClusterConfiguration configuration) {
+        return new GroupRequests(configuration, client, COMMAND_TIMEOUT, this::createOrigin);
     }
 
     public AdminClient getClient() {
@@ -53,9 +75,30 @@ public final class Operator {
     }
 
     public List<GroupResult> executeInEveryGroup(Command command) {
+        return executeInScope(HaltTarget.FIRM, command);
+    }
+
+    /** Executes a command in each group that serves {@code target}. */
+    public List<GroupResult> executeInScope(HaltTarget target, Command command) {
         return cluster.getGroups().stream()
+                .filter(group -> new GroupCommands(cluster.getConfiguration(), group.id()).servesTarget(target))
                 .map(group -> executeCommand(group.id(), command))
                 .toList();
+    }
+
+    /** A member's overdraft starts a cut in its home group, which the first query may have read earlier. */
+    public void awaitCutConfirmation() {
+        if (cluster.getConfiguration().deriveLayout() == Layout.PER_VENUE) {
+            cluster.runUntil(() -> {
+                cluster.runFor(CUT_POLL_INTERVAL);
+                return Stream.generate(() -> executeInEveryGroup(new Command.QueryAllocations("", false)))
+                        .limit(2)
+                        .flatMap(List::stream)
+                        .noneMatch(result -> result.getData(ResultData.Allocations.class)
+                                .summary()
+                                .hasPendingCut());
+            });
+        }
     }
 
     private record SteppingPoller(SimulatedCluster cluster) implements Poller {

@@ -1,11 +1,17 @@
 package com.rakestone.simulation.cluster;
 
+import com.rakestone.engine.api.EngineSummary;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
-/** The three gateways of one group, by replica ID. */
-public record ReplicaGroup(int id, List<GatewayNode> replicas) {
+/**
+ * The gateways of one group.
+ *
+ * @param replicas the three current ones, by replica ID
+ * @param allGateways those, and the ones that they replaced
+ */
+public record ReplicaGroup(int id, List<GatewayNode> replicas, List<GatewayNode> allGateways) {
     /** Returns the unpaused replica that leads the highest epoch. */
     public Optional<GatewayNode> findPrimary() {
         return replicas.stream()
@@ -27,6 +33,20 @@ public record ReplicaGroup(int id, List<GatewayNode> replicas) {
                         .noneMatch(session -> session.isDown() || session.unansweredCount() > 0))
                 .filter(primary -> primary.getEngine().getAllocationSummary().peers().stream()
                         .allMatch(peer -> peer.unconfirmedCount() == 0))
+                .isPresent();
+    }
+
+    public boolean hasTradingDay() {
+        return findPrimary()
+                .filter(primary -> primary.getEngine().getTradingDay() != 0)
+                .isPresent();
+    }
+
+    public boolean isDayClosed() {
+        return findPrimary()
+                .filter(primary -> primary.getEngine().getAppliedIndex()
+                        == primary.getReplica().getLastIndex())
+                .filter(primary -> primary.getEngine().getSummary().dayState() == EngineSummary.DayState.CLOSED)
                 .isPresent();
     }
 

@@ -3,8 +3,11 @@ package com.rakestone.simulation.cluster;
 import com.rakestone.config.Address;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.GroupConfiguration;
+import com.rakestone.config.Routes;
+import com.rakestone.config.VenueConfiguration;
 import com.rakestone.gateway.GatewayIdentity;
 import com.rakestone.protocol.reference.LimitTable;
+import com.rakestone.protocol.sbe.Role;
 import com.rakestone.transport.ClusterSecret;
 import com.rakestone.transport.Credential;
 import com.rakestone.transport.Principal;
@@ -18,7 +21,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -48,12 +54,13 @@ public final class SimulatedCluster {
     private final List<StrategyNode> strategies = new ArrayList<>();
     private final ClusterOptions options;
     private final SplittableRandom random;
-    private final ClusterConfiguration configuration;
+    private final NavigableMap<Integer, ClusterConfiguration> configurationsByDay = new TreeMap<>();
     private final ClusterSecret secret;
     private final MemoryNetwork network;
-    private final List<VenueNode> venues;
+    private final List<VenueNode> venues = new ArrayList<>();
     private final List<ReplicaGroup> groups;
     private final Operator operator;
+    private ClusterConfiguration configuration;
     private long timeNs;
     private long stepNs;
 
@@ -65,12 +72,11 @@ public final class SimulatedCluster {
         AtomicInteger lastPort = new AtomicInteger();
         configuration =
                 options.builder.build(1, Path.of("/simulation"), () -> Address.ofLoopback(lastPort.incrementAndGet()));
+        configurationsByDay.put(ClusterOptions.FIRST_TRADING_DAY, configuration);
         secret = ClusterSecret.generate(configuration.clusterId(), random);
         network = new MemoryNetwork(this::getTimeNs, options.getSocketCapacity());
         network.setObserverFactory(this::createObserver);
-        venues = configuration.venues().stream()
-                .map(venue -> addNode(new VenueNode(this, venue)))
-                .toList();
+        configuration.venues().forEach(this::addVenue);
         groups = configuration.groups().stream()
                 .map(group -> createGroup(group.id()))
                 .toList();
@@ -83,6 +89,52 @@ public final class SimulatedCluster {
         StrategyNode strategy = addNode(new StrategyNode(this, "strategy-" + (strategies.size() + 1), strategyId));
         strategies.add(strategy);
         return strategy;
+    }
+
+    /** Replaces every host's file, and starts the added venues and strategies. A gateway reads it at its next start. */
+    public void setConfiguration(ClusterConfiguration edited) {
+        ClusterConfiguration old = configuration;
+        configuration = edited;
+        if (retainsRoutes(getDayConfiguration(getTradingDay()))) {
+            configurationsByDay.put(getTradingDay(), edited);
+        }
+        operator.reloadConfiguration();
+        strategies.forEach(StrategyNode::reloadConfiguration);
+        edited.venues().stream().skip(old.venues().size()).forEach(this::addVenue);
+        edited.strategies().stream()
+                .skip(old.strategies().size())
+                .map(strategy -> addStrategyInstance(strategy.id()))
+                .forEach(strategy -> notifyListeners(listener -> listener.onStrategyAdded(strategy)));
+    }
+
+    /** Lets each strategy start {@code tradingDay} once it has read the events of its current day. */
+    public void announceTradingDay(int tradingDay) {
+        configurationsByDay.put(tradingDay, configuration);
+    }
+
+    /** Starts a gateway with an empty disk on a new host, at its addresses in {@code edited}. {@code old} keeps running. */
+    public GatewayNode replaceGateway(GatewayNode old, ClusterConfiguration edited) {
+        setConfiguration(edited);
+        ReplicaGroup group = getGroup(old.getGroupId());
+        GatewayIdentity identity = new GatewayIdentity(
+                edited, secret, group.id(), old.getIdentity().replicaId());
+        GatewayNode gateway = addNode(new GatewayNode(this, old.getHost() + "-moved", identity));
+        old.markReplaced();
+        group.replicas().set(identity.replicaId(), gateway);
+        group.allGateways().add(gateway);
+        return gateway;
+    }
+
+    /** Starts an observer with the strategy's current key. It replaces an earlier one with that key. */
+    public void restartObserver(int strategyId) {
+        Principal principal = getStrategyPrincipal(strategyId);
+        String host = "observer-" + strategyId + "-" + principal.keyGeneration();
+        Node observer = nodesByHost.get(host);
+        if (observer == null) {
+            addNode(new ObserverNode(this, host, principal));
+        } else {
+            observer.restart();
+        }
     }
 
     public void removeListener(ClusterListener listener) {
@@ -158,13 +210,29 @@ public final class SimulatedCluster {
     }
 
     public LimitTable getInitialLimits() {
-        return new LimitTable(
-                configuration.strategies().stream()
-                        .flatMap(strategy -> strategy.accounts().stream())
-                        .distinct()
-                        .map(options.limits)
-                        .toList(),
-                List.of());
+        return new LimitTable(listAccounts().stream().map(options.limits).toList(), List.of());
+    }
+
+    public List<String> listAccounts() {
+        return configuration.strategies().stream()
+                .flatMap(strategy -> strategy.accounts().stream())
+                .distinct()
+                .toList();
+    }
+
+    /** Returns the configuration whose routes the orders of {@code tradingDay} have used. */
+    public ClusterConfiguration getDayConfiguration(int tradingDay) {
+        return Objects.requireNonNull(configurationsByDay.floorEntry(tradingDay))
+                .getValue();
+    }
+
+    int getTradingDay() {
+        return configurationsByDay.lastKey();
+    }
+
+    Principal getStrategyPrincipal(int strategyId) {
+        return new Principal(
+                Role.STRATEGY, strategyId, configuration.getStrategy(strategyId).keyGeneration());
     }
 
     /** Returns the time since the start. Strategies and venues use it as their monotonic clock. */
@@ -233,13 +301,27 @@ public final class SimulatedCluster {
                 .collect(Collectors.joining("\n"));
     }
 
+    private boolean retainsRoutes(ClusterConfiguration old) {
+        Routes oldRoutes = old.buildRoutes();
+        Routes routes = configuration.buildRoutes();
+        return listAccounts().stream()
+                .allMatch(account -> oldRoutes.getSessions(account).stream()
+                        .allMatch(oldSession -> routes.findSession(account, oldSession.venue())
+                                .filter(session -> session.group() == oldSession.group())
+                                .isPresent()));
+    }
+
     private ReplicaGroup createGroup(int groupId) {
-        return new ReplicaGroup(
-                groupId,
-                IntStream.range(0, GroupConfiguration.REPLICA_COUNT)
-                        .mapToObj(replicaId -> new GatewayIdentity(configuration, secret, groupId, replicaId))
-                        .map(identity -> addNode(new GatewayNode(this, identity)))
-                        .toList());
+        List<GatewayNode> replicas = IntStream.range(0, GroupConfiguration.REPLICA_COUNT)
+                .mapToObj(replicaId -> new GatewayIdentity(configuration, secret, groupId, replicaId))
+                .map(identity ->
+                        addNode(new GatewayNode(this, "gateway-" + groupId + "-" + identity.replicaId(), identity)))
+                .toList();
+        return new ReplicaGroup(groupId, new ArrayList<>(replicas), new ArrayList<>(replicas));
+    }
+
+    private void addVenue(VenueConfiguration venue) {
+        venues.add(addNode(new VenueNode(this, venue)));
     }
 
     private <T extends Node> T addNode(T node) {

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** What one strategy sent and received in one trading day. It survives the strategy's restarts. */
@@ -22,8 +23,33 @@ public final class StrategyLog {
     private final Map<Integer, List<Event>> sequencedEventsByGroup = new HashMap<>();
     private final Map<RequestKey, TraceRow> unansweredRequests = new LinkedHashMap<>();
 
+    private final Set<Long> discardedIds = new HashSet<>();
     private final Set<Long> duplicatedIds = new HashSet<>();
     private final Map<Long, Long> sendDeadlinesById = new HashMap<>();
+    private final Map<Long, TraceRow> firstRequestsById = new HashMap<>();
+    private final int tradingDay;
+
+    StrategyLog(int tradingDay) {
+        this.tradingDay = tradingDay;
+    }
+
+    public static EventRow createRow(long receiveTimeNs, int strategyId, int groupId, Event event) {
+        EventRow row = new EventRow();
+        row.receiveTimeNs = receiveTimeNs;
+        row.strategyId = strategyId;
+        row.groupId = groupId;
+        row.event.copyFrom(event);
+        return row;
+    }
+
+    public int getTradingDay() {
+        return tradingDay;
+    }
+
+    /** Returns the first request with {@code clientOrderId}. */
+    public Optional<TraceRow> findRequest(long clientOrderId) {
+        return Optional.ofNullable(firstRequestsById.get(clientOrderId));
+    }
 
     public List<TraceRow> getRequests() {
         return requests;
@@ -46,7 +72,19 @@ public final class StrategyLog {
     void recordRequest(int groupId, TraceRow request) {
         if (unansweredRequests.putIfAbsent(new RequestKey(groupId, request.clientOrderId), request) == null) {
             requests.add(request);
+            firstRequestsById.putIfAbsent(request.clientOrderId, request);
         }
+    }
+
+    /** After the day's last event, a request without an answer was not applied. It must not have reached a venue. */
+    void discardUnansweredRequests() {
+        requests.removeAll(unansweredRequests.values());
+        unansweredRequests.keySet().forEach(key -> discardedIds.add(key.clientOrderId()));
+        unansweredRequests.clear();
+    }
+
+    public boolean isDiscarded(long clientOrderId) {
+        return discardedIds.contains(clientOrderId);
     }
 
     /** Lets {@code clientOrderId} have unsequenced answers after its outcome, with no request pending. */
@@ -84,7 +122,7 @@ public final class StrategyLog {
         return true;
     }
 
-    private List<Event> getSequencedEvents(int groupId) {
+    public List<Event> getSequencedEvents(int groupId) {
         return sequencedEventsByGroup.computeIfAbsent(groupId, id -> new ArrayList<>());
     }
 

@@ -12,12 +12,13 @@ import com.rakestone.client.NewOrder;
 import com.rakestone.client.ResumePoint;
 import com.rakestone.client.SendResult;
 import com.rakestone.client.TerminationReason;
+import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.StrategyClients;
 import com.rakestone.protocol.Event;
-import com.rakestone.protocol.sbe.Role;
 import com.rakestone.transport.Principal;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -31,21 +32,26 @@ import org.jspecify.annotations.Nullable;
 /** A strategy's host. After a restart, the strategy catches up on its events and then repeats unanswered requests. */
 public final class StrategyNode extends Node {
     private final int strategyId;
-    private final List<GroupRoute> routes;
+    private final List<StrategyLog> logs = new ArrayList<>();
     private final Queue<TraceRow> unsentRequests = new ArrayDeque<>();
-    private StrategyLog log = new StrategyLog();
+    private List<GroupRoute> routes;
+    private Principal principal;
+    private StrategyLog log;
     private Consumer<ClientOptions.Builder> clientSettings = builder -> {};
-    private int tradingDay = ClusterOptions.FIRST_TRADING_DAY;
     private LongUnaryOperator resumeSequenceSelector = LongUnaryOperator.identity();
     private long sendTimeoutNs;
     private @Nullable GatewayClient client;
     private boolean hasCaughtUp;
     private @Nullable TerminationReason terminationReason;
+    private boolean hasReadWholeDay;
 
     StrategyNode(SimulatedCluster cluster, String host, int strategyId) {
         super(cluster, host);
         this.strategyId = strategyId;
-        routes = StrategyClients.buildRoutes(cluster.getConfiguration(), strategyId);
+        log = new StrategyLog(cluster.getTradingDay());
+        logs.add(log);
+        routes = buildRoutes();
+        principal = cluster.getStrategyPrincipal(strategyId);
     }
 
     public int getStrategyId() {
@@ -54,6 +60,24 @@ public final class StrategyNode extends Node {
 
     public boolean hasRoute(int groupId) {
         return routes.stream().anyMatch(route -> route.groupId() == groupId);
+    }
+
+    /** Returns false until the next day if the strategy was added after the routes of a closed day had changed. */
+    public boolean canTrade() {
+        return cluster.getDayConfiguration(log.getTradingDay()).strategies().stream()
+                .anyMatch(strategy -> strategy.id() == strategyId);
+    }
+
+    public List<String> listVenueNames() {
+        return routes.stream()
+                .flatMap(route -> route.venueIds().keySet().stream())
+                .sorted()
+                .toList();
+    }
+
+    /** Returns one log for each trading day. */
+    public List<StrategyLog> getLogs() {
+        return logs;
     }
 
     public StrategyLog getLog() {
@@ -91,7 +115,10 @@ public final class StrategyNode extends Node {
 
     /** Returns whether every logon is accepted and every request is answered. */
     public boolean isIdle() {
-        return client != null && client.isReady() && log.getUnansweredRequests().isEmpty();
+        return client != null
+                && client.isReady()
+                && !isDayOver()
+                && log.getUnansweredRequests().isEmpty();
     }
 
     /** Returns why the current instance has stopped for good, or null. */
@@ -102,9 +129,21 @@ public final class StrategyNode extends Node {
     /** Replaces the instance and the log with those of a new trading day. */
     public void startTradingDay(int newTradingDay) {
         kill();
-        tradingDay = newTradingDay;
-        log = new StrategyLog();
+        log = new StrategyLog(newTradingDay);
+        logs.add(log);
+        routes = buildRoutes();
         start();
+    }
+
+    /** Restarts a running instance if its routes or its key have changed. */
+    void reloadConfiguration() {
+        List<GroupRoute> oldRoutes = routes;
+        Principal oldPrincipal = principal;
+        routes = buildRoutes();
+        principal = cluster.getStrategyPrincipal(strategyId);
+        if (isRunning() && !(routes.equals(oldRoutes) && principal.equals(oldPrincipal))) {
+            restart();
+        }
     }
 
     @Override
@@ -119,13 +158,14 @@ public final class StrategyNode extends Node {
 
     @Override
     void startProcess() {
-        ClientOptions.Builder builder = ClientOptions.builder(
-                        cluster.deriveCredential(new Principal(Role.STRATEGY, strategyId, 1)), routes)
+        ClientOptions.Builder builder = ClientOptions.builder(cluster.deriveCredential(principal), routes)
                 .maxPendingRequests(64 * cluster.getOptions().bufferScale)
                 .bufferCapacity(1024 * cluster.getOptions().bufferScale);
         routes.forEach(route -> builder.resumeFrom(
                 route.groupId(),
-                new ResumePoint(tradingDay, resumeSequenceSelector.applyAsLong(log.getLastSequence(route.groupId())))));
+                new ResumePoint(
+                        log.getTradingDay(),
+                        resumeSequenceSelector.applyAsLong(log.getLastSequence(route.groupId())))));
         clientSettings.accept(builder);
         client = new GatewayClient(builder.build(), new Recorder(), createTransport());
         terminationReason = null;
@@ -135,11 +175,16 @@ public final class StrategyNode extends Node {
     void discardProcess() {
         client = null;
         hasCaughtUp = false;
+        hasReadWholeDay = false;
     }
 
     @Override
     int runStep() {
         if (client == null) {
+            return 0;
+        }
+        if (terminationReason != null) {
+            continueInNextDay();
             return 0;
         }
         if (!hasCaughtUp && client.isReady()) {
@@ -152,6 +197,41 @@ public final class StrategyNode extends Node {
             unsentRequests.remove();
         }
         return client.pollAt(cluster.getTimeNs());
+    }
+
+    private void continueInNextDay() {
+        if (hasReadWholeDay) {
+            log.discardUnansweredRequests();
+            startTradingDay(cluster.getTradingDay());
+        } else if (isDayOver()) {
+            restart();
+        }
+    }
+
+    private boolean isDayOver() {
+        return log.getTradingDay() < cluster.getTradingDay();
+    }
+
+    /** A day's events are in the groups through which it traded, even if the strategy has moved since. */
+    private List<GroupRoute> buildRoutes() {
+        ClusterConfiguration current = cluster.getConfiguration();
+        return StrategyClients.buildRoutes(
+                        canTrade() ? cluster.getDayConfiguration(log.getTradingDay()) : current, strategyId)
+                .stream()
+                .map(route -> new GroupRoute(
+                        route.groupId(),
+                        current.getGroup(route.groupId()).replicas().stream()
+                                .map(replica -> replica.strategyAddress().toSocketAddress())
+                                .toList(),
+                        route.venueIds()))
+                .toList();
+    }
+
+    static void requireOperatorCause(ClientTerminatedException termination) {
+        switch (termination.getReason()) {
+            case SESSION_SUPERSEDED, WRONG_TRADING_DAY, KEY_REVOKED, UNKNOWN_STRATEGY -> {}
+            default -> throw termination;
+        }
     }
 
     private void queueUnansweredRequests() {
@@ -208,11 +288,7 @@ public final class StrategyNode extends Node {
     private final class Recorder implements ClientListener {
         @Override
         public void onEvent(int groupId, Event event) {
-            EventRow row = new EventRow();
-            row.receiveTimeNs = cluster.getTimeNs();
-            row.strategyId = strategyId;
-            row.groupId = groupId;
-            row.event.copyFrom(event);
+            EventRow row = StrategyLog.createRow(cluster.getTimeNs(), strategyId, groupId, event);
             if (log.recordEvent(row)) {
                 cluster.notifyListeners(listener -> listener.onEvent(StrategyNode.this, row.event));
             }
@@ -221,10 +297,10 @@ public final class StrategyNode extends Node {
         @Override
         public void onTerminated(ClientTerminatedException termination) {
             terminationReason = termination.getReason();
-            if (terminationReason != TerminationReason.SESSION_SUPERSEDED
-                    && terminationReason != TerminationReason.WRONG_TRADING_DAY) {
-                throw termination;
-            }
+            hasReadWholeDay = isDayOver()
+                    && (terminationReason == TerminationReason.WRONG_TRADING_DAY
+                            || terminationReason == TerminationReason.UNKNOWN_STRATEGY);
+            requireOperatorCause(termination);
         }
     }
 }

@@ -4,7 +4,6 @@ import com.rakestone.checker.history.LedgerSource;
 import com.rakestone.checker.history.RowSource;
 import com.rakestone.checker.history.VenueRow;
 import com.rakestone.config.VenueConfiguration;
-import com.rakestone.protocol.TradingDays;
 import com.rakestone.storage.memory.MemoryDisk;
 import com.rakestone.storage.memory.SimulatedCrashException;
 import com.rakestone.venue.DirectCancelClient;
@@ -19,6 +18,8 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A venue's host. It reads the ledger as the venue writes it. */
@@ -26,12 +27,15 @@ public final class VenueNode extends Node {
     private final MemoryDisk disk = new MemoryDisk(4096);
     private final List<LedgerRow> rows = new ArrayList<>();
     private final VenueOptions options;
+    private final int id;
     private @Nullable VenueRun run;
+    private boolean isRestored;
 
     private record VenueRun(VenueAgent agent, LedgerReader ledger) {}
 
     VenueNode(SimulatedCluster cluster, VenueConfiguration venue) {
         super(cluster, venue.name());
+        id = venue.id();
         options = new VenueOptions(
                 venue.name(),
                 new VenueOptions.Port(
@@ -40,6 +44,19 @@ public final class VenueNode extends Node {
                         venue.cancelAddress().toSocketAddress(), cluster.deriveCredential(venue.getCancelPrincipal())),
                 venue.simulator(),
                 cluster.getOptions().getVenueSizes());
+    }
+
+    public int getId() {
+        return id;
+    }
+
+    public List<LedgerRow> getRows() {
+        return rows;
+    }
+
+    /** Returns whether {@link #restoreDisk} was ever called. */
+    public boolean isRestored() {
+        return isRestored;
     }
 
     public String getName() {
@@ -52,8 +69,8 @@ public final class VenueNode extends Node {
     }
 
     /** Returns the ledger in the form that the history checker reads. */
-    public RowSource<VenueRow> getLedger() {
-        return new LedgerSource(() -> LedgerReader.open(disk), TradingDays.ALL);
+    public RowSource<VenueRow> getLedger(int tradingDay) {
+        return new LedgerSource(() -> LedgerReader.open(disk), tradingDay);
     }
 
     /** Crashes the process at its next ledger write, after it has read requests and before it has recorded them. */
@@ -69,7 +86,19 @@ public final class VenueNode extends Node {
     public void restoreDisk(MemoryDisk backup) {
         kill();
         disk.rollBackTo(backup);
-        rows.clear();
+        rows.subList(Math.min(countStoredRows(), rows.size()), rows.size()).clear();
+        isRestored = true;
+        cluster.notifyListeners(listener -> listener.onLedgerRestored(this));
+    }
+
+    private int countStoredRows() {
+        if (disk.getUsedBytes() == 0) {
+            return 0;
+        }
+        try (LedgerReader ledger = LedgerReader.open(disk)) {
+            return (int)
+                    Stream.generate(ledger::readRow).takeWhile(Objects::nonNull).count();
+        }
     }
 
     /** Does what {@code venue cancel-all --direct} does. The cluster runs until the venue has answered. */

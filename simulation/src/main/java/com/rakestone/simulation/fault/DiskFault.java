@@ -50,7 +50,7 @@ enum DiskFault implements Fault {
             case DISK_STALL -> setLatency(List.of(gateway), Duration.ofDays(1));
             case SLOW_DISK -> setLatency(List.of(gateway), Duration.ofMillis(Choices.drawLogUniform(random, 2, 80)));
             case SLOW_DISKS_IN_GROUP ->
-                setLatency(target.getGroup().replicas(), Duration.ofMillis(random.nextInt(20, 200)));
+                setLatency(target.getGroup().allGateways(), Duration.ofMillis(random.nextInt(20, 200)));
             case BIT_FLIP ->
                 target.model().injectDataLoss(gateway, () -> flipRandomBit(gateway, random), gateway::start);
             case WIPE -> replaceFiles(target, new MemoryDisk());

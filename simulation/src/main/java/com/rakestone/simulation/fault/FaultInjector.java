@@ -18,6 +18,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -96,6 +97,16 @@ public final class FaultInjector implements ClusterListener {
         injectFault(fault, pickTarget(), cluster.getTimeNs() + duration.toNanos());
     }
 
+    /** Runs {@code action} after a random duration, and at the latest when the faults stop. */
+    public void scheduleRepair(String description, Runnable action) {
+        repairs.add(new Repair(drawRepairTimeNs(), description, action));
+    }
+
+    /** The new process has no data. Returns false, without a call of {@code replacement}, if a peer is faulty. */
+    public boolean tryReplaceReplica(GatewayNode old, Supplier<GatewayNode> replacement) {
+        return model.tryReplaceReplica(cluster.getGroup(old.getGroupId()).listPeers(old), replacement);
+    }
+
     @Override
     public void onFrameSent(WireFrame frame) {
         ProtocolPhase phase = ProtocolPhase.findPhase(frame);
@@ -150,13 +161,14 @@ public final class FaultInjector implements ClusterListener {
     }
 
     private boolean injectRandomFault(FaultTarget target) {
+        return injectFault(Choices.pickElement(random, enabledFaults), target, drawRepairTimeNs());
+    }
+
+    private long drawRepairTimeNs() {
         long durationNs = random.nextBoolean()
                 ? random.nextLong(maxDurationNs)
                 : Choices.drawLogUniform(random, MILLISECOND_NS, maxDurationNs);
-        return injectFault(
-                Choices.pickElement(random, enabledFaults),
-                target,
-                Math.min(endTimeNs, cluster.getTimeNs() + durationNs));
+        return Math.min(endTimeNs, cluster.getTimeNs() + durationNs);
     }
 
     private boolean injectFault(Fault fault, FaultTarget target, long repairTimeNs) {

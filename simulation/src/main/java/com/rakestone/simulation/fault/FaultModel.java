@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +52,16 @@ public final class FaultModel {
             affectedReplicas.remove(gateway);
             repair.run();
         };
+    }
+
+    boolean tryReplaceReplica(List<GatewayNode> peers, Supplier<GatewayNode> replacement) {
+        if (peers.stream().anyMatch(peer -> faultyReplicasByGroup.containsValue(peer) && !hasRecovered(peer))) {
+            return false;
+        }
+        GatewayNode gateway = replacement.get();
+        faultyReplicasByGroup.put(gateway.getGroupId(), gateway);
+        takeBackup(gateway);
+        return true;
     }
 
     boolean allowsOverlappingCrashes() {

@@ -22,10 +22,10 @@ enum GroupFault implements Fault {
     private static void setPartitioned(FaultTarget target, boolean isPartitioned) {
         List<GatewayNode> others = target.cluster().getGroups().stream()
                 .filter(group -> group.id() != target.getGroup().id())
-                .flatMap(group -> group.replicas().stream())
+                .flatMap(group -> group.allGateways().stream())
                 .toList();
         target.getGroup()
-                .replicas()
+                .allGateways()
                 .forEach(replica -> target.cluster().setPartitioned(replica, others, isPartitioned));
     }
 }

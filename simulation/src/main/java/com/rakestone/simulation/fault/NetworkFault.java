@@ -47,7 +47,7 @@ enum NetworkFault implements Fault {
         return Choices.pickElement(
                 target.getRandom(),
                 List.of(
-                        target.getGroup().replicas(),
+                        target.getGroup().allGateways(),
                         target.cluster().getVenues(),
                         target.cluster().getStrategies()));
     }

@@ -2,17 +2,17 @@ package com.rakestone.simulation.invariant;
 
 import com.rakestone.protocol.sbe.VoteGrantDecoder;
 import com.rakestone.protocol.sbe.VoteRequestDecoder;
-import com.rakestone.replication.Membership;
 import com.rakestone.simulation.cluster.GatewayNode;
 import com.rakestone.simulation.cluster.ReplicaGroup;
 import com.rakestone.simulation.cluster.WireFrame;
+import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongHashSet;
 
 /** No epoch is led twice, and a replica's disk holds its promise when it requests or grants a vote. */
 final class EpochSafety implements Invariant {
     private final ReplicaGroup group;
     private final LongHashSet ledEpochs = new LongHashSet();
-    private final long[] primaryEpochs = new long[Membership.REPLICA_COUNT];
+    private final Long2LongHashMap epochsByGatewayIndex = new Long2LongHashMap(-1);
 
     EpochSafety(ReplicaGroup group) {
         this.group = group;
@@ -20,13 +20,12 @@ final class EpochSafety implements Invariant {
 
     @Override
     public void onStep() {
-        for (int replicaId = 0; replicaId < primaryEpochs.length; replicaId++) {
-            long epoch = group.replicas().get(replicaId).getPrimaryEpoch();
-            if (epoch != 0 && epoch != primaryEpochs[replicaId] && !ledEpochs.add(epoch)) {
-                throw new AssertionError(
-                        "EPOCH_LED_TWICE: " + group.replicas().get(replicaId) + " leads epoch " + epoch + " again");
+        for (int index = 0; index < group.allGateways().size(); index++) {
+            GatewayNode gateway = group.allGateways().get(index);
+            long epoch = gateway.getPrimaryEpoch();
+            if (epochsByGatewayIndex.put(index, epoch) != epoch && epoch != 0 && !ledEpochs.add(epoch)) {
+                throw new AssertionError("EPOCH_LED_TWICE: " + gateway + " leads epoch " + epoch + " again");
             }
-            primaryEpochs[replicaId] = epoch;
         }
     }
 

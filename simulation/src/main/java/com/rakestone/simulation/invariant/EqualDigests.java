@@ -16,7 +16,7 @@ final class EqualDigests implements Invariant {
 
     @Override
     public void onStep() {
-        for (GatewayNode replica : group.replicas()) {
+        for (GatewayNode replica : group.allGateways()) {
             if (replica.isRunning()) {
                 Engine engine = replica.getEngine();
                 long expectedDigest = digestsByIndex.put(engine.getAppliedIndex(), engine.getDigest());

@@ -3,25 +3,16 @@ package com.rakestone.simulation.invariant;
 import com.rakestone.admin.GroupResult;
 import com.rakestone.checker.HistoryChecker;
 import com.rakestone.checker.history.Exemption;
-import com.rakestone.checker.history.History;
-import com.rakestone.checker.history.LimitChange;
-import com.rakestone.checker.history.RowReader;
-import com.rakestone.checker.history.RowSource;
 import com.rakestone.checker.history.RunMetadata;
-import com.rakestone.checker.history.VenueRow;
 import com.rakestone.checker.result.CheckResult;
 import com.rakestone.checker.result.Violation;
-import com.rakestone.config.ClusterConfiguration;
-import com.rakestone.config.Layout;
-import com.rakestone.config.SessionConfiguration;
 import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.ExposureAmounts;
-import com.rakestone.protocol.reference.LimitTable;
-import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.sbe.LogonAcceptedDecoder;
 import com.rakestone.simulation.cluster.ClusterOptions;
 import com.rakestone.simulation.cluster.GatewayNode;
@@ -33,34 +24,33 @@ import com.rakestone.simulation.cluster.StrategyNode;
 import com.rakestone.simulation.cluster.VenueNode;
 import com.rakestone.simulation.cluster.WireFrame;
 import com.rakestone.venue.ledger.LedgerRow;
-import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.agrona.collections.Long2LongHashMap;
 
-/** Passes what the strategies and venues recorded in the current trading day to the independent history checker. */
+/** Passes what the strategies and venues recorded in each trading day to the independent history checker. */
 public final class HistoryCheck implements Invariant {
-    private static final Duration CUT_POLL_INTERVAL = Duration.ofMillis(10);
-
     private record Logon(Node strategy, GatewayNode primary, long epoch) {}
 
     private final SimulatedCluster cluster;
     private final Set<Logon> acceptedLogons = new HashSet<>();
     private final List<Exemption> exemptions = new ArrayList<>();
-    private final List<LimitChange> limitChanges = new ArrayList<>();
+    private final VenueResets resets;
+    private final Executions executions;
+    private final RiskChanges changes = new RiskChanges();
     private final Long2LongHashMap reportSequencesBySession = new Long2LongHashMap(0);
-    private List<OpeningPosition> openingPositions = List.of();
     private List<ExposureAmounts> exposures = List.of();
-    private long dayStartTimeNs;
+    private int lastCheckedDay;
     private long rowCount;
 
-    HistoryCheck(SimulatedCluster cluster) {
+    HistoryCheck(SimulatedCluster cluster, VenueResets resets, Executions executions) {
         this.cluster = cluster;
+        this.resets = resets;
+        this.executions = executions;
     }
 
     /** Declares that the fault model promised no service from {@code startTimeNs} until now. */
@@ -72,31 +62,23 @@ public final class HistoryCheck implements Invariant {
     public void changeLimits(AccountLimits limits) {
         long requestTimeNs = cluster.getTimeNs();
         Command command = new Command.SetLimits(LimitValues.ofAccount(limits));
-        List<GroupResult> results = cluster.getConfiguration().buildRoutes().getGroupIds(limits.account()).stream()
-                .map(groupId -> cluster.getOperator().executeCommand(groupId, command))
-                .toList();
-        if (results.size() > 1) {
-            awaitCutConfirmation(results.get(0).groupId(), limits.account());
-        }
-        long journalIndex = results.size() == 1 ? results.get(0).journalIndex() : 0;
-        limitChanges.add(new LimitChange(
-                requestTimeNs, cluster.getTimeNs(), journalIndex, new LimitTable(List.of(limits), List.of())));
+        List<GroupResult> results =
+                cluster.getOperator().executeInScope(HaltTarget.ofAccount(limits.account()), command);
+        cluster.getOperator().awaitCutConfirmation();
+        changes.addLimits(limits, results, requestTimeNs, cluster.getTimeNs());
     }
 
-    /** Starts a history that opens with the positions that the last check verified. */
-    public void startTradingDay() {
-        dayStartTimeNs = cluster.getTimeNs();
-        openingPositions = exposures.stream()
-                .flatMap(account -> account.symbols().stream()
-                        .map(symbol -> new OpeningPosition(account.account(), symbol.symbol(), symbol.position())))
-                .collect(Collectors.toMap(
-                        row -> List.of(row.account(), row.symbol()),
-                        row -> row,
-                        HistoryCheck::addPositions,
-                        LinkedHashMap::new))
-                .values()
-                .stream()
-                .toList();
+    /** Records a load that every group has confirmed by now. */
+    public void recordLoad(PositionModel.Load load, long requestTimeNs) {
+        changes.addLoad(load, requestTimeNs, cluster.getTimeNs());
+    }
+
+    @Override
+    public void onLedgerRestored(VenueNode venue) {
+        cluster.getConfiguration().sessions().stream()
+                .filter(session -> session.venue().equals(venue.getName()))
+                .forEach(session -> reportSequencesBySession.remove(session.id()));
+        venue.getRows().forEach(row -> onLedgerRow(venue, row));
     }
 
     @Override
@@ -123,22 +105,40 @@ public final class HistoryCheck implements Invariant {
     @Override
     public void checkSettledState() {
         cluster.runUntil(this::tryCaptureExposures);
-        CheckResult result = new HistoryChecker().checkHistory(buildHistory());
-        if (!result.isPassed()) {
-            throw new AssertionError(result.violations().get(0).check() + ": "
-                    + result.violations().stream().map(Violation::toString).collect(Collectors.joining("\n")));
+        List<Executions.Execution> delivered = executions.matchDeliveries();
+        cluster.listAccounts()
+                .forEach(account -> ClusterOptions.SYMBOLS.forEach(symbol ->
+                        changes.createModel(account, symbol.symbol(), delivered).requireMatchingQuantity(exposures)));
+        if (cluster.getGroups().stream().allMatch(ReplicaGroup::isDayClosed)) {
+            exposures.forEach(HistoryCheck::requireNoReservation);
+        }
+        List<Integer> tradingDays = cluster.getStrategies().get(0).getLogs().stream()
+                .map(StrategyLog::getTradingDay)
+                .filter(tradingDay -> tradingDay >= lastCheckedDay)
+                .toList();
+        lastCheckedDay = Collections.max(tradingDays);
+        tradingDays.forEach(tradingDay -> checkDay(tradingDay, delivered));
+    }
+
+    private static void requireNoReservation(ExposureAmounts exposure) {
+        if (exposure.workingNotional() != 0
+                || exposure.symbols().stream().anyMatch(row -> row.workingBuys() != 0 || row.workingSells() != 0)) {
+            throw new AssertionError("EXPOSURE_MISMATCH: the closed day still reserves " + exposure);
         }
     }
 
-    private void awaitCutConfirmation(int homeGroupId, String account) {
-        cluster.runUntil(() -> {
-            cluster.runFor(CUT_POLL_INTERVAL);
-            return !cluster.getOperator()
-                    .executeCommand(homeGroupId, new Command.QueryAllocations(account, false))
-                    .getData(ResultData.Allocations.class)
-                    .summary()
-                    .hasPendingCut();
-        });
+    private void checkDay(int tradingDay, List<Executions.Execution> delivered) {
+        DayHistory day = new DayHistory(cluster, resets, changes, delivered, tradingDay);
+        RunMetadata.Builder metadata =
+                RunMetadata.builder(0).endTimeNs(cluster.getTimeNs()).exemptions(exemptions);
+        if (tradingDay == lastCheckedDay && resets.isEmpty()) {
+            metadata.gatewayExposure(day.subtractLoads(exposures));
+        }
+        CheckResult result = new HistoryChecker().checkHistory(day.buildHistory(metadata));
+        if (!result.isPassed()) {
+            throw new AssertionError(result.violations().get(0).check() + ": on " + tradingDay + ", "
+                    + result.violations().stream().map(Violation::toString).collect(Collectors.joining("\n")));
+        }
     }
 
     /** Returns whether every report was delivered before the query, and none was made during it. */
@@ -167,52 +167,5 @@ public final class HistoryCheck implements Invariant {
         return cluster.getStrategies().stream()
                 .filter(strategy -> strategy.isRunning() && strategy.hasRoute(group.id()))
                 .allMatch(strategy -> acceptedLogons.contains(new Logon(strategy, primary, primary.getPrimaryEpoch())));
-    }
-
-    private History buildHistory() {
-        List<StrategyLog> logs =
-                cluster.getStrategies().stream().map(StrategyNode::getLog).toList();
-        RunMetadata metadata = RunMetadata.builder(0)
-                .endTimeNs(cluster.getTimeNs())
-                .groupByVenue(mapVenuesToGroups())
-                .exemptions(exemptions)
-                .limitChanges(limitChanges)
-                .openingPositions(openingPositions)
-                .gatewayExposure(exposures)
-                .build();
-        return new History(
-                logs.stream().map(log -> RowSource.of(log.getRequests())).toList(),
-                logs.stream().map(log -> RowSource.of(log.getEvents())).toList(),
-                cluster.getVenues().stream()
-                        .map(venue -> selectCurrentDay(venue.getLedger()))
-                        .toList(),
-                ClusterOptions.SYMBOLS,
-                cluster.getInitialLimits(),
-                metadata);
-    }
-
-    private Map<String, Integer> mapVenuesToGroups() {
-        ClusterConfiguration configuration = cluster.getConfiguration();
-        return configuration.deriveLayout() == Layout.PER_VENUE
-                ? configuration.sessions().stream()
-                        .collect(Collectors.toMap(SessionConfiguration::venue, SessionConfiguration::group))
-                : Map.of();
-    }
-
-    private RowSource<VenueRow> selectCurrentDay(RowSource<VenueRow> ledger) {
-        return () -> {
-            RowReader<VenueRow> reader = ledger.openReader();
-            return () -> {
-                VenueRow row = reader.readRow();
-                while (row != null && row.timeNs < dayStartTimeNs) {
-                    row = reader.readRow();
-                }
-                return row;
-            };
-        };
-    }
-
-    private static OpeningPosition addPositions(OpeningPosition first, OpeningPosition second) {
-        return new OpeningPosition(first.account(), first.symbol(), first.position() + second.position());
     }
 }

@@ -83,7 +83,7 @@ final class TwoCopies implements Invariant {
     public void onFrameReceived(WireFrame frame) {
         if (durability == Durability.MEMORY
                 && frame.hasType(WireFrame.Schema.REPLICATION, StreamBatchDecoder.TEMPLATE_ID)
-                && group.replicas().contains(frame.source())) {
+                && group.allGateways().contains(frame.source())) {
             receivedBatch.wrap(frame.buffer(), frame.offset() + StreamBatchDecoder.BLOCK_LENGTH);
             recordCopy(frame.source(), receivedBatch);
             recordCopy(frame.destination(), receivedBatch);
@@ -92,7 +92,7 @@ final class TwoCopies implements Invariant {
 
     @Override
     public void onFrameSent(WireFrame frame) {
-        if (!group.replicas().contains(frame.source())) {
+        if (!group.allGateways().contains(frame.source())) {
             return;
         }
         if (frame.schema() == WireFrame.Schema.STRATEGY && EVENT_TYPES.contains(frame.type())) {
@@ -113,7 +113,7 @@ final class TwoCopies implements Invariant {
     /** Until an epoch's first entry has two copies, another election could still replace the entries before it. */
     @Override
     public void onStep() {
-        for (GatewayNode replica : group.replicas()) {
+        for (GatewayNode replica : group.allGateways()) {
             long epoch = replica.getPrimaryEpoch();
             if (epoch > highestCopiedEpoch) {
                 long commitIndex = replica.getReplica().getStatus().commitIndex();

@@ -3,7 +3,9 @@ package com.rakestone.simulation.invariant;
 import com.rakestone.simulation.cluster.VenueNode;
 import com.rakestone.venue.ledger.LedgerRow;
 import com.rakestone.venue.ledger.LedgerRowType;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import org.agrona.collections.Long2LongHashMap;
 
@@ -14,9 +16,30 @@ final class VenueArrivals implements Invariant {
     private final Set<RequestId> arrivedIds = new HashSet<>();
     private final Long2LongHashMap epochsBySession = new Long2LongHashMap(-1);
     private final Long2LongHashMap requestNumbersBySession = new Long2LongHashMap(-1);
+    private final Map<Integer, VenueNode> venuesBySession = new HashMap<>();
+
+    /** A venue that has lost an arrival cannot prove it, so the request may be sent again. */
+    @Override
+    public void onLedgerRestored(VenueNode venue) {
+        venuesBySession.forEach((sessionId, owner) -> {
+            if (owner.equals(venue)) {
+                arrivedIds.removeIf(id -> id.sessionId() == sessionId);
+                epochsBySession.remove(sessionId.longValue());
+                requestNumbersBySession.remove(sessionId.longValue());
+            }
+        });
+        venue.getRows().forEach(row -> onLedgerRow(venue, row));
+    }
 
     @Override
     public void onLedgerRow(VenueNode venue, LedgerRow row) {
+        if (row.getType() == LedgerRowType.LOGON
+                && !venuesBySession
+                        .computeIfAbsent(row.getSessionId(), sessionId -> venue)
+                        .equals(venue)) {
+            throw new AssertionError(
+                    "WRONG_VENUE: session " + row.getSessionId() + " of another venue logged on at " + venue);
+        }
         boolean isArrival = row.getType().isArrival();
         if ((isArrival || row.getType() == LedgerRowType.LOGON)
                 && epochsBySession.put(row.getSessionId(), row.getEpoch()) > row.getEpoch()) {

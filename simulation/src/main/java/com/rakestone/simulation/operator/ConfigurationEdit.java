@@ -1,0 +1,97 @@
+package com.rakestone.simulation.operator;
+
+import com.rakestone.config.ClusterBuilder;
+import com.rakestone.config.ClusterConfiguration;
+import com.rakestone.config.SessionConfiguration;
+import com.rakestone.config.StrategyConfiguration;
+import com.rakestone.config.VenueConfiguration;
+import com.rakestone.simulation.fault.Choices;
+import java.util.Map;
+import java.util.function.ToIntFunction;
+import java.util.random.RandomGenerator;
+
+/** One kind of change to cluster.toml. */
+public enum ConfigurationEdit {
+    ADD_STRATEGY,
+    ADD_VENUE,
+    RENUMBER_SESSION,
+    /** Two venues exchange their sessions' IDs. */
+    EXCHANGE_VENUES,
+    /** Two venues exchange their groups, with new session IDs. */
+    MOVE_VENUES,
+    /** In the per-account layout, the two accounts exchange their groups. */
+    MOVE_ACCOUNTS;
+
+    private static final int MAX_STRATEGY_COUNT = 5;
+
+    public ClusterConfiguration applyTo(ClusterConfiguration configuration, RandomGenerator random) {
+        ConfigurationEditor editor = new ConfigurationEditor(configuration);
+        switch (this) {
+            case ADD_STRATEGY -> addStrategy(editor, random);
+            case ADD_VENUE -> addVenue(editor, random);
+            case RENUMBER_SESSION -> {
+                SessionConfiguration old = editor.sessions.remove(random.nextInt(editor.sessions.size()));
+                editor.sessions.add(
+                        new SessionConfiguration(editor.allocateSessionId(), old.venue(), old.group(), old.accounts()));
+            }
+            case EXCHANGE_VENUES -> exchangeVenues(editor, SessionConfiguration::id);
+            case MOVE_VENUES -> exchangeVenues(editor, session -> editor.allocateSessionId());
+            case MOVE_ACCOUNTS ->
+                editor.sessions.replaceAll(old -> new SessionConfiguration(
+                        old.id(),
+                        old.venue(),
+                        old.group(),
+                        old.accounts().stream()
+                                .map(account -> exchangeNames(account, "ACCOUNT1", "ACCOUNT2"))
+                                .toList()));
+        }
+        return editor.buildConfiguration();
+    }
+
+    /** Returns whether the edit must be accepted while every group is on the same trading day, in the same state. */
+    boolean isAddition() {
+        return this == ADD_STRATEGY || this == ADD_VENUE;
+    }
+
+    private static void addStrategy(ConfigurationEditor editor, RandomGenerator random) {
+        if (editor.strategies.size() < MAX_STRATEGY_COUNT) {
+            editor.strategies.add(new StrategyConfiguration(
+                    editor.strategies.size() + 1,
+                    Choices.pickElement(random, editor.strategies).accounts()));
+        }
+    }
+
+    /** The new venue's sessions have the groups and accounts of another venue's. */
+    private static void addVenue(ConfigurationEditor editor, RandomGenerator random) {
+        int venueCount = editor.venues.size();
+        if (venueCount == ClusterBuilder.DEFAULT_VENUES.size()) {
+            return;
+        }
+        String name = ClusterBuilder.DEFAULT_VENUES.get(venueCount);
+        String templateName = Choices.pickElement(random, editor.venues).name();
+        VenueConfiguration last = editor.venues.get(venueCount - 1);
+        editor.venues.add(new VenueConfiguration(
+                venueCount + 1,
+                name,
+                ConfigurationEditor.deriveNextAddress(last.address()),
+                ConfigurationEditor.deriveNextAddress(last.cancelAddress()),
+                last.bindHost(),
+                last.dataDirectory().resolveSibling(name),
+                1,
+                last.simulator()));
+        editor.sessions.addAll(editor.sessions.stream()
+                .filter(session -> session.venue().equals(templateName))
+                .map(session ->
+                        new SessionConfiguration(editor.allocateSessionId(), name, session.group(), session.accounts()))
+                .toList());
+    }
+
+    private static void exchangeVenues(ConfigurationEditor editor, ToIntFunction<SessionConfiguration> idSelector) {
+        editor.sessions.replaceAll(old -> new SessionConfiguration(
+                idSelector.applyAsInt(old), exchangeNames(old.venue(), "ALPHA", "BRAVO"), old.group(), old.accounts()));
+    }
+
+    private static String exchangeNames(String name, String first, String second) {
+        return Map.of(first, second, second, first).getOrDefault(name, name);
+    }
+}

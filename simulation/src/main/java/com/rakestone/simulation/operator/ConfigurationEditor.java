@@ -1,0 +1,60 @@
+package com.rakestone.simulation.operator;
+
+import com.rakestone.config.Address;
+import com.rakestone.config.AdminKeyConfiguration;
+import com.rakestone.config.ClusterConfiguration;
+import com.rakestone.config.GroupConfiguration;
+import com.rakestone.config.SessionConfiguration;
+import com.rakestone.config.StrategyConfiguration;
+import com.rakestone.config.VenueConfiguration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A mutable copy of the tables of cluster.toml. */
+final class ConfigurationEditor {
+    final List<GroupConfiguration> groups;
+    final List<VenueConfiguration> venues;
+    final List<SessionConfiguration> sessions;
+    final List<AdminKeyConfiguration> adminKeys;
+    final List<StrategyConfiguration> strategies;
+
+    private final ClusterConfiguration original;
+    private int lastSessionId;
+
+    ConfigurationEditor(ClusterConfiguration original) {
+        this.original = original;
+        groups = new ArrayList<>(original.groups());
+        venues = new ArrayList<>(original.venues());
+        sessions = new ArrayList<>(original.sessions());
+        adminKeys = new ArrayList<>(original.adminKeys());
+        strategies = new ArrayList<>(original.strategies());
+        lastSessionId =
+                sessions.stream().mapToInt(SessionConfiguration::id).max().orElseThrow();
+    }
+
+    int allocateSessionId() {
+        return ++lastSessionId;
+    }
+
+    ClusterConfiguration buildConfiguration() {
+        return new ClusterConfiguration(
+                original.version(),
+                original.clusterId(),
+                original.keyDirectory(),
+                original.symbolsFile(),
+                original.limitsFile(),
+                original.durability(),
+                original.gateway(),
+                original.capacities(),
+                groups,
+                venues,
+                sessions,
+                adminKeys,
+                strategies);
+    }
+
+    /** Returns another simulated address. The initial configuration has fewer than 100 ports. */
+    static Address deriveNextAddress(Address address) {
+        return Address.ofLoopback(address.port() + 100);
+    }
+}

@@ -1,0 +1,139 @@
+package com.rakestone.simulation.operator;
+
+import com.rakestone.admin.AdminRequest;
+import com.rakestone.admin.GroupCommands;
+import com.rakestone.admin.GroupResult;
+import com.rakestone.admin.Outcome;
+import com.rakestone.admin.change.ConfigurationChange;
+import com.rakestone.config.Address;
+import com.rakestone.config.ClusterConfiguration;
+import com.rakestone.config.Layout;
+import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.ResultData;
+import com.rakestone.engine.api.Topology;
+import com.rakestone.simulation.cluster.GatewayNode;
+import com.rakestone.simulation.cluster.Operator;
+import com.rakestone.simulation.cluster.ReplicaGroup;
+import com.rakestone.simulation.cluster.SimulatedCluster;
+import com.rakestone.simulation.fault.Choices;
+import com.rakestone.simulation.fault.FaultInjector;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Edits cluster.toml, and does what {@code config apply} or {@code move-replica} does. */
+final class ConfigurationOperations {
+    private static final Logger LOG = LoggerFactory.getLogger(ConfigurationOperations.class);
+    private static final Duration PEER_TIMEOUT = Duration.ofMillis(200);
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(10);
+
+    private final SimulatedCluster cluster;
+    private final Operator operator;
+    private final RandomGenerator random;
+    private final FaultInjector faults;
+    private final Consumer<String> counter;
+
+    ConfigurationOperations(SimulatedCluster cluster, FaultInjector faults, Consumer<String> counter) {
+        this.cluster = cluster;
+        this.faults = faults;
+        this.counter = counter;
+        operator = cluster.getOperator();
+        random = cluster.getRandom();
+    }
+
+    /** {@code permitsRemoval} is false while a removed session or account could still get an execution. */
+    void applyRandomEdit(boolean permitsRemoval) {
+        ConfigurationEdit edit = cluster.getConfiguration().deriveLayout() == Layout.PER_ACCOUNT && random.nextBoolean()
+                ? ConfigurationEdit.MOVE_ACCOUNTS
+                : Choices.pickElement(random, List.of(ConfigurationEdit.values()));
+        if (!edit.isAddition() && !permitsRemoval) {
+            return;
+        }
+        LOG.info("Applying {}", edit);
+        ClusterConfiguration edited = edit.applyTo(cluster.getConfiguration(), random);
+        List<ResultData.GroupState> states = queryStates();
+        List<GroupResult> results =
+                Outcomes.listDoneResults(() -> new ConfigurationChange(operator.createRequests(edited), Set.of())
+                        .applyChange(operator.createOrigin()));
+        if (!results.isEmpty()) {
+            counter.accept(edited.equals(cluster.getConfiguration()) ? "UNCHANGED_CONFIGURATION" : edit.name());
+            operator.executeInEveryGroup(new Command.ApplyKeys(GroupCommands.listKeys(edited)));
+            cluster.setConfiguration(edited);
+        } else if (edit.isAddition() && states.stream().allMatch(ResultData.GroupState::isDayOpen)) {
+            throw new AssertionError("ADMIN_COMMAND: " + edit + " was refused on an open trading day");
+        }
+        requireJournaledConfiguration(edit);
+    }
+
+    /** The old process keeps running, with its disk and its old file. */
+    void moveReplica(GatewayNode oldProcess) {
+        ReplicaGroup group = cluster.getGroup(oldProcess.getGroupId());
+        List<GatewayNode> peers = new ArrayList<>(group.listPeers(oldProcess));
+        int replicaId = oldProcess.getIdentity().replicaId();
+        List<Address> oldAddresses = oldProcess.getIdentity().getReplica().getAddresses();
+        ClusterConfiguration edited = cluster.getConfiguration()
+                .mapAddresses(address ->
+                        oldAddresses.contains(address) ? ConfigurationEditor.deriveNextAddress(address) : address);
+        if (!faults.tryReplaceReplica(oldProcess, () -> cluster.replaceGateway(oldProcess, edited))) {
+            return;
+        }
+        counter.accept("REPLICA_MOVED");
+        AdminRequest request = new AdminRequest.SetPeerAddress(
+                operator.createOrigin(),
+                replicaId,
+                edited.getGroup(group.id()).getReplica(replicaId).replicationAddress());
+        cluster.runUntil(() -> {
+            cluster.runFor(RETRY_INTERVAL);
+            peers.removeIf(peer -> operator.getClient()
+                            .sendToReplica(group.id(), peer.getIdentity().replicaId(), request, PEER_TIMEOUT)
+                            .outcome()
+                    == Outcome.DONE);
+            return peers.isEmpty();
+        });
+        if (edited.deriveLayout() == Layout.PER_VENUE) {
+            restartOtherGroups(group);
+        }
+    }
+
+    /** They read the new address from their files. */
+    private void restartOtherGroups(ReplicaGroup movedGroup) {
+        cluster.getGroups().stream()
+                .filter(group -> group.id() != movedGroup.id())
+                .flatMap(group -> group.replicas().stream())
+                .filter(GatewayNode::isRunning)
+                .forEach(gateway -> gateway.getReplica().beginShutdown());
+    }
+
+    /** A change is complete in every group or, after a refusal, absent from every group. */
+    private void requireJournaledConfiguration(ConfigurationEdit edit) {
+        for (ResultData.GroupState state : queryStates()) {
+            Topology actual = state.topology();
+            Topology expected = new GroupCommands(
+                            cluster.getConfiguration(), actual.sharing().groupId())
+                    .buildTopology();
+            if (!collectRows(actual).equals(collectRows(expected))) {
+                throw new AssertionError(
+                        "TOPOLOGY_MISMATCH: after " + edit + ", a group has " + actual + "; expected " + expected);
+            }
+        }
+    }
+
+    private List<ResultData.GroupState> queryStates() {
+        return operator.executeInEveryGroup(new Command.QueryGroupState()).stream()
+                .map(result -> result.getData(ResultData.GroupState.class))
+                .toList();
+    }
+
+    private static Set<Object> collectRows(Topology topology) {
+        return Stream.of(topology.sessions(), topology.routes(), topology.strategies())
+                .flatMap(List::stream)
+                .collect(Collectors.toSet());
+    }
+}

@@ -1,0 +1,164 @@
+package com.rakestone.simulation.operator;
+
+import com.rakestone.admin.GroupResult;
+import com.rakestone.admin.change.PositionLoad;
+import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.protocol.reference.AccountLimits;
+import com.rakestone.protocol.reference.OpeningPosition;
+import com.rakestone.protocol.reference.SymbolDefinition;
+import com.rakestone.simulation.cluster.ClusterOptions;
+import com.rakestone.simulation.cluster.Operator;
+import com.rakestone.simulation.cluster.SimulatedCluster;
+import com.rakestone.simulation.cluster.VenueNode;
+import com.rakestone.simulation.fault.Choices;
+import com.rakestone.simulation.invariant.Invariants;
+import com.rakestone.simulation.invariant.JournalIndexes;
+import com.rakestone.simulation.invariant.PositionModel;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Halts, kills, direct cancels, limit changes and position loads. Each is recorded in the model that checks it. */
+final class RiskOperations {
+    private static final Logger LOG = LoggerFactory.getLogger(RiskOperations.class);
+    private static final int MAX_LOADED_QUANTITY = 3000;
+
+    private final SimulatedCluster cluster;
+    private final Operator operator;
+    private final RandomGenerator random;
+    private final Invariants invariants;
+    private final DayOperations days;
+    private final Function<String, AccountLimits> limitsFactory;
+    private final Set<HaltTarget> haltedTargets = new LinkedHashSet<>();
+
+    /** The kill that follows a direct cancel can be journaled after a resume. */
+    private final Set<HaltTarget> directCancelTargets = new LinkedHashSet<>();
+
+    RiskOperations(
+            SimulatedCluster cluster,
+            Invariants invariants,
+            DayOperations days,
+            Function<String, AccountLimits> limitsFactory) {
+        this.cluster = cluster;
+        this.invariants = invariants;
+        this.days = days;
+        this.limitsFactory = limitsFactory;
+        operator = cluster.getOperator();
+        random = cluster.getRandom();
+    }
+
+    void haltOrders(boolean isKill) {
+        HaltTarget target = Choices.pickElement(
+                random,
+                List.of(
+                        HaltTarget.FIRM,
+                        HaltTarget.ofAccount(Choices.pickElement(random, cluster.listAccounts())),
+                        HaltTarget.ofSymbol(Choices.pickElement(random, ClusterOptions.SYMBOLS)
+                                .symbol()),
+                        HaltTarget.ofStrategy(Choices.pickElement(random, cluster.getStrategies())
+                                .getStrategyId()),
+                        HaltTarget.ofVenue(
+                                Choices.pickElement(random, cluster.getVenues()).getId())));
+        LOG.info("Halting {}", target);
+        List<GroupResult> results =
+                operator.executeInScope(target, isKill ? new Command.Kill(target) : new Command.Halt(target));
+        invariants.getHalts().recordHalt(target, isKill, results);
+        haltedTargets.add(target);
+        if (days.isEveryGroupTrading() && (target.equals(HaltTarget.FIRM) || random.nextInt(3) != 0)) {
+            resumeAfterDelay(target);
+        }
+    }
+
+    /** A failed attempt may have reached the venue. */
+    void cancelDirectly(VenueNode venue) {
+        HaltTarget target = HaltTarget.ofVenue(venue.getId());
+        directCancelTargets.add(target);
+        try {
+            venue.cancelOrdersDirectly();
+            invariants.getHalts().recordDirectCancel(venue);
+        } catch (UncheckedIOException failure) {
+            LOG.info("The direct cancel failed: {}", failure.getMessage());
+        }
+        resumeAfterDelay(target);
+        haltedTargets.add(target);
+    }
+
+    void resumeOneTarget() {
+        haltedTargets.stream().findFirst().ifPresent(this::resumeOrders);
+    }
+
+    void changeLimits() {
+        invariants.getHistory().changeLimits(limitsFactory.apply(Choices.pickElement(random, cluster.listAccounts())));
+    }
+
+    void loadPositions() {
+        boolean isPartial = random.nextBoolean();
+        List<OpeningPosition> fileRows = new ArrayList<>();
+        List<OpeningPosition> expectedPositions = new ArrayList<>();
+        for (String account : cluster.listAccounts()) {
+            for (SymbolDefinition symbol : ClusterOptions.SYMBOLS) {
+                if (random.nextBoolean()) {
+                    long quantity = Choices.drawLogUniform(random, 1, MAX_LOADED_QUANTITY);
+                    fileRows.add(
+                            new OpeningPosition(account, symbol.symbol(), random.nextBoolean() ? quantity : -quantity));
+                } else if (!isPartial) {
+                    expectedPositions.add(new OpeningPosition(account, symbol.symbol(), 0));
+                }
+            }
+        }
+        expectedPositions.addAll(fileRows);
+        LOG.info("Loading {}", expectedPositions);
+        long requestTimeNs = cluster.getTimeNs();
+        JournalIndexes before = JournalIndexes.of(operator.executeInEveryGroup(new Command.QueryTopology()));
+        List<GroupResult> results = Outcomes.listDoneResults(() -> loadFile(fileRows, isPartial));
+        operator.awaitCutConfirmation();
+        JournalIndexes after = JournalIndexes.of(results);
+        for (OpeningPosition position : expectedPositions) {
+            int groupId = cluster.getConfiguration()
+                    .buildRoutes()
+                    .getGroupIds(position.account())
+                    .get(0);
+            if (after.hasGroup(groupId)) {
+                invariants
+                        .getHistory()
+                        .recordLoad(
+                                new PositionModel.Load(
+                                        position, days.getDay(groupId), days.isClosed(groupId), before, after),
+                                requestTimeNs);
+            }
+        }
+    }
+
+    void removeRestrictions() {
+        haltedTargets.addAll(directCancelTargets);
+        List.copyOf(haltedTargets).forEach(this::resumeOrders);
+        cluster.listAccounts()
+                .forEach(account -> invariants.getHistory().changeLimits(ClusterOptions.createAmpleLimits(account)));
+    }
+
+    private List<GroupResult> loadFile(List<OpeningPosition> rows, boolean isPartial) {
+        PositionLoad load = new PositionLoad(operator.createRequests(cluster.getConfiguration()));
+        return isPartial
+                ? load.updatePositions(rows, operator.createOrigin(), false)
+                : load.replacePositions(rows, operator.createOrigin(), false);
+    }
+
+    private void resumeAfterDelay(HaltTarget target) {
+        cluster.runFor(Duration.ofMillis(random.nextInt(100)));
+        resumeOrders(target);
+    }
+
+    private void resumeOrders(HaltTarget target) {
+        LOG.info("Resuming {}", target);
+        invariants.getHalts().recordResume(target, () -> operator.executeInScope(target, new Command.Resume(target)));
+        haltedTargets.remove(target);
+    }
+}

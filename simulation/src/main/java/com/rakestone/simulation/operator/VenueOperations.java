@@ -1,0 +1,120 @@
+package com.rakestone.simulation.operator;
+
+import com.rakestone.admin.status.ReplicaStatus;
+import com.rakestone.admin.status.SessionStatus;
+import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.EngineSummary;
+import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.simulation.cluster.Operator;
+import com.rakestone.simulation.cluster.SimulatedCluster;
+import com.rakestone.simulation.cluster.VenueNode;
+import com.rakestone.simulation.fault.Choices;
+import com.rakestone.simulation.fault.FaultInjector;
+import com.rakestone.simulation.invariant.Invariants;
+import com.rakestone.storage.memory.MemoryDisk;
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+
+/** The failures of a venue that need an operator, and the commands that end them. */
+final class VenueOperations {
+    private static final Duration RESYNC_INTERVAL = Duration.ofMillis(50);
+    private static final Duration STATUS_TIMEOUT = Duration.ofMillis(700);
+
+    private final SimulatedCluster cluster;
+    private final Operator operator;
+    private final RandomGenerator random;
+    private final Invariants invariants;
+    private final FaultInjector faults;
+    private final Consumer<String> counter;
+
+    VenueOperations(SimulatedCluster cluster, Invariants invariants, FaultInjector faults, Consumer<String> counter) {
+        this.cluster = cluster;
+        this.invariants = invariants;
+        this.faults = faults;
+        this.counter = counter;
+        operator = cluster.getOperator();
+        random = cluster.getRandom();
+    }
+
+    /** Restarts the venue without its latest rows, or without any. */
+    void loseLedgerRows(VenueNode venue) {
+        MemoryDisk backup = random.nextInt(4) == 0 ? new MemoryDisk() : venue.copyDisk();
+        runForRandomDuration();
+        venue.restoreDisk(backup);
+        faults.scheduleRepair("the ledger of " + venue, venue::start);
+        if (random.nextBoolean()) {
+            runForRandomDuration();
+            resyncLostLedgers();
+        }
+    }
+
+    /** Only these venues are resynchronized, so that a break without a cause remains and is detected. */
+    void resyncLostLedgers() {
+        cluster.getVenues().stream()
+                .filter(VenueNode::isRestored)
+                .forEach(venue ->
+                        executeForVenue(venue, new Command.ResyncSessions(venue.getId()), "SESSION_RESYNCHRONIZED"));
+    }
+
+    void closeDayWithoutVenue(VenueNode venue, DayOperations days) {
+        if (random.nextBoolean()) {
+            venue.losePower();
+            faults.scheduleRepair("the host of " + venue, venue::start);
+        } else {
+            // Its resting orders continue to fill.
+            cluster.setPartitioned(venue, cluster.getNodes(), true);
+            faults.scheduleRepair(
+                    "the links of " + venue, () -> cluster.setPartitioned(venue, cluster.getNodes(), false));
+        }
+        runForRandomDuration();
+        days.closeDay();
+        if (executeForVenue(venue, new Command.DetachSessions(venue.getId()), "SESSION_DETACHED")) {
+            invariants.getResets().recordDetach(venue);
+        }
+    }
+
+    void endBreaks() {
+        if (cluster.getVenues().stream().anyMatch(VenueNode::isRestored)) {
+            cluster.runUntil(() -> {
+                resyncLostLedgers();
+                cluster.runFor(RESYNC_INTERVAL);
+                return areSessionsLoggedOn(
+                        session -> !session.hasBreak() && !session.isDown() && session.unansweredCount() == 0);
+            });
+        }
+    }
+
+    /** Returns whether a venue can still execute an order that its gateway has ended, without a break to show that. */
+    boolean mayExecuteEndedOrders() {
+        return cluster.getConfiguration().venues().stream()
+                        .anyMatch(venue -> venue.simulator().bustProbability() > 0)
+                || (cluster.getVenues().stream().anyMatch(VenueNode::isRestored)
+                        && !areSessionsLoggedOn(session -> true));
+    }
+
+    private boolean areSessionsLoggedOn(Predicate<EngineSummary.Session> condition) {
+        return invariants.getResets().isEverySessionLoggedOn()
+                && operator.getClient().getStatus(STATUS_TIMEOUT).groups().stream()
+                        .allMatch(group -> group.findPrimary()
+                                .filter(primary -> primary.sessions().stream().allMatch(SessionStatus::isTrading))
+                                .flatMap(ReplicaStatus::engine)
+                                .filter(engine -> engine.sessions().stream().allMatch(condition))
+                                .isPresent());
+    }
+
+    /** Returns whether {@code command} affected a session. */
+    private boolean executeForVenue(VenueNode venue, Command command, String pathName) {
+        boolean hasEffect = operator.executeInScope(HaltTarget.ofVenue(venue.getId()), command).stream()
+                .anyMatch(result -> result.affectedCount() > 0);
+        if (hasEffect) {
+            counter.accept(pathName);
+        }
+        return hasEffect;
+    }
+
+    private void runForRandomDuration() {
+        cluster.runFor(Duration.ofMillis(Choices.drawLogUniform(random, 5, 400)));
+    }
+}
