@@ -125,16 +125,18 @@ public final class SimulatedCluster {
         return gateway;
     }
 
-    /** Starts an observer with the strategy's current key. It replaces an earlier one with that key. */
+    /** Starts an observer, with the strategy's current key, on a host of its own. */
+    public ObserverNode addObserver(int strategyId) {
+        return addNode(new ObserverNode(this, "observer-" + nodes.size(), getStrategyPrincipal(strategyId)));
+    }
+
+    /** Adds an observer unless one has the strategy's current key. */
     public void restartObserver(int strategyId) {
-        Principal principal = getStrategyPrincipal(strategyId);
-        String host = "observer-" + strategyId + "-" + principal.keyGeneration();
-        Node observer = nodesByHost.get(host);
-        if (observer == null) {
-            addNode(new ObserverNode(this, host, principal));
-        } else {
-            observer.restart();
-        }
+        nodes.stream()
+                .filter(node -> node instanceof ObserverNode observer
+                        && observer.getPrincipal().equals(getStrategyPrincipal(strategyId)))
+                .findFirst()
+                .ifPresentOrElse(Node::restart, () -> addObserver(strategyId));
     }
 
     public void removeListener(ClusterListener listener) {

@@ -196,7 +196,7 @@ abstract class ClusterScenario {
         return venue.listRows(type).stream().map(LedgerRow::getClientOrderId).toList();
     }
 
-    private TraceRow createRequest(Action action, String venueName) {
+    TraceRow createRequest(Action action, String venueName) {
         TraceRow request = new TraceRow();
         request.action = action;
         request.venue = venueName;

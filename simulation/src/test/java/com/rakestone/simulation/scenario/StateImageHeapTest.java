@@ -1,0 +1,100 @@
+package com.rakestone.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rakestone.client.StateImage;
+import com.rakestone.config.StrategyConfiguration;
+import com.rakestone.engine.api.Command;
+import com.rakestone.protocol.reference.OpeningPosition;
+import com.rakestone.protocol.reference.SymbolDefinition;
+import com.rakestone.protocol.sbe.ImagePositionDecoder;
+import com.rakestone.simulation.cluster.ClusterListener;
+import com.rakestone.simulation.cluster.ClusterOptions;
+import com.rakestone.simulation.cluster.Node;
+import com.rakestone.simulation.cluster.ObserverNode;
+import com.rakestone.simulation.cluster.WireFrame;
+import com.rakestone.supervisor.JavaCommand;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class StateImageHeapTest extends ClusterScenario implements ClusterListener {
+    private static final int IMAGE_COUNT = 60;
+    private static final int ACCOUNT_COUNT = 20;
+    private static final int SYMBOL_COUNT = 1500;
+
+    private final Set<Node> startedObservers = new HashSet<>();
+    private final Map<Node, Integer> positionCountsByObserver = new HashMap<>();
+
+    /** {@link #simultaneousImagesFitASmallHeap} runs it. */
+    public static void main(String[] arguments) {
+        StateImageHeapTest test = new StateImageHeapTest();
+        test.startClusterWithPositions();
+        test.receiveImages();
+    }
+
+    /** The frames of all images total 108 MB. The heap also holds three gateways and the clients. */
+    @Test
+    void simultaneousImagesFitASmallHeap() throws IOException, InterruptedException {
+        List<String> command = JavaCommand.build(List.of("-Xmx96m"), StateImageHeapTest.class.getName(), List.of());
+        Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+        List<String> outputLines =
+                process.inputReader(StandardCharsets.UTF_8).lines().toList();
+
+        assertThat(process.waitFor()).as("%s", outputLines).isZero();
+    }
+
+    /** An observer stops reading at its first frame, so that every image is in progress at once. */
+    @Override
+    public void onFrameSent(WireFrame frame) {
+        if (frame.hasType(WireFrame.Schema.STRATEGY, ImagePositionDecoder.TEMPLATE_ID)
+                && startedObservers.add(frame.destination())) {
+            frame.destination().setPaused(true);
+        }
+    }
+
+    @Override
+    public void onStateImage(ObserverNode observer, int groupId, StateImage image) {
+        positionCountsByObserver.put(observer, image.positions().size());
+    }
+
+    private void startClusterWithPositions() {
+        List<String> accounts = IntStream.range(0, ACCOUNT_COUNT)
+                .mapToObj(index -> "ACCOUNT" + index)
+                .toList();
+        List<SymbolDefinition> symbols = IntStream.range(0, SYMBOL_COUNT)
+                .mapToObj(index -> new SymbolDefinition(
+                        "SYM" + index, ClusterOptions.REFERENCE_PRICE, ClusterOptions.TICK_SIZE, 1, 500))
+                .toList();
+        options.builder.strategies(IntStream.rangeClosed(1, IMAGE_COUNT)
+                .mapToObj(id -> new StrategyConfiguration(id, accounts))
+                .toList());
+        options.bufferScale = 16;
+        startUncheckedCluster();
+        executeCommand(new Command.ApplySymbols(symbols));
+        executeCommand(new Command.LoadPositions(accounts.stream()
+                .flatMap(account -> symbols.stream().map(symbol -> new OpeningPosition(account, symbol.symbol(), 1)))
+                .toList()));
+    }
+
+    private void receiveImages() {
+        cluster.addListener(this);
+        List<ObserverNode> observers = IntStream.rangeClosed(1, IMAGE_COUNT)
+                .mapToObj(cluster::addObserver)
+                .toList();
+        cluster.runUntil(() -> startedObservers.size() == IMAGE_COUNT);
+        for (ObserverNode observer : observers) {
+            observer.setPaused(false);
+            cluster.runUntil(() -> positionCountsByObserver.containsKey(observer));
+            observer.kill();
+        }
+        assertThat(positionCountsByObserver.values()).containsOnly(ACCOUNT_COUNT * SYMBOL_COUNT);
+        assertThat(group.findPrimary()).contains(primary);
+    }
+}
