@@ -66,7 +66,7 @@ public final class Engine {
         context = components.context();
         context.maxVersion = maxVersion;
         dispatcher = new EntryDispatcher(components);
-        prefetcher = new EntryPrefetcher(state, history);
+        prefetcher = new EntryPrefetcher(state);
         queries = new Queries(components);
         images = components.images();
         allocations = components.allocations();

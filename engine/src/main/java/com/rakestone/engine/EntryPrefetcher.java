@@ -1,15 +1,15 @@
 package com.rakestone.engine;
 
+import static com.rakestone.engine.table.SlotTable.NO_ROW;
 import static com.rakestone.protocol.LittleEndian.getInt;
 import static com.rakestone.protocol.LittleEndian.getLong;
-import static com.rakestone.protocol.LittleEndian.getUnsignedByte;
 import static com.rakestone.protocol.LittleEndian.getUnsignedShort;
 
-import com.rakestone.engine.state.AliasTable;
+import com.rakestone.engine.state.OrderExtensionTable;
 import com.rakestone.engine.state.OrderTable;
+import com.rakestone.engine.state.ReplaceChainTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.LookupBatch;
-import com.rakestone.protocol.EventHistory;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.CancelEntryDecoder;
 import com.rakestone.protocol.sbe.DeadlineOrderEntryDecoder;
@@ -28,45 +28,37 @@ public final class EntryPrefetcher {
     /** Enough to keep the memory system busy, and few enough that the rows stay in the L2 cache. */
     private static final int WINDOW_ENTRY_COUNT = 128;
 
+    private static final int ACCEPTED = EventType.ACCEPTED.value();
+
     private final State state;
-    private final EventHistory history;
-
-    /** Every request's own ID. Only the history looks these up. */
-    private final LookupBatch requestIds;
-
-    private final LookupBatch newOrders;
-    private final LookupBatch newAliases;
-
-    private final LookupBatch acceptedOrders;
-    private final LookupBatch cancelTargets;
-
-    /** Orders that may finish or change their reservation. */
-    private final LookupBatch changingOrders;
-
-    /** The cancel targets that are not order IDs. */
-    private final LookupBatch aliases;
-
+    private final OrderTable orders;
+    private final ReplaceChainTable aliases;
     private final LookupBatch positions;
+    private final LookupBatch reportedOrders;
 
-    private final LookupBatch[] batches;
+    /** The targets of cancels and replaces, and their keys. */
+    private final LookupBatch targets;
+
+    private final int[] targetStrategyIds = new int[WINDOW_ENTRY_COUNT];
+    private final long[] targetIds = new long[WINDOW_ENTRY_COUNT];
+
+    /** The targets that are not order IDs. */
+    private final LookupBatch targetAliases;
 
     private int entryCount;
 
-    EntryPrefetcher(State state, EventHistory history) {
-        this.history = history;
-        this.state = state;
-        requestIds = new LookupBatch(state.orders, WINDOW_ENTRY_COUNT);
-        newOrders = new LookupBatch(state.orders, WINDOW_ENTRY_COUNT);
-        newAliases = new LookupBatch(state.aliases, WINDOW_ENTRY_COUNT);
-        acceptedOrders = new LookupBatch(state.orders, WINDOW_ENTRY_COUNT);
-        cancelTargets = new LookupBatch(state.orders, WINDOW_ENTRY_COUNT);
-        changingOrders = new LookupBatch(state.orders, WINDOW_ENTRY_COUNT);
-        aliases = new LookupBatch(state.aliases, WINDOW_ENTRY_COUNT);
-        positions = new LookupBatch(state.positions, WINDOW_ENTRY_COUNT);
+    /** Keeps the JIT compiler from removing the loads. */
+    @SuppressWarnings("UnusedVariable")
+    private long loadedSum;
 
-        batches = new LookupBatch[] {
-            newOrders, newAliases, acceptedOrders, cancelTargets, changingOrders, aliases, positions
-        };
+    EntryPrefetcher(State state) {
+        this.state = state;
+        orders = state.orders;
+        aliases = state.aliases;
+        positions = new LookupBatch(state.positions, WINDOW_ENTRY_COUNT);
+        reportedOrders = new LookupBatch(orders, WINDOW_ENTRY_COUNT);
+        targets = new LookupBatch(orders, WINDOW_ENTRY_COUNT);
+        targetAliases = new LookupBatch(aliases, WINDOW_ENTRY_COUNT);
     }
 
     /** Adds the complete frames in {@code length} bytes. Their rows are loaded at the latest by {@link #loadRows}. */
@@ -74,7 +66,7 @@ public final class EntryPrefetcher {
         int offset = firstFrameOffset;
         while (offset < firstFrameOffset + length) {
             int bodyLength = Frame.getBodyLength(bytes, offset);
-            collectKeys(Frame.getType(bytes, offset), bytes, offset + Frame.HEADER_LENGTH, bodyLength);
+            addEntry(Frame.getType(bytes, offset), bytes, offset + Frame.HEADER_LENGTH, bodyLength);
             offset += Frame.HEADER_LENGTH + bodyLength;
             if (++entryCount == WINDOW_ENTRY_COUNT) {
                 loadRows();
@@ -87,86 +79,94 @@ public final class EntryPrefetcher {
         if (entryCount == 0) {
             return;
         }
-        for (LookupBatch batch : batches) {
-            batch.prefetchBuckets();
-        }
-        requestIds.prefetchOutcomes(history);
-        prefetchRows();
-        prefetchReferences();
-        for (LookupBatch batch : batches) {
-            batch.clear();
-        }
-        requestIds.clear();
+        loadedSum += reportedOrders.loadFirstRows() + targets.loadFirstRows() + positions.loadFirstRows();
+        loadedSum += reportedOrders.loadSecondRows() + targets.loadSecondRows() + positions.loadSecondRows();
+        loadedSum += loadOrderReferences() + loadTargetReferences() + loadAliases();
+        positions.clear();
+        reportedOrders.clear();
+        targets.clear();
+        targetAliases.clear();
         entryCount = 0;
     }
 
-    private void prefetchRows() {
-        changingOrders.prefetchRows();
-        cancelTargets.prefetchRows();
-        positions.prefetchRows();
-        acceptedOrders.prefetchRows();
-        positions.prefetchRowsByKey(state.symbols);
-        changingOrders.resolveRows();
-        cancelTargets.resolveRows();
-        positions.resolveRows();
+    private long loadOrderReferences() {
+        long sum = 0;
+        for (int index = 0; index < reportedOrders.size(); index++) {
+            int order = reportedOrders.getRow(index);
+            sum += state.positions.touchRow(orders.getInt(order, OrderTable.POSITION))
+                    + state.orderScopes.touchOrder(order)
+                    + orders.touchAllocator(order)
+                    + aliases.touchRow(getSettledAlias(order));
+        }
+        return sum;
     }
 
-    private void prefetchReferences() {
-        changingOrders.prefetchReferences(OrderTable.SETTLED_ALIASES, state.aliases);
-        cancelTargets.copyUnresolvedKeys(aliases);
-        aliases.prefetchBuckets();
-        changingOrders.prefetchReferences(OrderTable.POSITION, state.positions);
-        aliases.prefetchRows();
-        state.orderScopes.prefetchRemovals(changingOrders);
-        changingOrders.prefetchReferencedBuckets(OrderTable.SETTLED_ALIASES, state.aliases);
-        aliases.prefetchReferences(AliasTable.ORDER, state.orders);
+    private long loadTargetReferences() {
+        long sum = 0;
+        for (int index = 0; index < targets.size(); index++) {
+            int order = targets.getRow(index);
+            if (order == NO_ROW) {
+                targetAliases.addKey(targetStrategyIds[index], targetIds[index]);
+            }
+            sum += state.positions.touchRow(orders.getInt(order, OrderTable.POSITION))
+                    + orders.extensions.touchRow(orders.getExtension(order));
+        }
+        return sum;
     }
 
-    private void collectKeys(int type, byte[] bytes, int offset, int length) {
-        boolean isNewOrder = type == NewOrderEntryDecoder.TEMPLATE_ID || type == DeadlineOrderEntryDecoder.TEMPLATE_ID;
+    private long loadAliases() {
+        long sum = targetAliases.loadFirstRows();
+        for (int index = 0; index < reportedOrders.size(); index++) {
+            int alias = getSettledAlias(reportedOrders.getRow(index));
+            sum += aliases.touchBucket(
+                    aliases.getInt(alias, ReplaceChainTable.OWNER), aliases.get(alias, ReplaceChainTable.KEY));
+        }
+        for (int index = 0; index < targetAliases.size(); index++) {
+            int order = aliases.getInt(targetAliases.getRow(index), ReplaceChainTable.ORDER);
+            sum += orders.touchRow(order) + orders.extensions.touchRow(order);
+        }
+        return sum;
+    }
+
+    private int getSettledAlias(int order) {
+        return orders.extensions.getInt(orders.getExtension(order), OrderExtensionTable.SETTLED_ALIASES);
+    }
+
+    private void addEntry(int type, byte[] bytes, int offset, int length) {
         if (type == OrderReportEntryDecoder.TEMPLATE_ID && length >= OrderReportEntryDecoder.BLOCK_LENGTH) {
-            collectReportKeys(bytes, offset);
-        } else if (isNewOrder && length >= NewOrderEntryDecoder.BLOCK_LENGTH) {
-            collectOwnId(bytes, offset, newOrders);
-            collectOwnId(bytes, offset, requestIds);
-            positions.addKey(
-                    getInt(bytes, offset + NewOrderEntryDecoder.accountIdEncodingOffset()),
-                    getInt(bytes, offset + NewOrderEntryDecoder.symbolIdEncodingOffset()));
-        } else if (type == CancelEntryDecoder.TEMPLATE_ID && length >= CancelEntryDecoder.BLOCK_LENGTH) {
-            collectOwnId(bytes, offset, requestIds);
-            collectTargetId(bytes, offset, cancelTargets);
-        } else if (type == ReplaceEntryDecoder.TEMPLATE_ID && length >= ReplaceEntryDecoder.BLOCK_LENGTH) {
-            collectOwnId(bytes, offset, requestIds);
-            collectOwnId(bytes, offset, newAliases);
-            collectTargetId(bytes, offset, changingOrders);
+            // An accepted order was written moments ago.
+            if (bytes[offset + OrderReportEntryDecoder.typeEncodingOffset()] != ACCEPTED) {
+                reportedOrders.addKey(
+                        getUnsignedShort(bytes, offset + OrderReportEntryDecoder.strategyIdEncodingOffset()),
+                        getLong(bytes, offset + OrderReportEntryDecoder.orderIdEncodingOffset()));
+            }
+        } else if (type <= ReplaceEntryDecoder.TEMPLATE_ID && length >= CancelEntryDecoder.BLOCK_LENGTH) {
+            addRequest(type, bytes, offset, length);
         } else if (type == ExecutionReportEntryDecoder.TEMPLATE_ID
                 && length >= ExecutionReportEntryDecoder.BLOCK_LENGTH) {
-            changingOrders.addKey(
+            reportedOrders.addKey(
                     getUnsignedShort(bytes, offset + ExecutionReportEntryDecoder.strategyIdEncodingOffset()),
                     getLong(bytes, offset + ExecutionReportEntryDecoder.orderIdEncodingOffset()));
         }
     }
 
-    private void collectReportKeys(byte[] bytes, int offset) {
-
-        boolean isAccepted = getUnsignedByte(bytes, offset + OrderReportEntryDecoder.typeEncodingOffset())
-                == EventType.ACCEPTED.value();
-        (isAccepted ? acceptedOrders : changingOrders)
-                .addKey(
-                        getUnsignedShort(bytes, offset + OrderReportEntryDecoder.strategyIdEncodingOffset()),
-                        getLong(bytes, offset + OrderReportEntryDecoder.orderIdEncodingOffset()));
-    }
-
-    private static void collectOwnId(byte[] bytes, int offset, LookupBatch batch) {
-        batch.addKey(
-                getUnsignedShort(bytes, offset + CancelEntryDecoder.strategyIdEncodingOffset()),
-                getLong(bytes, offset + CancelEntryDecoder.clientOrderIdEncodingOffset()));
-    }
-
-    /** A replace starts with the fields of a cancel. */
-    private static void collectTargetId(byte[] bytes, int offset, LookupBatch batch) {
-        batch.addKey(
-                getUnsignedShort(bytes, offset + CancelEntryDecoder.strategyIdEncodingOffset()),
-                getLong(bytes, offset + CancelEntryDecoder.origClientOrderIdEncodingOffset()));
+    /** Every request starts with the same three fields, and a replace with all those of a cancel. */
+    private void addRequest(int type, byte[] bytes, int offset, int length) {
+        int strategyId = getUnsignedShort(bytes, offset + CancelEntryDecoder.strategyIdEncodingOffset());
+        long clientOrderId = getLong(bytes, offset + CancelEntryDecoder.clientOrderIdEncodingOffset());
+        loadedSum += orders.touchBucket(strategyId, clientOrderId);
+        loadedSum += aliases.touchBucket(strategyId, clientOrderId);
+        if (type > DeadlineOrderEntryDecoder.TEMPLATE_ID) {
+            long targetId = getLong(bytes, offset + CancelEntryDecoder.origClientOrderIdEncodingOffset());
+            targetStrategyIds[targets.size()] = strategyId;
+            targetIds[targets.size()] = targetId;
+            targets.addKey(strategyId, targetId);
+        } else if (length >= NewOrderEntryDecoder.BLOCK_LENGTH) {
+            int symbolId = getInt(bytes, offset + NewOrderEntryDecoder.symbolIdEncodingOffset());
+            positions.addKey(getInt(bytes, offset + NewOrderEntryDecoder.accountIdEncodingOffset()), symbolId);
+            if (symbolId >= 0 && symbolId < state.symbols.getRowLimit()) {
+                loadedSum += state.symbols.touchRow(symbolId);
+            }
+        }
     }
 }

@@ -7,9 +7,11 @@ import com.rakestone.engine.api.Topology;
 import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.sbe.CancelEntryEncoder;
 import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.ExecutionReportEntryEncoder;
 import com.rakestone.protocol.sbe.NewOrderEntryEncoder;
 import com.rakestone.protocol.sbe.OrderReportEntryEncoder;
 import com.rakestone.protocol.sbe.Reason;
@@ -32,6 +34,8 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 final class SyntheticLoad extends DiscardingOutput {
     private static final int STRATEGY_COUNT = 60;
     private static final int SYMBOL_COUNT = 3000;
+    private static final int SESSION_COUNT = 4;
+    private static final int FIRST_SYMBOL_ID = 2;
     private static final int ORDERS_PER_BATCH = 16;
     private static final int RECENT_ORDER_COUNT = 4096;
     private static final long BATCH_INTERVAL_NS = 160_000;
@@ -61,6 +65,10 @@ final class SyntheticLoad extends DiscardingOutput {
     private final int activeStrategyCount;
     private final boolean hasRandomIds;
     private final BatchListener listener;
+    private final ExecutionReportEntryEncoder execution = new ExecutionReportEntryEncoder();
+    private final long[] lastReportSequences = new long[SESSION_COUNT + 1];
+    private final long[] workingAttributes;
+    private boolean hasFillsAndDenials;
     private int batchLength;
     private long journalTimeNs;
 
@@ -72,8 +80,10 @@ final class SyntheticLoad extends DiscardingOutput {
         this(preallocation, workingOrderCount, activeStrategyCount, false, (timeNs, entries, length) -> {});
     }
 
+    /** This load also has a fill in one of ten steps, and a denied order in one of twenty. */
     SyntheticLoad(int workingOrderCount, boolean hasRandomIds, BatchListener listener) {
         this(Capacities.DEFAULTS, workingOrderCount, STRATEGY_COUNT, hasRandomIds, listener);
+        hasFillsAndDenials = true;
     }
 
     private SyntheticLoad(
@@ -90,9 +100,12 @@ final class SyntheticLoad extends DiscardingOutput {
             listener.onBatch(entry.journalTimeNs(), entry.frame(), Frame.getFrameLength(entry.frame(), 0));
             entry.applyTo(engine);
         }
-        queues = IntStream.rangeClosed(1, 4).mapToObj(engine::getVenueQueue).toArray(VenueQueue[]::new);
+        queues = IntStream.rangeClosed(1, SESSION_COUNT)
+                .mapToObj(engine::getVenueQueue)
+                .toArray(VenueQueue[]::new);
         workingOrderIds = new long[workingOrderCount];
         workingStrategyIds = new byte[workingOrderCount];
+        workingAttributes = new long[workingOrderCount];
         for (int index = 0; index < workingOrderCount; index++) {
             appendNewOrder(index);
             applyBatch();
@@ -105,6 +118,12 @@ final class SyntheticLoad extends DiscardingOutput {
             int index =
                     random.nextInt(random.nextInt(100) < oldOrderPercent ? workingOrderIds.length : RECENT_ORDER_COUNT);
             int strategyId = workingStrategyIds[index];
+            if (hasFillsAndDenials && random.nextInt(10) == 0) {
+                appendFill(index);
+            }
+            if (hasFillsAndDenials && random.nextInt(20) == 0) {
+                appendOrder(strategyId, workingAttributes[index], PRICE + 1);
+            }
             if (random.nextInt(7) == 0) {
                 appendEntry(replace)
                         .strategyId(strategyId)
@@ -128,7 +147,7 @@ final class SyntheticLoad extends DiscardingOutput {
 
     @Override
     public void onEvent(int strategyId, Event event) {
-        if (event.type == EventType.DENIED || !alarms.isEmpty()) {
+        if ((event.type == EventType.DENIED && event.requestedAmount != PRICE + 1) || !alarms.isEmpty()) {
             throw new AssertionError("unexpected denial or alarm: " + event + ", " + alarms);
         }
     }
@@ -148,19 +167,46 @@ final class SyntheticLoad extends DiscardingOutput {
 
     private void appendNewOrder(int index) {
         int strategyId = 1 + drawSkewed(activeStrategyCount);
+        workingAttributes[index] = OrderTerms.createAttributes(
+                FIRST_SYMBOL_ID + drawSkewed(SYMBOL_COUNT),
+                1 + drawSkewed(SESSION_COUNT),
+                random.nextBoolean() ? Side.BUY : Side.SELL,
+                TimeInForce.DAY);
+        appendOrder(strategyId, workingAttributes[index], PRICE);
         workingStrategyIds[index] = (byte) strategyId;
-        workingOrderIds[index] = generateId(strategyId);
+        workingOrderIds[index] = lastIds[strategyId];
+    }
+
+    private void appendOrder(int strategyId, long attributes, long price) {
         appendEntry(newOrder)
                 .strategyId(strategyId)
                 .logonNumber(1)
-                .clientOrderId(lastIds[strategyId])
+                .clientOrderId(generateId(strategyId))
                 .accountId(1 + strategyId)
-                .symbolId(2 + drawSkewed(SYMBOL_COUNT))
-                .venueId(1 + drawSkewed(queues.length))
+                .symbolId(OrderTerms.getSymbolId(attributes))
+                .venueId(OrderTerms.getVenueId(attributes))
                 .quantity(100)
-                .price(PRICE)
-                .side(random.nextBoolean() ? Side.BUY : Side.SELL)
+                .price(price)
+                .side(OrderTerms.getSide(attributes))
                 .timeInForce(TimeInForce.DAY);
+    }
+
+    private void appendFill(int index) {
+        int sessionId = OrderTerms.getVenueId(workingAttributes[index]);
+        appendEntry(execution)
+                .sessionId(sessionId)
+                .sequence(++lastReportSequences[sessionId])
+                .type(EventType.FILLED)
+                .tradingDay(EngineFixture.FIRST_DAY)
+                .strategyId(workingStrategyIds[index])
+                .orderId(workingOrderIds[index])
+                .clientOrderId(workingOrderIds[index])
+                .executionId(entryCount)
+                .account("A" + workingStrategyIds[index])
+                .symbol("S" + (OrderTerms.getSymbolId(workingAttributes[index]) - FIRST_SYMBOL_ID))
+                .side(OrderTerms.getSide(workingAttributes[index]))
+                .quantity(40)
+                .price(PRICE);
     }
 
     private void applyBatch() {
@@ -193,7 +239,7 @@ final class SyntheticLoad extends DiscardingOutput {
                     : venueFrame.getLong(Frame.HEADER_LENGTH + VenueCancelOrderEncoder.orderIdEncodingOffset());
             appendEntry(report)
                     .sessionId(sessionId)
-                    .sequence(number)
+                    .sequence(++lastReportSequences[sessionId])
                     .requestNumber(number)
                     .orderId(orderId)
                     .strategyId(queue.getStrategyId(number))
@@ -226,7 +272,7 @@ final class SyntheticLoad extends DiscardingOutput {
             String account = "A" + strategyId;
             topology = EngineFixture.extendTopology(
                     topology,
-                    IntStream.rangeClosed(1, 4)
+                    IntStream.rangeClosed(1, SESSION_COUNT)
                             .mapToObj(sessionId -> new Topology.Route(account, sessionId))
                             .toList(),
                     List.of(new Topology.Strategy(strategyId, List.of(account))));

@@ -98,7 +98,7 @@ final class HaltCommands {
         PositionKey key = PositionKey.ofPosition(state, orders.getInt(order, OrderTable.POSITION));
         return new ResultData.OpenOrder(
                 orders.getInt(order, OrderTable.STRATEGY_ID),
-                orders.get(order, OrderTable.CURRENT_ID),
+                orders.getCurrentId(order),
                 state.getVenueId(order),
                 key.account(),
                 key.symbol(),

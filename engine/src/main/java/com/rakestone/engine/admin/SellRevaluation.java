@@ -74,7 +74,7 @@ final class SellRevaluation {
 
     /** Returns false if orders admitted since the validation make the working notional overflow. */
     private boolean tryRevalueOrder(int order) {
-        long price = symbols.get(state.orderScopes.getSymbolId(order), SymbolTable.SELL_VALUATION_PRICE);
+        long price = symbols.get(state.getSymbolId(order), SymbolTable.SELL_VALUATION_PRICE);
         long increase = getNotionalIncrease(order, price);
         if (increase > 0) {
             int accountId = orders.getInt(order, OrderTable.ACCOUNT_ID);
@@ -82,7 +82,7 @@ final class SellRevaluation {
                 return false;
             }
             state.accounts.add(accountId, AccountTable.WORKING_NOTIONAL, increase);
-            orders.set(order, OrderTable.VALUATION_PRICE, price);
+            components.lifecycle().revalueOrder(order, price);
         }
         return true;
     }
@@ -122,8 +122,7 @@ final class SellRevaluation {
     }
 
     private long getNotionalIncrease(int order, long price) {
-        long priceIncrease =
-                orders.isSet(order, OrderTable.IS_SELL) ? price - orders.get(order, OrderTable.VALUATION_PRICE) : 0;
+        long priceIncrease = orders.isSell(order) ? price - orders.get(order, OrderTable.VALUATION_PRICE) : 0;
         return multiplySaturated(orders.get(order, OrderTable.RESERVED_QUANTITY), Math.max(0, priceIncrease));
     }
 

@@ -2,7 +2,9 @@ package com.rakestone.engine.order;
 
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
+import com.rakestone.engine.risk.Amounts;
 import com.rakestone.engine.risk.Exposure;
+import com.rakestone.engine.state.Candidate;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.RequestTable;
@@ -14,7 +16,7 @@ import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 
-/** The transitions of an admitted order: queueing its venue requests, canceling it and finishing it. */
+/** The transitions of an order, from its admission to its deletion. It is the only writer of the order table. */
 public final class OrderLifecycle {
 
     private final State state;
@@ -23,6 +25,7 @@ public final class OrderLifecycle {
     private final Exposure exposure;
     private final EventPublisher events;
     private final StateImages images;
+    private long killCancelCount;
 
     OrderLifecycle(State state, Exposure exposure, EventPublisher events, StateImages images) {
         this.images = images;
@@ -33,7 +36,61 @@ public final class OrderLifecycle {
         requests = state.requests;
     }
 
-    public void queueRequest(int order, int kind, long argument) {
+    /** Reserves the exposure of an admitted order, whose position must exist, and queues it. */
+    public void openOrder(long orderId, Candidate candidate, long sendDeadlineNs) {
+        int order = orders.insertOrder(orderId, candidate);
+        state.indexOpenOrder(order);
+        images.excludeOrder(order);
+        state.strategies.add(candidate.strategyId, StrategyTable.OPEN_ORDER_COUNT, 1);
+        state.group.add(GroupTable.OPEN_ORDER_COUNT, 1);
+        exposure.addReservation(
+                candidate.accountId,
+                candidate.position,
+                candidate.isSell,
+                candidate.quantity,
+                candidate.quantity * candidate.valuationPrice);
+        queueRequest(order, RequestTable.NEW, sendDeadlineNs);
+    }
+
+    /** Reserves the exposure of an admitted replace, and queues it. */
+    public void queueReplace(int order, long clientOrderId, long quantity, long price) {
+        orders.addExtension(order);
+        int alias = state.replaceChains.addPendingAlias(order, clientOrderId, quantity, price);
+        updateReservation(order);
+        queueRequest(order, RequestTable.REPLACE, alias);
+    }
+
+    /** Keeps the ID of a denied replace as a target, because the strategy may already have used it as one. */
+    public void recordDeniedReplace(int order, long clientOrderId) {
+        orders.addExtension(order);
+        state.replaceChains.addDeniedAlias(order, clientOrderId);
+    }
+
+    /** Makes a replace the current version of an open order. {@link #retireRequest} must follow. */
+    public void confirmReplace(int order, long clientOrderId, long quantity, long price) {
+        images.preserveOrder(order);
+        orders.setVersion(order, clientOrderId, quantity, price);
+    }
+
+    /** Releases the filled part of an open order's reservation, and finishes the order if nothing remains. */
+    public void fillOrder(int order, long quantity) {
+        images.preserveOrder(order);
+        orders.setFilledQuantity(order, Amounts.addSaturated(orders.getFilledQuantity(order), quantity));
+        refreshOrder(order);
+    }
+
+    /** The caller adds the increase to the account's working notional. */
+    public void revalueOrder(int order, long valuationPrice) {
+        orders.set(order, OrderTable.VALUATION_PRICE, valuationPrice);
+    }
+
+    /** Cancels an open order that is proven never to have reached the venue. */
+    public void endUnsentOrder(int order, Reason reason) {
+        orders.setFlag(order, OrderTable.IS_ENDED_UNSENT, true);
+        endOrder(order, EventType.CANCELED, reason);
+    }
+
+    private void queueRequest(int order, int kind, long argument) {
         requests.enqueueRequest(orders.getInt(order, OrderTable.SESSION_ID), kind, order, argument);
         orders.add(order, OrderTable.UNANSWERED_COUNT, 1);
         countRequest(order, kind, 1);
@@ -41,8 +98,14 @@ public final class OrderLifecycle {
 
     /** The order must be cancelable. {@code clientOrderId} is 0 for a cancel that the gateway makes itself. */
     public void queueCancel(int order, long clientOrderId, Reason reason) {
+        killCancelCount += reason == Reason.KILL_SWITCH ? 1 : 0;
         orders.set(order, OrderTable.CANCEL_REASON, reason.value());
         queueRequest(order, RequestTable.CANCEL, clientOrderId);
+    }
+
+    /** Returns the cancels that kills have queued in this process. It is not replicated state. */
+    public long getKillCancelCount() {
+        return killCancelCount;
     }
 
     /** Queues a cancel that the gateway makes itself. Returns false if the order is finished or already has one. */
@@ -62,7 +125,7 @@ public final class OrderLifecycle {
 
     /** Finishes an open order with a CANCELED or REJECTED event. */
     public void endOrder(int order, EventType type, Reason reason) {
-        Event event = events.prepareEvent(type, orders.get(order, OrderTable.CURRENT_ID), reason);
+        Event event = events.prepareEvent(type, orders.getCurrentId(order), reason);
         if (type == EventType.CANCELED) {
             event.quantity = orders.getOpenQuantity(order);
         }
@@ -73,7 +136,7 @@ public final class OrderLifecycle {
     /** Releases an open order's reservation. The row is deleted unless a request of the order is unanswered. */
     public void finishOrder(int order) {
         images.preserveOrder(order);
-        exposure.setReservation(order, 0, 0);
+        setReservation(order, 0, 0);
         orders.setFlag(order, OrderTable.IS_OPEN, false);
         state.strategies.add(orders.getInt(order, OrderTable.STRATEGY_ID), StrategyTable.OPEN_ORDER_COUNT, -1);
         state.orderScopes.removeOrder(order);
@@ -82,8 +145,8 @@ public final class OrderLifecycle {
     }
 
     /** Recomputes an open order's reservation, and finishes the order if no version of it has quantity left. */
-    public void refreshOrder(int order) {
-        exposure.updateReservation(order);
+    private void refreshOrder(int order) {
+        updateReservation(order);
         if (!orders.isSet(order, OrderTable.RESERVED_QUANTITY)) {
             finishOrder(order);
         }
@@ -118,6 +181,31 @@ public final class OrderLifecycle {
         }
     }
 
+    /** Reserves the largest remaining quantity at the highest valuation price among the versions of an open order. */
+    private void updateReservation(int order) {
+        long quantity = orders.get(order, OrderTable.QUANTITY);
+        long price = orders.get(order, OrderTable.PRICE);
+        if (orders.getPendingReplaceCount(order) > 0) {
+            quantity = Math.max(quantity, state.replaceChains.pending.getMaxQuantity(order));
+            price = Math.max(price, state.replaceChains.pending.getMaxPrice(order));
+        }
+        setReservation(
+                order,
+                Math.max(0, quantity - orders.getFilledQuantity(order)),
+                orders.isSell(order) ? orders.get(order, OrderTable.VALUATION_PRICE) : price);
+    }
+
+    private void setReservation(int order, long quantity, long valuationPrice) {
+        long oldQuantity = orders.get(order, OrderTable.RESERVED_QUANTITY);
+        exposure.addReservation(
+                orders.getInt(order, OrderTable.ACCOUNT_ID),
+                orders.getInt(order, OrderTable.POSITION),
+                orders.isSell(order),
+                quantity - oldQuantity,
+                quantity * valuationPrice - oldQuantity * orders.get(order, OrderTable.VALUATION_PRICE));
+        orders.setReservation(order, quantity, valuationPrice);
+    }
+
     private void countRequest(int order, int kind, int increment) {
         if (!state.group.isVersionActive(Versions.V2)) {
             return;
@@ -133,8 +221,10 @@ public final class OrderLifecycle {
 
     private void deleteIfUnreferenced(int order) {
         if (!orders.isSet(order, OrderTable.IS_OPEN) && !orders.isSet(order, OrderTable.UNANSWERED_COUNT)) {
-            state.replaceChains.deleteChain(order);
-            orders.deleteRow(order);
+            if (orders.hasExtension(order)) {
+                state.replaceChains.deleteChain(order);
+            }
+            orders.deleteOrder(order);
         }
     }
 }

@@ -33,9 +33,9 @@ final class StateImageWriter {
         OrderTable orders = state.orders;
         orderEncoder
                 .orderId(orders.get(order, OrderTable.ORDER_ID))
-                .clientOrderId(orders.get(order, OrderTable.CURRENT_ID))
+                .clientOrderId(orders.getCurrentId(order))
                 .quantity(orders.get(order, OrderTable.QUANTITY))
-                .filledQuantity(orders.get(order, OrderTable.FILLED_QUANTITY))
+                .filledQuantity(orders.getFilledQuantity(order))
                 .price(orders.get(order, OrderTable.PRICE))
                 .venueId(state.getVenueId(order))
                 .side(orders.getSide(order))

@@ -3,9 +3,9 @@ package com.rakestone.engine.risk;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.state.AccountTable;
+import com.rakestone.engine.state.Candidate;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.HaltTable;
-import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
@@ -44,7 +44,7 @@ public final class AdmissionChecks {
 
     private boolean checkQuantity(Candidate candidate) {
         long lotSize = state.symbols.get(candidate.symbolId, SymbolTable.LOT_SIZE);
-        long filledQuantity = state.orders.get(candidate.order, OrderTable.FILLED_QUANTITY);
+        long filledQuantity = state.orders.getFilledQuantity(candidate.order);
         return (candidate.quantity > filledQuantity && candidate.quantity % lotSize == 0)
                 || outcome.deny(Reason.INVALID_ORDER, lotSize, filledQuantity, candidate.quantity);
     }

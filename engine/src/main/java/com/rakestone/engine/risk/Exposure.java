@@ -3,15 +3,11 @@ package com.rakestone.engine.risk;
 import static com.rakestone.engine.risk.Amounts.addSaturated;
 import static com.rakestone.engine.state.AccountTable.FILLED_NOTIONAL;
 import static com.rakestone.engine.state.AccountTable.WORKING_NOTIONAL;
-import static com.rakestone.engine.state.OrderTable.RESERVED_QUANTITY;
-import static com.rakestone.engine.state.OrderTable.VALUATION_PRICE;
 
 import com.rakestone.engine.api.LimitType;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.Alarms;
 import com.rakestone.engine.state.Limits;
-import com.rakestone.engine.state.OrderTable;
-import com.rakestone.engine.state.PendingAliases;
 import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.State;
 import java.util.function.IntConsumer;
@@ -21,8 +17,6 @@ import java.util.stream.IntStream;
 public final class Exposure {
     private final AccountTable accounts;
     private final PositionTable positions;
-    private final OrderTable orders;
-    private final PendingAliases pendingAliases;
     private final Limits limits;
     private final Alarms alarms;
     private final IntConsumer beforeExecution;
@@ -32,8 +26,6 @@ public final class Exposure {
         this.beforeExecution = beforeExecution;
         accounts = state.accounts;
         positions = state.positions;
-        orders = state.orders;
-        pendingAliases = state.replaceChains.pending;
         limits = state.limits;
         this.alarms = alarms;
     }
@@ -50,35 +42,10 @@ public final class Exposure {
                 : addSaturated(positions.get(position, PositionTable.WORKING_SELLS), -netQuantity);
     }
 
-    /** Reserves the largest remaining quantity at the highest valuation price among the versions of an open order. */
-    public void updateReservation(int order) {
-        long quantity = orders.get(order, OrderTable.QUANTITY);
-        long price = orders.get(order, OrderTable.PRICE);
-        if (orders.isSet(order, OrderTable.PENDING_REPLACE_COUNT)) {
-            quantity = Math.max(quantity, pendingAliases.getMaxQuantity(order));
-            price = Math.max(price, pendingAliases.getMaxPrice(order));
-        }
-        long remainingQuantity = Math.max(0, quantity - orders.get(order, OrderTable.FILLED_QUANTITY));
-        setReservation(
-                order,
-                remainingQuantity,
-                orders.isSet(order, OrderTable.IS_SELL) ? orders.get(order, VALUATION_PRICE) : price);
-    }
-
-    /** The caller has checked that an increase does not overflow the account's working notional. */
-    public void setReservation(int order, long quantity, long valuationPrice) {
-        int accountId = orders.getInt(order, OrderTable.ACCOUNT_ID);
-        int position = orders.getInt(order, OrderTable.POSITION);
-        long oldQuantity = orders.get(order, RESERVED_QUANTITY);
-        accounts.add(
-                accountId,
-                WORKING_NOTIONAL,
-                quantity * valuationPrice - oldQuantity * orders.get(order, VALUATION_PRICE));
-        positions.add(
-                position,
-                orders.isSet(order, OrderTable.IS_SELL) ? PositionTable.WORKING_SELLS : PositionTable.WORKING_BUYS,
-                quantity - oldQuantity);
-        orders.editRow(order).set(RESERVED_QUANTITY, quantity).set(VALUATION_PRICE, valuationPrice);
+    /** Changes the working totals. The caller has checked that an increase does not overflow the working notional. */
+    public void addReservation(int accountId, int position, boolean isSell, long quantity, long notional) {
+        accounts.add(accountId, WORKING_NOTIONAL, notional);
+        positions.addWorkingQuantity(position, isSell, quantity);
         if (accounts.isSet(accountId, AccountTable.IS_OVER_LIMIT)) {
             reviewPosition(position);
             reviewAccount(accountId);

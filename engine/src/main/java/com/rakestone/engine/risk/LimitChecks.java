@@ -5,10 +5,10 @@ import static com.rakestone.engine.risk.Amounts.multiplySaturated;
 import com.rakestone.engine.api.LimitType;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.state.AccountTable;
+import com.rakestone.engine.state.Candidate;
 import com.rakestone.engine.state.Limits;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.State;
-import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.protocol.sbe.Reason;
 
 /**
@@ -39,9 +39,8 @@ public final class LimitChecks {
         int accountId = candidate.accountId;
         long oldQuantity = orders.get(candidate.order, OrderTable.RESERVED_QUANTITY);
         long oldPrice = orders.get(candidate.order, OrderTable.VALUATION_PRICE);
-        long newQuantity =
-                Math.max(oldQuantity, candidate.quantity - orders.get(candidate.order, OrderTable.FILLED_QUANTITY));
-        long newPrice = Math.max(oldPrice, getValuationPrice(candidate));
+        long newQuantity = Math.max(oldQuantity, candidate.quantity - orders.getFilledQuantity(candidate.order));
+        long newPrice = Math.max(oldPrice, candidate.valuationPrice);
         long addedNotional = multiplySaturated(newQuantity, newPrice) - oldQuantity * oldPrice;
         if (state.accounts.isSet(accountId, AccountTable.IS_SHARED)) {
             return checkOrderSize(candidate)
@@ -51,13 +50,6 @@ public final class LimitChecks {
                 && checkPosition(candidate, newQuantity - oldQuantity)
                 && checkGrossNotional(accountId, addedNotional)
                 && checkOrderRate(accountId);
-    }
-
-    /** Returns the highest price at which the candidate can fill. */
-    public long getValuationPrice(Candidate candidate) {
-        return candidate.isSell
-                ? state.symbols.get(candidate.symbolId, SymbolTable.SELL_VALUATION_PRICE)
-                : candidate.price;
     }
 
     /** A reduction adds only to the order rate, and needs no limit to be set. */

@@ -1,5 +1,7 @@
 package com.rakestone.engine.risk;
 
+import com.rakestone.engine.state.Candidate;
+
 /** Checks the limits that an account shares with other groups. */
 @FunctionalInterface
 public interface SharedLimitChecks {

@@ -9,28 +9,28 @@ import com.rakestone.engine.table.Column;
 
 /** Each strategy's doubly linked queue of the aliases that may be evicted, least recently used first. */
 final class EvictableAliases {
-    private static final Column OLDER_ALIAS = AliasTable.FIRST_LINK;
-    private static final Column NEWER_ALIAS = AliasTable.SECOND_LINK;
+    private static final Column OLDER_ALIAS = ReplaceChainTable.FIRST_LINK;
+    private static final Column NEWER_ALIAS = ReplaceChainTable.SECOND_LINK;
 
-    private final AliasTable aliases;
+    private final ReplaceChainTable aliases;
     private final StrategyTable strategies;
     private final GroupTable group;
 
-    EvictableAliases(AliasTable aliases, StrategyTable strategies, GroupTable group) {
+    EvictableAliases(ReplaceChainTable aliases, StrategyTable strategies, GroupTable group) {
         this.aliases = aliases;
         this.strategies = strategies;
         this.group = group;
     }
 
     void appendAlias(int alias) {
-        int strategyId = aliases.getInt(alias, AliasTable.STRATEGY_ID);
+        int strategyId = aliases.getInt(alias, ReplaceChainTable.STRATEGY_ID);
         linkAliases(strategyId, strategies.getInt(strategyId, NEWEST_EVICTABLE_ALIAS), alias);
         linkAliases(strategyId, alias, NO_ROW);
         addToCounts(strategyId, 1);
     }
 
     void removeAlias(int alias) {
-        int strategyId = aliases.getInt(alias, AliasTable.STRATEGY_ID);
+        int strategyId = aliases.getInt(alias, ReplaceChainTable.STRATEGY_ID);
         linkAliases(strategyId, aliases.getInt(alias, OLDER_ALIAS), aliases.getInt(alias, NEWER_ALIAS));
         addToCounts(strategyId, -1);
     }

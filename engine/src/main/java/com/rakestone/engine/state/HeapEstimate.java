@@ -50,7 +50,10 @@ public final class HeapEstimate {
 
     private static long[] computeTableSizes(Capacities capacities, int sessionCount) {
         return new long[] {
-            capacities.maxOpenOrders() * (SAMPLE.orders.getBytesPerRow() + OrderScopeIndex.BYTES_PER_ORDER),
+            capacities.maxOpenOrders()
+                    * (SAMPLE.orders.getBytesPerRow()
+                            + SAMPLE.orders.extensions.getBytesPerRow()
+                            + OrderScopeIndex.BYTES_PER_ORDER),
             countAliasRows(capacities) * SAMPLE.aliases.getBytesPerRow(),
             capacities.maxAccounts() * (SAMPLE.accounts.getBytesPerRow() + BYTES_PER_NAME),
             capacities.maxSymbols() * (SAMPLE.symbols.getBytesPerRow() + BYTES_PER_NAME),

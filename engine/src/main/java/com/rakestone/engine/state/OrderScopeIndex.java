@@ -1,6 +1,5 @@
 package com.rakestone.engine.state;
 
-import com.rakestone.engine.table.LookupBatch;
 import com.rakestone.protocol.sbe.HaltScope;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -28,17 +27,21 @@ public final class OrderScopeIndex {
         tagsByOrder = new long[initialCapacity + 1];
     }
 
-    void addOrder(int order, int accountId, int strategyId, int venueId, int symbolId) {
+    void addOrder(int order) {
         if (order >= tagsByOrder.length) {
             tagsByOrder = Arrays.copyOf(tagsByOrder, order + order / 2 + 1);
         }
-        tagsByOrder[order] = createTag(accountId, strategyId, venueId, symbolId);
+        tagsByOrder[order] = createTag(
+                state.orders.getInt(order, OrderTable.ACCOUNT_ID),
+                state.orders.getInt(order, OrderTable.STRATEGY_ID),
+                state.getVenueId(order),
+                state.getSymbolId(order));
         countTag(tagsByOrder[order], 1);
     }
 
-    /** Loads what finishing the orders of {@code batch} modifies outside their rows. */
-    public void prefetchRemovals(LookupBatch batch) {
-        batch.prefetchDeletions(tagsByOrder);
+    /** Reads the tag of an order, which loads its cache line. */
+    public long touchOrder(int order) {
+        return tagsByOrder[Math.min(order, tagsByOrder.length - 1)];
     }
 
     public void removeOrder(int order) {
@@ -82,11 +85,6 @@ public final class OrderScopeIndex {
         return getTargetId(order, scope) == targetId;
     }
 
-    /** As {@link State#getSymbolId} for an open order, without the cache miss on its position. */
-    public int getSymbolId(int order) {
-        return hasExactTags() ? (int) (tagsByOrder[order] >>> (3 * ID_BITS)) : state.getSymbolId(order);
-    }
-
     /** Returns a bit for each of 64 rows. The JIT compiles a method with such a short loop early in its first scan. */
     public long matchOrders(HaltScope scope, int targetId, int firstRow) {
         long mask = toTag(scope, ID_MASK);
@@ -103,13 +101,17 @@ public final class OrderScopeIndex {
     }
 
     private void countTag(long tag, int increment) {
-        for (int field = 0; field < FIELD_COUNT; field++) {
-            int index = getCountIndex(tag, field);
-            if (index >= tagCounts.length) {
-                tagCounts = Arrays.copyOf(tagCounts, index + index / 2 + 1);
-            }
-            tagCounts[index] += increment;
+        addToCount(getCountIndex(tag, 0), increment);
+        addToCount(getCountIndex(tag, 1), increment);
+        addToCount(getCountIndex(tag, 2), increment);
+        addToCount(getCountIndex(tag, 3), increment);
+    }
+
+    private void addToCount(int index, int increment) {
+        if (index >= tagCounts.length) {
+            tagCounts = Arrays.copyOf(tagCounts, index + index / 2 + 1);
         }
+        tagCounts[index] += increment;
     }
 
     private static int getCountIndex(long tag, int field) {

@@ -3,14 +3,17 @@ package com.rakestone.engine.state;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.KeyedTable;
 import com.rakestone.engine.table.RowLayout;
+import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
 
-/** Orders, keyed by (strategy ID, order ID). A finished order keeps its row until all its requests are answered. */
+/**
+ * Orders, one cache line each, keyed by (strategy ID, order ID). A finished order keeps its row until all its requests
+ * are answered. Only OrderLifecycle changes an order.
+ */
 public final class OrderTable extends KeyedTable {
-    private static final RowLayout LAYOUT = createKeyedLayout();
-
+    private static final RowLayout LAYOUT = createKeyedLayout().padToCacheLine();
     public static final Column STRATEGY_ID = OWNER;
     public static final Column ORDER_ID = KEY;
     public static final Column SESSION_ID = LAYOUT.addBits("session_id", Short.SIZE);
@@ -19,25 +22,16 @@ public final class OrderTable extends KeyedTable {
     /** The order was proven never to have reached the venue, so its queued requests are dropped. */
     public static final Column IS_ENDED_UNSENT = LAYOUT.addFlag("is_ended_unsent");
 
-    public static final Column IS_SELL = LAYOUT.addFlag("is_sell");
-    public static final Column IS_IOC = LAYOUT.addFlag("is_ioc");
-
-    /** The code of the {@link Reason} for the pending cancel; 0 if no cancel is pending. */
-    public static final Column CANCEL_REASON = LAYOUT.addBits("cancel_reason", Byte.SIZE);
-
-    public static final Column PENDING_REPLACE_COUNT = LAYOUT.addBits("pending_replace_count", Short.SIZE);
+    private static final Column HAS_EXTENSION = LAYOUT.addFlag("has_extension");
 
     /** Rows of the {@link RequestTable}: at most the new order, the pending replaces and one cancel. */
     public static final Column UNANSWERED_COUNT = LAYOUT.addBits("unanswered_count", Short.SIZE);
 
-    /** With QUANTITY and PRICE: the new order, or the last replace that the venue confirmed. */
-    public static final Column CURRENT_ID = LAYOUT.addLong("current_id");
-
+    /** The {@link OrderTerms} of the new order, or of the last replace that the venue confirmed. */
     public static final Column QUANTITY = LAYOUT.addLong("quantity");
-    public static final Column PRICE = LAYOUT.addLong("price");
 
-    /** A bust does not reduce it, because a venue does not reopen busted quantity. */
-    public static final Column FILLED_QUANTITY = LAYOUT.addLong("filled_quantity");
+    public static final Column PRICE = LAYOUT.addLong("price");
+    private static final Column ATTRIBUTES = LAYOUT.addLong("attributes");
 
     /** The order's share of its account's working notional is RESERVED_QUANTITY times VALUATION_PRICE. */
     public static final Column RESERVED_QUANTITY = LAYOUT.addLong("reserved_quantity");
@@ -46,14 +40,95 @@ public final class OrderTable extends KeyedTable {
     public static final Column POSITION = LAYOUT.addRowNumber("position");
     public static final Column ACCOUNT_ID = LAYOUT.addRowNumber("account_id");
 
-    /** The heads of the order's three lists in the {@link AliasTable}; see {@link ReplaceChains}. */
-    public static final Column PENDING_ALIASES = LAYOUT.addRowNumber("pending_aliases");
+    /** The code of the {@link Reason} for the pending cancel; 0 if no cancel is pending. */
+    public static final Column CANCEL_REASON = LAYOUT.addBits("cancel_reason", Byte.SIZE);
 
-    public static final Column SETTLED_ALIASES = LAYOUT.addRowNumber("settled_aliases");
-    static final Column OLDER_PENDING_ALIASES = LAYOUT.addRowNumber("older_pending_aliases");
+    public final OrderExtensionTable extensions;
 
     OrderTable(int initialCapacity) {
         super(LAYOUT, initialCapacity);
+        extensions = new OrderExtensionTable(initialCapacity);
+    }
+
+    /** Adds an open order that reserves its whole quantity, and returns its row. */
+    public int insertOrder(long orderId, Candidate order) {
+        int row = reserveIndexedRow(order.strategyId, orderId);
+        extensions.ensureRow(row);
+        int offset = beginWrite(row);
+        long[] words = getWords();
+        words[offset + STRATEGY_ID.word()] = IS_ALLOCATED.toBits(1)
+                | IS_OPEN.toBits(1)
+                | STRATEGY_ID.toBits(order.strategyId)
+                | SESSION_ID.toBits(order.sessionId);
+        words[offset + ORDER_ID.word()] = orderId;
+        words[offset + QUANTITY.word()] = order.quantity;
+        words[offset + PRICE.word()] = order.price;
+        words[offset + ATTRIBUTES.word()] = order.attributes;
+        words[offset + RESERVED_QUANTITY.word()] = order.quantity;
+        words[offset + VALUATION_PRICE.word()] = order.valuationPrice;
+        words[offset + POSITION.word()] = POSITION.toBits(order.position) | ACCOUNT_ID.toBits(order.accountId);
+        endWrite(row, sumDigestTerms(words, offset));
+        return row;
+    }
+
+    /** The order must have no pending replace. */
+    public void deleteOrder(int order) {
+        if (hasExtension(order)) {
+            extensions.clearExtension(order);
+        }
+        releaseIndexedRow(order);
+        int offset = beginWrite(order);
+        long[] words = getWords();
+        endWrite(order, -sumDigestTerms(words, offset));
+        for (int word = 0; word < RowLayout.CACHE_LINE_WORD_COUNT; word++) {
+            words[offset + word] = 0;
+        }
+    }
+
+    public void setReservation(int order, long quantity, long valuationPrice) {
+        int offset = beginWrite(order);
+        endWrite(order, write(offset, RESERVED_QUANTITY, quantity) + write(offset, VALUATION_PRICE, valuationPrice));
+    }
+
+    /** The order must have an extension. */
+    public void setVersion(int order, long clientOrderId, long quantity, long price) {
+        extensions.set(order, OrderExtensionTable.CURRENT_ID, clientOrderId);
+        int offset = beginWrite(order);
+        endWrite(order, write(offset, QUANTITY, quantity) + write(offset, PRICE, price));
+    }
+
+    public void setFilledQuantity(int order, long quantity) {
+        addExtension(order);
+        extensions.set(order, OrderExtensionTable.FILLED_QUANTITY, quantity);
+    }
+
+    /** Must precede the first write to the order's row of {@link #extensions}. */
+    public void addExtension(int order) {
+        setFlag(order, HAS_EXTENSION, true);
+    }
+
+    /** Returns whether the order has had a fill or a replace. If not, its extension is zero and need not be read. */
+    public boolean hasExtension(int order) {
+        return isSet(order, HAS_EXTENSION);
+    }
+
+    /** Returns the order's row of {@link #extensions}, or {@code NO_ROW} if it has none, without a branch. */
+    public int getExtension(int order) {
+        return order & -getInt(order, HAS_EXTENSION);
+    }
+
+    /** Returns the ID of the new order, or of the last replace that the venue confirmed. */
+    public long getCurrentId(int order) {
+        long replaceId = extensions.get(getExtension(order), OrderExtensionTable.CURRENT_ID);
+        return replaceId != 0 ? replaceId : get(order, ORDER_ID);
+    }
+
+    public long getFilledQuantity(int order) {
+        return extensions.get(getExtension(order), OrderExtensionTable.FILLED_QUANTITY);
+    }
+
+    public int getPendingReplaceCount(int order) {
+        return extensions.getInt(getExtension(order), OrderExtensionTable.PENDING_REPLACE_COUNT);
     }
 
     public boolean isCancelable(int order) {
@@ -61,18 +136,63 @@ public final class OrderTable extends KeyedTable {
     }
 
     public long getOpenQuantity(int order) {
-        return Math.max(0, get(order, QUANTITY) - get(order, FILLED_QUANTITY));
+        return Math.max(0, get(order, QUANTITY) - getFilledQuantity(order));
+    }
+
+    /** See {@link OrderTerms}. */
+    public long getAttributes(int order) {
+        return get(order, ATTRIBUTES);
+    }
+
+    public boolean isSell(int order) {
+        return OrderTerms.isSell(getAttributes(order));
     }
 
     public Side getSide(int order) {
-        return isSet(order, IS_SELL) ? Side.SELL : Side.BUY;
+        return OrderTerms.getSide(getAttributes(order));
     }
 
     public TimeInForce getTimeInForce(int order) {
-        return isSet(order, IS_IOC) ? TimeInForce.IOC : TimeInForce.DAY;
+        return OrderTerms.getTimeInForce(getAttributes(order));
     }
 
     public Reason getCancelReason(int order) {
         return Reason.get((short) get(order, CANCEL_REASON));
+    }
+
+    /** Format 8 has two flags instead of the attributes, and a current ID in every order. */
+    void migrateFormat8Order(int order, int symbolId, int venueId) {
+        Side side = extensions.isSet(order, OrderExtensionTable.IS_SELL) ? Side.SELL : Side.BUY;
+        TimeInForce timeInForce =
+                extensions.isSet(order, OrderExtensionTable.IS_IOC) ? TimeInForce.IOC : TimeInForce.DAY;
+        set(order, ATTRIBUTES, OrderTerms.createAttributes(symbolId, venueId, side, timeInForce));
+        extensions.setFlag(order, OrderExtensionTable.IS_SELL, false);
+        extensions.setFlag(order, OrderExtensionTable.IS_IOC, false);
+        if (extensions.get(order, OrderExtensionTable.CURRENT_ID) == get(order, ORDER_ID)) {
+            extensions.set(order, OrderExtensionTable.CURRENT_ID, 0);
+        }
+        setFlag(order, HAS_EXTENSION, !extensions.isRowZero(order));
+    }
+
+    /** Must have a term for every column. A loop over the columns would not be compiled to constant offsets. */
+    private static long sumDigestTerms(long[] words, int offset) {
+        long header = words[offset + STRATEGY_ID.word()];
+        long references = words[offset + POSITION.word()];
+        return IS_ALLOCATED.computeDigestTerm(header)
+                + STRATEGY_ID.computeDigestTerm(header)
+                + SESSION_ID.computeDigestTerm(header)
+                + IS_OPEN.computeDigestTerm(header)
+                + IS_ENDED_UNSENT.computeDigestTerm(header)
+                + HAS_EXTENSION.computeDigestTerm(header)
+                + UNANSWERED_COUNT.computeDigestTerm(header)
+                + POSITION.computeDigestTerm(references)
+                + ACCOUNT_ID.computeDigestTerm(references)
+                + CANCEL_REASON.computeDigestTerm(references)
+                + ORDER_ID.computeDigestTerm(words[offset + ORDER_ID.word()])
+                + QUANTITY.computeDigestTerm(words[offset + QUANTITY.word()])
+                + PRICE.computeDigestTerm(words[offset + PRICE.word()])
+                + ATTRIBUTES.computeDigestTerm(words[offset + ATTRIBUTES.word()])
+                + RESERVED_QUANTITY.computeDigestTerm(words[offset + RESERVED_QUANTITY.word()])
+                + VALUATION_PRICE.computeDigestTerm(words[offset + VALUATION_PRICE.word()]);
     }
 }

@@ -1,11 +1,11 @@
 package com.rakestone.engine.state;
 
-import static com.rakestone.engine.state.AliasTable.NEXT_ALIAS;
-import static com.rakestone.engine.state.AliasTable.PRICE;
-import static com.rakestone.engine.state.AliasTable.QUANTITY;
-import static com.rakestone.engine.state.OrderTable.OLDER_PENDING_ALIASES;
-import static com.rakestone.engine.state.OrderTable.PENDING_ALIASES;
-import static com.rakestone.engine.state.OrderTable.PENDING_REPLACE_COUNT;
+import static com.rakestone.engine.state.OrderExtensionTable.OLDER_PENDING_ALIASES;
+import static com.rakestone.engine.state.OrderExtensionTable.PENDING_ALIASES;
+import static com.rakestone.engine.state.OrderExtensionTable.PENDING_REPLACE_COUNT;
+import static com.rakestone.engine.state.ReplaceChainTable.NEXT_ALIAS;
+import static com.rakestone.engine.state.ReplaceChainTable.PRICE;
+import static com.rakestone.engine.state.ReplaceChainTable.QUANTITY;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.table.Column;
@@ -20,36 +20,36 @@ public final class PendingAliases {
     private static final int MAX_SCANNED_COUNT = 8;
 
     /** {@code NO_ROW} in an alias that was pushed while its queue was short. */
-    private static final Column MAX_QUANTITY_ALIAS = AliasTable.FIRST_LINK;
+    private static final Column MAX_QUANTITY_ALIAS = ReplaceChainTable.FIRST_LINK;
 
-    private static final Column MAX_PRICE_ALIAS = AliasTable.SECOND_LINK;
+    private static final Column MAX_PRICE_ALIAS = ReplaceChainTable.SECOND_LINK;
 
-    private final AliasTable aliases;
-    private final OrderTable orders;
+    private final ReplaceChainTable aliases;
+    private final OrderExtensionTable extensions;
     private final IntArrayList visitedAliases = new IntArrayList();
 
-    PendingAliases(AliasTable aliases, OrderTable orders) {
+    PendingAliases(ReplaceChainTable aliases, OrderExtensionTable extensions) {
         this.aliases = aliases;
-        this.orders = orders;
+        this.extensions = extensions;
     }
 
-    public void addAlias(int alias, long quantity, long price) {
-        int order = aliases.getInt(alias, AliasTable.ORDER);
-        aliases.editRow(alias).set(QUANTITY, quantity).set(PRICE, price);
-        orders.add(order, PENDING_REPLACE_COUNT, 1);
+    public void addAlias(int alias) {
+        int order = aliases.getInt(alias, ReplaceChainTable.ORDER);
+
+        extensions.add(order, PENDING_REPLACE_COUNT, 1);
         pushAlias(order, PENDING_ALIASES, alias);
     }
 
     /** Takes linear time unless {@code alias} is the oldest of its order. */
     public void removeAlias(int alias) {
-        int order = aliases.getInt(alias, AliasTable.ORDER);
-        if (isQueueLong(order) && !orders.isSet(order, OLDER_PENDING_ALIASES)) {
+        int order = aliases.getInt(alias, ReplaceChainTable.ORDER);
+        if (isQueueLong(order) && !extensions.isSet(order, OLDER_PENDING_ALIASES)) {
             reverseStack(order);
         }
         if (!tryUnlinkAlias(order, OLDER_PENDING_ALIASES, alias)) {
             tryUnlinkAlias(order, PENDING_ALIASES, alias);
         }
-        orders.add(order, PENDING_REPLACE_COUNT, -1);
+        extensions.add(order, PENDING_REPLACE_COUNT, -1);
     }
 
     /** Returns 0 if no replace is pending. */
@@ -64,10 +64,10 @@ public final class PendingAliases {
 
     /** Returns {@code NO_ROW} if no replace is pending. */
     public int findNewestAlias(int order) {
-        int newest = orders.getInt(order, PENDING_ALIASES);
+        int newest = extensions.getInt(order, PENDING_ALIASES);
         if (newest == NO_ROW) {
             // Older aliases remain only if the newest one was answered out of order.
-            newest = orders.getInt(order, OLDER_PENDING_ALIASES);
+            newest = extensions.getInt(order, OLDER_PENDING_ALIASES);
             while (aliases.isSet(newest, NEXT_ALIAS)) {
                 newest = aliases.getInt(newest, NEXT_ALIAS);
             }
@@ -76,13 +76,13 @@ public final class PendingAliases {
     }
 
     private boolean isQueueLong(int order) {
-        return orders.get(order, PENDING_REPLACE_COUNT) > MAX_SCANNED_COUNT;
+        return extensions.get(order, PENDING_REPLACE_COUNT) > MAX_SCANNED_COUNT;
     }
 
     private long getMaxValue(int order, Column value, Column maxAlias) {
         return Math.max(
-                aliases.get(findMaxAlias(orders.getInt(order, PENDING_ALIASES), value, maxAlias), value),
-                aliases.get(findMaxAlias(orders.getInt(order, OLDER_PENDING_ALIASES), value, maxAlias), value));
+                aliases.get(findMaxAlias(extensions.getInt(order, PENDING_ALIASES), value, maxAlias), value),
+                aliases.get(findMaxAlias(extensions.getInt(order, OLDER_PENDING_ALIASES), value, maxAlias), value));
     }
 
     private int findMaxAlias(int top, Column value, Column maxAlias) {
@@ -101,43 +101,40 @@ public final class PendingAliases {
     }
 
     private void pushAlias(int order, Column stack, int alias) {
-        int top = orders.getInt(order, stack);
+        int top = extensions.getInt(order, stack);
         int maxQuantityAlias = NO_ROW;
         int maxPriceAlias = NO_ROW;
         if (isQueueLong(order)) {
             maxQuantityAlias = selectLarger(alias, findMaxAlias(top, QUANTITY, MAX_QUANTITY_ALIAS), QUANTITY);
             maxPriceAlias = selectLarger(alias, findMaxAlias(top, PRICE, MAX_PRICE_ALIAS), PRICE);
         }
-        aliases.editRow(alias)
-                .set(NEXT_ALIAS, top)
-                .set(MAX_QUANTITY_ALIAS, maxQuantityAlias)
-                .set(MAX_PRICE_ALIAS, maxPriceAlias);
-        orders.set(order, stack, alias);
+        aliases.setLinks(alias, top, maxQuantityAlias, maxPriceAlias);
+        extensions.set(order, stack, alias);
     }
 
     /** The newest alias stays where {@link #findNewestAlias} looks first. */
     private void reverseStack(int order) {
-        int newest = orders.getInt(order, PENDING_ALIASES);
+        int newest = extensions.getInt(order, PENDING_ALIASES);
         int alias = aliases.getInt(newest, NEXT_ALIAS);
         while (alias != NO_ROW) {
             int next = aliases.getInt(alias, NEXT_ALIAS);
             pushAlias(order, OLDER_PENDING_ALIASES, alias);
             alias = next;
         }
-        orders.set(order, PENDING_ALIASES, NO_ROW);
+        extensions.set(order, PENDING_ALIASES, NO_ROW);
         pushAlias(order, PENDING_ALIASES, newest);
     }
 
     /** The aliases above {@code alias} are pushed again, because their maxima may refer to it. */
     private boolean tryUnlinkAlias(int order, Column stack, int alias) {
         visitedAliases.clear();
-        for (int above = orders.getInt(order, stack); above != alias; above = aliases.getInt(above, NEXT_ALIAS)) {
+        for (int above = extensions.getInt(order, stack); above != alias; above = aliases.getInt(above, NEXT_ALIAS)) {
             if (above == NO_ROW) {
                 return false;
             }
             visitedAliases.pushInt(above);
         }
-        orders.set(order, stack, aliases.get(alias, NEXT_ALIAS));
+        extensions.set(order, stack, aliases.get(alias, NEXT_ALIAS));
         while (!visitedAliases.isEmpty()) {
             pushAlias(order, stack, visitedAliases.popInt());
         }

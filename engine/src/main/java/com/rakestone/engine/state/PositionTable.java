@@ -7,7 +7,7 @@ import java.util.stream.IntStream;
 
 /** Positions and working quantities, keyed by (account ID, symbol ID). */
 public final class PositionTable extends KeyedTable {
-    private static final RowLayout LAYOUT = createKeyedLayout();
+    private static final RowLayout LAYOUT = createKeyedLayout().padToCacheLine();
 
     public static final Column ACCOUNT_ID = OWNER;
     public static final Column SYMBOL_ID = KEY;
@@ -40,6 +40,16 @@ public final class PositionTable extends KeyedTable {
             linkPosition(position);
         }
         return position;
+    }
+
+    /** Writes both sides, because a branch on the side would be mispredicted half of the time. */
+    public void addWorkingQuantity(int position, boolean isSell, long quantity) {
+        long sellQuantity = quantity * (isSell ? 1 : 0);
+        int offset = beginWrite(position);
+        endWrite(
+                position,
+                write(offset, WORKING_BUYS, get(position, WORKING_BUYS) + quantity - sellQuantity)
+                        + write(offset, WORKING_SELLS, get(position, WORKING_SELLS) + sellQuantity));
     }
 
     public boolean hasExposure(int position) {

@@ -1,18 +1,18 @@
 package com.rakestone.engine.state;
 
-import static com.rakestone.engine.state.AliasTable.IS_EVICTABLE;
-import static com.rakestone.engine.state.AliasTable.NEXT_ALIAS;
-import static com.rakestone.engine.state.AliasTable.ORDER;
-import static com.rakestone.engine.state.AliasTable.PREVIOUS_ALIAS;
 import static com.rakestone.engine.state.GroupTable.ORPHANED_ALIASES;
-import static com.rakestone.engine.state.OrderTable.SETTLED_ALIASES;
+import static com.rakestone.engine.state.OrderExtensionTable.SETTLED_ALIASES;
+import static com.rakestone.engine.state.ReplaceChainTable.IS_EVICTABLE;
+import static com.rakestone.engine.state.ReplaceChainTable.NEXT_ALIAS;
+import static com.rakestone.engine.state.ReplaceChainTable.ORDER;
+import static com.rakestone.engine.state.ReplaceChainTable.PREVIOUS_ALIAS;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.protocol.Versions;
 import org.agrona.collections.IntArrayList;
 
 /**
- * Adds and deletes the rows of the {@link AliasTable}. A pending alias and an order's current ID are pinned. Every
+ * Adds and deletes the rows of the {@link ReplaceChainTable}. A pending alias and an order's current ID are pinned. Every
  * other settled alias is evictable: when the table is full, the strategy that has the most loses its least recently
  * used ones. See journal/replace-chains.md.
  */
@@ -28,18 +28,18 @@ public final class ReplaceChains {
 
     public final PendingAliases pending;
 
-    private final AliasTable aliases;
+    private final ReplaceChainTable aliases;
     private final OrderTable orders;
     private final StrategyTable strategies;
     private final GroupTable group;
     private final EvictableAliases evictable;
 
-    ReplaceChains(AliasTable aliases, OrderTable orders, StrategyTable strategies, GroupTable group) {
+    ReplaceChains(ReplaceChainTable aliases, OrderTable orders, StrategyTable strategies, GroupTable group) {
         this.aliases = aliases;
         this.orders = orders;
         this.strategies = strategies;
         this.group = group;
-        pending = new PendingAliases(aliases, orders);
+        pending = new PendingAliases(aliases, orders.extensions);
         evictable = new EvictableAliases(aliases, strategies, group);
     }
 
@@ -60,17 +60,17 @@ public final class ReplaceChains {
         }
         evictable.removeAlias(alias);
         evictable.appendAlias(alias);
-        return orders.findRow(strategyId, aliases.get(alias, AliasTable.ORDER_ID));
+        return orders.findRow(strategyId, aliases.get(alias, ReplaceChainTable.ORDER_ID));
     }
 
     public int addPendingAlias(int order, long clientOrderId, long quantity, long price) {
-        int alias = insertAlias(order, clientOrderId);
-        pending.addAlias(alias, quantity, price);
+        int alias = insertAlias(order, clientOrderId, quantity, price);
+        pending.addAlias(alias);
         return alias;
     }
 
     public void addDeniedAlias(int order, long clientOrderId) {
-        linkSettledAlias(order, insertAlias(order, clientOrderId));
+        linkSettledAlias(order, insertAlias(order, clientOrderId, 0, 0));
     }
 
     /** The alias of a confirmed replace must already be its order's current ID. */
@@ -81,7 +81,7 @@ public final class ReplaceChains {
 
     /** The order must have no pending alias, and its row must be deleted next. A long chain leaves orphans. */
     public void deleteChain(int order) {
-        int alias = orders.getInt(order, SETTLED_ALIASES);
+        int alias = orders.extensions.getInt(order, SETTLED_ALIASES);
         for (int count = 0; alias != NO_ROW; count++) {
             if (count == MAX_DELETIONS_PER_ORDER && group.isVersionActive(Versions.V2)) {
                 pushOrphans(alias);
@@ -107,21 +107,19 @@ public final class ReplaceChains {
     /** Links and counts the aliases of a version 1 order. */
     public void migrateChain(int order) {
         IntArrayList chain = new IntArrayList();
-        for (int alias = orders.getInt(order, SETTLED_ALIASES);
+        for (int alias = orders.extensions.getInt(order, SETTLED_ALIASES);
                 alias != NO_ROW;
                 alias = aliases.getInt(alias, NEXT_ALIAS)) {
             chain.pushInt(alias);
         }
-        countAliases(
-                orders.getInt(order, OrderTable.STRATEGY_ID),
-                chain.size() + orders.getInt(order, OrderTable.PENDING_REPLACE_COUNT));
-        orders.set(order, SETTLED_ALIASES, NO_ROW);
+        countAliases(orders.getInt(order, OrderTable.STRATEGY_ID), chain.size() + orders.getPendingReplaceCount(order));
+        orders.extensions.set(order, SETTLED_ALIASES, NO_ROW);
         while (!chain.isEmpty()) {
             linkSettledAlias(order, chain.popInt());
         }
     }
 
-    private int insertAlias(int order, long clientOrderId) {
+    private int insertAlias(int order, long clientOrderId, long quantity, long price) {
         if (hasOrphans()) {
             deleteOrphan();
         } else if (aliases.size() >= group.get(GroupTable.MAX_REPLACE_ALIASES)
@@ -129,35 +127,33 @@ public final class ReplaceChains {
             evictAliases(evictable.findLargestHolder());
         }
         int strategyId = orders.getInt(order, OrderTable.STRATEGY_ID);
-        int alias = aliases.insertRow(strategyId, clientOrderId);
-        aliases.set(alias, ORDER, order);
+        int alias = aliases.insertAlias(strategyId, clientOrderId, order, quantity, price);
         countAliases(strategyId, 1);
         return alias;
     }
 
     /** The current ID is first in the list, so that it is found when the next replace is confirmed. */
     private void linkSettledAlias(int order, int alias) {
-        int first = orders.getInt(order, SETTLED_ALIASES);
+        int first = orders.extensions.getInt(order, SETTLED_ALIASES);
         if (!group.isVersionActive(Versions.V2)) {
             aliases.set(alias, NEXT_ALIAS, first);
-            orders.set(order, SETTLED_ALIASES, alias);
+            orders.extensions.set(order, SETTLED_ALIASES, alias);
             return;
         }
-        boolean isCurrent = aliases.get(alias, AliasTable.CLIENT_ORDER_ID) == orders.get(order, OrderTable.CURRENT_ID);
+        boolean isCurrent = aliases.get(alias, ReplaceChainTable.CLIENT_ORDER_ID) == orders.getCurrentId(order);
         linkAliases(order, alias, isCurrent ? first : aliases.getInt(first, NEXT_ALIAS));
         linkAliases(order, isCurrent ? NO_ROW : first, alias);
         int unpinned = isCurrent ? first : alias;
         if (unpinned != NO_ROW && !aliases.isSet(unpinned, IS_EVICTABLE)) {
-            aliases.editRow(unpinned)
-                    .setFlag(IS_EVICTABLE, true)
-                    .set(AliasTable.ORDER_ID, orders.get(order, OrderTable.ORDER_ID));
+            aliases.setFlag(unpinned, IS_EVICTABLE, true);
+            aliases.set(unpinned, ReplaceChainTable.ORDER_ID, orders.get(order, OrderTable.ORDER_ID));
             evictable.appendAlias(unpinned);
         }
     }
 
     private void linkAliases(int order, int previous, int next) {
         if (previous == NO_ROW) {
-            orders.set(order, SETTLED_ALIASES, next);
+            orders.extensions.set(order, SETTLED_ALIASES, next);
         } else {
             aliases.set(previous, NEXT_ALIAS, next);
         }
@@ -199,7 +195,7 @@ public final class ReplaceChains {
         if (aliases.isSet(alias, IS_EVICTABLE)) {
             evictable.removeAlias(alias);
         }
-        countAliases(aliases.getInt(alias, AliasTable.STRATEGY_ID), -1);
+        countAliases(aliases.getInt(alias, ReplaceChainTable.STRATEGY_ID), -1);
         aliases.deleteRow(alias);
     }
 

@@ -41,7 +41,7 @@ public final class RequestTable extends RowTable {
     /** {@code NO_ROW} for END_OF_DAY. */
     public static final Column ORDER = LAYOUT.addRowNumber("order");
 
-    /** NEW: the send deadline. CANCEL: the client order ID. REPLACE: the row in the {@link AliasTable}. */
+    /** NEW: the send deadline. CANCEL: the client order ID. REPLACE: the row in the {@link ReplaceChainTable}. */
     public static final Column ARGUMENT = LAYOUT.addLong("argument");
 
     /** The pages that have a request, keyed by (session ID, request number without its slot bits). */
@@ -79,7 +79,7 @@ public final class RequestTable extends RowTable {
         long number = sessions.add(sessionId, SessionTable.LAST_REQUEST_NUMBER, 1);
         int page = pages.findOrInsertRow(sessionId, number >>> PAGE_SHIFT);
         ensureRow(toRow(page, SLOT_MASK));
-        editRow(toRow(page, number)).set(KIND, kind).set(ORDER, order).set(ARGUMENT, argument);
+        writeRequest(toRow(page, number), kind, order, argument);
         sessions.set(sessionId, LAST_UNANSWERED_NUMBER, number);
         if (sessions.add(sessionId, UNANSWERED_COUNT, 1) == 1) {
             sessions.set(sessionId, FIRST_UNANSWERED_NUMBER, number);
@@ -90,7 +90,7 @@ public final class RequestTable extends RowTable {
         int page = request >>> PAGE_SHIFT;
         int sessionId = pages.getInt(page, KeyedTable.OWNER);
         long number = (pages.get(page, KeyedTable.KEY) << PAGE_SHIFT) | (request & SLOT_MASK);
-        editRow(request).set(KIND, 0).set(ORDER, NO_ROW).set(ARGUMENT, 0);
+        writeRequest(request, 0, NO_ROW, 0);
         // Answers come in order, so the next slot usually shows that the page is in use.
         if (!isSet(toRow(page, number + 1), KIND) && isPageEmpty(page)) {
             pages.deleteRow(page);
@@ -112,6 +112,11 @@ public final class RequestTable extends RowTable {
         }
         long first = sessions.get(sessionId, FIRST_UNANSWERED_NUMBER);
         return number < first ? first : skipGap(sessionId, number, 1);
+    }
+
+    private void writeRequest(int request, int kind, int order, long argument) {
+        int offset = beginWrite(request);
+        endWrite(request, write(offset, KIND, kind) + write(offset, ORDER, order) + write(offset, ARGUMENT, argument));
     }
 
     private boolean isPageEmpty(int page) {

@@ -5,6 +5,7 @@ import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.engine.table.TableSet;
 import com.rakestone.protocol.Names;
+import com.rakestone.protocol.OrderTerms;
 import java.io.IOException;
 import java.io.InputStream;
 
@@ -39,7 +40,7 @@ public final class State {
     public final SymbolTable symbols;
     public final PositionTable positions;
     public final OrderTable orders;
-    public final AliasTable aliases;
+    public final ReplaceChainTable aliases;
     public final ReplaceChains replaceChains;
     public final RequestTable requests;
     public final HeldRequestTable heldRequests;
@@ -56,7 +57,7 @@ public final class State {
         symbols = new SymbolTable(preallocation.maxSymbols());
         positions = new PositionTable(preallocation.maxPositions(), accounts);
         orders = new OrderTable(preallocation.maxOpenOrders());
-        aliases = new AliasTable(HeapEstimate.countAliasRows(preallocation));
+        aliases = new ReplaceChainTable(HeapEstimate.countAliasRows(preallocation));
         replaceChains = new ReplaceChains(aliases, orders, strategies, group);
         requests = new RequestTable(HeapEstimate.countRequestRows(preallocation, PREALLOCATED_SESSION_COUNT), sessions);
         heldRequests = new HeldRequestTable(strategies);
@@ -90,6 +91,7 @@ public final class State {
                 .addTable("symbols", symbols)
                 .addTable("positions", positions)
                 .addTable("orders", orders)
+                .addExtension("orders", orders.extensions)
                 .addTable("aliases", aliases)
                 .addTable("requests", requests)
                 .addTable("request_pages", requests.pages)
@@ -102,19 +104,21 @@ public final class State {
     public void loadSnapshot(InputStream input) throws IOException {
         try {
             tables.loadSnapshot(input);
+            orders.streamRows()
+                    .filter(order -> orders.getAttributes(order) == 0)
+                    .forEach(this::migrateFormat8Order);
         } finally {
             orderScopes.clear();
             orders.streamRows()
                     .filter(order -> orders.isSet(order, OrderTable.IS_OPEN))
-                    .forEach(order -> indexOpenOrder(order, getVenueId(order), getSymbolId(order)));
+                    .forEach(this::indexOpenOrder);
         }
     }
 
     /** Adds an order whose row is complete to the derived indexes. */
-    public void indexOpenOrder(int order, int venueId, int symbolId) {
-        int strategyId = orders.getInt(order, OrderTable.STRATEGY_ID);
-        orderScopes.addOrder(order, orders.getInt(order, OrderTable.ACCOUNT_ID), strategyId, venueId, symbolId);
-        cancelableOrders.addOrder(strategyId, order);
+    public void indexOpenOrder(int order) {
+        orderScopes.addOrder(order);
+        cancelableOrders.addOrder(orders.getInt(order, OrderTable.STRATEGY_ID), order);
     }
 
     /** A day is closed only when no request is unanswered, so no row of an order outlives its day. */
@@ -126,11 +130,11 @@ public final class State {
     }
 
     public int getSymbolId(int order) {
-        return positions.getInt(orders.getInt(order, OrderTable.POSITION), PositionTable.SYMBOL_ID);
+        return OrderTerms.getSymbolId(orders.getAttributes(order));
     }
 
     public int getVenueId(int order) {
-        return sessions.getInt(orders.getInt(order, OrderTable.SESSION_ID), SessionTable.VENUE_ID);
+        return OrderTerms.getVenueId(orders.getAttributes(order));
     }
 
     /** Returns the client order ID of a venue request; 0 for one that the gateway made itself. */
@@ -138,7 +142,7 @@ public final class State {
         return switch (requests.getInt(request, RequestTable.KIND)) {
             case RequestTable.NEW -> orders.get(requests.getInt(request, RequestTable.ORDER), OrderTable.ORDER_ID);
             case RequestTable.REPLACE ->
-                aliases.get(requests.getInt(request, RequestTable.ARGUMENT), AliasTable.CLIENT_ORDER_ID);
+                aliases.get(requests.getInt(request, RequestTable.ARGUMENT), ReplaceChainTable.CLIENT_ORDER_ID);
             default -> requests.get(request, RequestTable.ARGUMENT);
         };
     }
@@ -158,5 +162,12 @@ public final class State {
                 strategies.streamIds().boxed().toList(),
                 revocations.listRevocations(),
                 keys.listAdminKeys());
+    }
+
+    private void migrateFormat8Order(int order) {
+        orders.migrateFormat8Order(
+                order,
+                positions.getInt(orders.getInt(order, OrderTable.POSITION), PositionTable.SYMBOL_ID),
+                sessions.getInt(orders.getInt(order, OrderTable.SESSION_ID), SessionTable.VENUE_ID));
     }
 }

@@ -66,7 +66,7 @@ public final class StrategyTable extends TopologyTable {
 
     static final Column NEWEST_HELD_REQUEST = LAYOUT.addRowNumber("newest_held_request");
 
-    /** The strategy's rows in the {@link AliasTable}, and the length and ends of its queue of evictable ones. */
+    /** The strategy's rows in the {@link ReplaceChainTable}, and the length and ends of its queue of evictable ones. */
     static final Column ALIAS_COUNT = LAYOUT.addRowNumber("alias_count");
 
     static final Column EVICTABLE_ALIAS_COUNT = LAYOUT.addRowNumber("evictable_alias_count");

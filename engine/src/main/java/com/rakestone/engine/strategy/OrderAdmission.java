@@ -4,33 +4,27 @@ import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.order.Components;
 import com.rakestone.engine.order.OrderLifecycle;
-import com.rakestone.engine.order.StateImages;
 import com.rakestone.engine.risk.AdmissionChecks;
-import com.rakestone.engine.risk.Candidate;
-import com.rakestone.engine.risk.Exposure;
 import com.rakestone.engine.risk.LimitChecks;
 import com.rakestone.engine.risk.Outcome;
-import com.rakestone.engine.state.AliasTable;
+import com.rakestone.engine.state.Candidate;
 import com.rakestone.engine.state.EntryContext;
-import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.OrderTable;
-import com.rakestone.engine.state.PositionTable;
+import com.rakestone.engine.state.ReplaceChainTable;
 import com.rakestone.engine.state.RequestTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
+import com.rakestone.engine.state.SymbolTable;
+import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.Reason;
-import com.rakestone.protocol.sbe.Side;
-import com.rakestone.protocol.sbe.TimeInForce;
 
 /** Checks a new order or replace and, unless the outcome is a denial, reserves its exposure and queues it. */
 final class OrderAdmission {
     private final State state;
     private final OrderTable orders;
     private final EntryContext context;
-    private final Exposure exposure;
     private final OrderLifecycle lifecycle;
-    private final StateImages images;
     private final Outcome outcome;
     private final AdmissionChecks admissionChecks;
     private final LimitChecks limitChecks;
@@ -41,18 +35,18 @@ final class OrderAdmission {
         state = components.state();
         orders = state.orders;
         context = components.context();
-        exposure = components.exposure();
         lifecycle = components.lifecycle();
-        images = components.images();
         admissionChecks = new AdmissionChecks(state, outcome);
-        limitChecks = new LimitChecks(state, exposure, components.allocations().getLimitChecks(), outcome);
+        limitChecks = new LimitChecks(
+                state, components.exposure(), components.allocations().getLimitChecks(), outcome);
     }
 
     void admitNewOrder(RequestEntry entry) {
         if (resolveNewOrder(entry) && checkDeadline(entry.sendDeadlineNs) && admitCandidate()) {
-            int order = insertOrder(entry);
-            exposure.setReservation(order, candidate.quantity, limitChecks.getValuationPrice(candidate));
-            lifecycle.queueRequest(order, RequestTable.NEW, entry.sendDeadlineNs);
+            if (candidate.position == NO_ROW) {
+                candidate.position = addPosition();
+            }
+            lifecycle.openOrder(entry.clientOrderId, candidate, entry.sendDeadlineNs);
         }
     }
 
@@ -62,19 +56,13 @@ final class OrderAdmission {
         candidate.strategyId = entry.strategyId;
         candidate.accountId = orders.getInt(order, OrderTable.ACCOUNT_ID);
         candidate.position = orders.getInt(order, OrderTable.POSITION);
-        candidate.symbolId = state.positions.getInt(candidate.position, PositionTable.SYMBOL_ID);
         candidate.sessionId = orders.getInt(order, OrderTable.SESSION_ID);
-        candidate.isSell = orders.isSet(order, OrderTable.IS_SELL);
-        candidate.quantity = entry.quantity;
-        candidate.price = entry.price;
+        setTerms(entry, orders.getAttributes(order));
         candidate.isReducing = isReducing(entry, order);
         if (!admitCandidate()) {
             return false;
         }
-        int alias =
-                state.replaceChains.addPendingAlias(order, entry.clientOrderId, candidate.quantity, candidate.price);
-        exposure.updateReservation(order);
-        lifecycle.queueRequest(order, RequestTable.REPLACE, alias);
+        lifecycle.queueReplace(order, entry.clientOrderId, entry.quantity, entry.price);
         return true;
     }
 
@@ -82,29 +70,25 @@ final class OrderAdmission {
         int alias = state.replaceChains.pending.findNewestAlias(order);
         long quantity = alias == NO_ROW
                 ? orders.get(order, OrderTable.QUANTITY)
-                : state.aliases.get(alias, AliasTable.QUANTITY);
-        long price = alias == NO_ROW ? orders.get(order, OrderTable.PRICE) : state.aliases.get(alias, AliasTable.PRICE);
+                : state.aliases.get(alias, ReplaceChainTable.QUANTITY);
+        long price = alias == NO_ROW
+                ? orders.get(order, OrderTable.PRICE)
+                : state.aliases.get(alias, ReplaceChainTable.PRICE);
         return replace.price == price && replace.quantity < quantity && state.group.isVersionActive(Versions.V2);
     }
 
     private boolean resolveNewOrder(RequestEntry entry) {
-        Side side = Side.get(entry.sideCode);
-        TimeInForce timeInForce = TimeInForce.get(entry.timeInForceCode);
-        boolean hasValidEnums = (side == Side.BUY || side == Side.SELL)
-                && (timeInForce == TimeInForce.DAY || timeInForce == TimeInForce.IOC);
-        if (!hasValidEnums || entry.accountId < 0 || entry.symbolId < 0) {
+        if (!OrderTerms.hasValidCodes(entry.attributes) || entry.accountId < 0 || entry.symbolId < 0) {
             return outcome.deny(Reason.INVALID_ORDER);
         }
         candidate.order = NO_ROW;
         candidate.isReducing = false;
         candidate.strategyId = entry.strategyId;
         candidate.accountId = entry.accountId;
-        candidate.symbolId = entry.symbolId;
+        setTerms(entry, entry.attributes);
         candidate.position = state.positions.findRow(candidate.accountId, candidate.symbolId);
         candidate.sessionId = state.routes.findSessionId(candidate.accountId, entry.venueId);
-        candidate.isSell = side == Side.SELL;
-        candidate.quantity = entry.quantity;
-        candidate.price = entry.price;
+
         return candidate.sessionId != 0 || outcome.deny(Reason.INVALID_ORDER);
     }
 
@@ -121,24 +105,14 @@ final class OrderAdmission {
         return true;
     }
 
-    private int insertOrder(RequestEntry entry) {
-        int position = candidate.position != NO_ROW ? candidate.position : addPosition();
-        int order = orders.insertRow(candidate.strategyId, entry.clientOrderId);
-        orders.editRow(order)
-                .set(OrderTable.CURRENT_ID, entry.clientOrderId)
-                .setFlag(OrderTable.IS_OPEN, true)
-                .set(OrderTable.SESSION_ID, candidate.sessionId)
-                .setFlag(OrderTable.IS_SELL, candidate.isSell)
-                .setFlag(OrderTable.IS_IOC, entry.timeInForceCode == TimeInForce.IOC.value())
-                .set(OrderTable.QUANTITY, candidate.quantity)
-                .set(OrderTable.PRICE, candidate.price)
-                .set(OrderTable.POSITION, position)
-                .set(OrderTable.ACCOUNT_ID, candidate.accountId);
-        state.indexOpenOrder(order, entry.venueId, candidate.symbolId);
-        images.excludeOrder(order);
-        state.strategies.add(candidate.strategyId, StrategyTable.OPEN_ORDER_COUNT, 1);
-        state.group.add(GroupTable.OPEN_ORDER_COUNT, 1);
-        return order;
+    private void setTerms(RequestEntry entry, long attributes) {
+        candidate.quantity = entry.quantity;
+        candidate.price = entry.price;
+        candidate.attributes = attributes;
+        candidate.symbolId = OrderTerms.getSymbolId(attributes);
+        candidate.isSell = OrderTerms.isSell(attributes);
+        long sellPrice = state.symbols.get(candidate.symbolId, SymbolTable.SELL_VALUATION_PRICE);
+        candidate.valuationPrice = candidate.isSell ? sellPrice : entry.price;
     }
 
     private int addPosition() {

@@ -56,8 +56,7 @@ final class OrderAmendment {
                 && checkAliasCapacity(entry.strategyId)
                 && admission.admitReplace(entry, order);
         if (!isAdmitted && !outcome.isDeferred()) {
-            // The strategy may already have sent a request that targets this ID.
-            state.replaceChains.addDeniedAlias(order, entry.clientOrderId);
+            lifecycle.recordDeniedReplace(order, entry.clientOrderId);
         }
     }
 
@@ -78,7 +77,7 @@ final class OrderAmendment {
         return outcome.checkLimit(
                 Reason.TOO_MANY_REPLACES,
                 isVersion1() ? VERSION_1_MAX_PENDING_REPLACES : MAX_PENDING_REPLACES,
-                orders.get(order, OrderTable.PENDING_REPLACE_COUNT),
+                orders.getPendingReplaceCount(order),
                 1);
     }
 

@@ -22,6 +22,7 @@ public final class RequestEntry {
     public long origClientOrderId;
     public long quantity;
     public long price;
+    public long attributes;
     public int accountId;
     public int symbolId;
     public int venueId;
@@ -52,6 +53,7 @@ public final class RequestEntry {
         venueId = getUnsignedShort(bytes, offset + NewOrderEntryDecoder.venueIdEncodingOffset());
         sideCode = getUnsignedByte(bytes, offset + NewOrderEntryDecoder.sideEncodingOffset());
         timeInForceCode = getUnsignedByte(bytes, offset + NewOrderEntryDecoder.timeInForceEncodingOffset());
+        attributes = getLong(bytes, offset + NewOrderEntryDecoder.symbolIdEncodingOffset());
         sendDeadlineNs = 0;
         accountHash = 0;
         symbolHash = 0;

@@ -12,8 +12,18 @@ public record Column(int word, int shift, long mask, int digestFactor) {
         return (int) Hashes.combineHash(nameHash * Hashes.MULTIPLIER, wordIndex) | 1;
     }
 
-    long extractValue(long bits) {
+    public long extractValue(long bits) {
         return (bits >>> shift) & mask;
+    }
+
+    /** Returns the column's term of the digest of a row whose word is {@code bits}. */
+    public long computeDigestTerm(long bits) {
+        return ((bits >>> shift) & mask) * digestFactor;
+    }
+
+    /** Returns a word in which only this column is set. */
+    public long toBits(long value) {
+        return (value & mask) << shift;
     }
 
     long insertValue(long bits, long value) {

@@ -6,6 +6,9 @@ import org.agrona.BitUtil;
 /**
  * A table with a unique hash index on (owner, key), such as (strategy, order ID). The index is derived from the rows,
  * so it is not in snapshots and its size may differ between replicas.
+ *
+ * <p>Each bucket is a chain of links, newest first. A link holds a row number, whether another link follows, and five
+ * bits of the key's hash. So an insert, a delete and a search for an absent key rarely read more than the bucket.
  */
 public class KeyedTable extends SlotTable {
     private static final RowLayout HEADER = createSlotLayout();
@@ -16,11 +19,16 @@ public class KeyedTable extends SlotTable {
     private static final int KEY_RUN_SHIFT = 6;
 
     private static final long OWNER_MULTIPLIER = 0xBF58476D1CE4E5B9L;
+    private static final int HAS_NEXT = 1 << RowLayout.ROW_NUMBER_BITS;
+    private static final int ROW_MASK = HAS_NEXT - 1;
+    private static final int TAG_SHIFT = RowLayout.ROW_NUMBER_BITS + 1;
+    private static final int TAG_MASK = -1 << TAG_SHIFT;
 
-    /** Separate chaining, newest first: an insert reads no other row, and a recent row is found first. */
+    /** A small table gets four buckets for each row, because a collision costs a mispredicted branch. */
+    private static final int MAX_SPARSE_BUCKET_COUNT = 1 << 14;
+
     private int[] buckets;
-
-    private int[] nextInBucket;
+    private int[] nextLinks;
 
     /** {@code layout} must come from {@link #createKeyedLayout}. */
     public KeyedTable(RowLayout layout, int initialCapacity) {
@@ -34,18 +42,19 @@ public class KeyedTable extends SlotTable {
 
     /** Returns {@link #NO_ROW} if there is no such row. */
     public final int findRow(int owner, long key) {
-        int row = getFirstInBucket(owner, key);
-        while (row != NO_ROW && !hasKey(row, owner, key)) {
-            row = nextInBucket[row];
+        int hash = computeHash(owner, key);
+        int link = getFirstLink(hash);
+        if (((link ^ hash) & TAG_MASK) == 0 && hasKey(link & ROW_MASK, owner, key)) {
+            return link & ROW_MASK;
         }
-        return row;
+        return (link & HAS_NEXT) == 0 ? NO_ROW : searchChain(link, owner, key);
     }
 
     /** The caller guarantees that there is no such row yet. */
     public final int insertRow(int owner, long key) {
-        int row = reserveRow();
-        editRow(row).setFlag(IS_ALLOCATED, true).set(OWNER, owner).set(KEY, key);
-        indexRow(row, getBucket(owner, key));
+        int row = reserveIndexedRow(owner, key);
+        int offset = beginWrite(row);
+        endWrite(row, write(offset, IS_ALLOCATED, 1) + write(offset, OWNER, owner) + write(offset, KEY, key));
         return row;
     }
 
@@ -55,74 +64,114 @@ public class KeyedTable extends SlotTable {
     }
 
     public final void deleteRow(int row) {
-        int bucket = getBucketOfRow(row);
-        int previous = buckets[bucket];
-        if (previous == row) {
-            buckets[bucket] = nextInBucket[row];
-        } else {
-            while (nextInBucket[previous] != row) {
-                previous = nextInBucket[previous];
-            }
-            nextInBucket[previous] = nextInBucket[row];
-        }
-        freeRow(row);
+        releaseIndexedRow(row);
+        clearRow(row);
     }
 
     public final void deleteAllRows() {
         forEachRow(this::deleteRow);
     }
 
-    /** A row has one chain link, and between 1.25 and 2.5 buckets. */
+    /** Reads the bucket of a key, which loads its cache line. */
+    public final int touchBucket(int owner, long key) {
+        return getFirstLink(computeHash(owner, key));
+    }
+
+    /** A row has one link, and between one and two buckets. */
     @Override
     public final long getBytesPerRow() {
         return super.getBytesPerRow() + 3 * Integer.BYTES;
     }
 
+    /** Returns an empty row. The caller writes {@link #IS_ALLOCATED}, {@link #OWNER} and {@link #KEY} next. */
+    protected final int reserveIndexedRow(int owner, long key) {
+        int row = reserveRow();
+        indexRow(row, computeHash(owner, key));
+        return row;
+    }
+
+    /** The caller clears the row next. */
+    protected final void releaseIndexedRow(int row) {
+        int bucket = computeRowHash(row) & ~TAG_MASK;
+        int link = buckets[bucket];
+        if ((link & ROW_MASK) == row) {
+            buckets[bucket] = getNextLink(link);
+        } else {
+            unlinkRow(link & ROW_MASK, row);
+        }
+        releaseRow(row);
+    }
+
     @Override
     protected final void rebuildIndexes() {
         super.rebuildIndexes();
-        if (nextInBucket.length == getCapacity()) {
+        if (nextLinks.length == getCapacity()) {
             Arrays.fill(buckets, NO_ROW);
         } else {
             allocateIndex();
         }
-        forEachRow(row -> indexRow(row, getBucketOfRow(row)));
+        forEachRow(row -> indexRow(row, computeRowHash(row)));
+    }
+
+    /** Returns the tag in the high bits and the bucket in the others. */
+    final int computeHash(int owner, long key) {
+        int mask = buckets.length - 1;
+        int runHash = (int) (((key >>> KEY_RUN_SHIFT) * Hashes.MULTIPLIER + owner * OWNER_MULTIPLIER) >>> Integer.SIZE);
+        return (runHash << TAG_SHIFT) | (((runHash >>> Integer.numberOfLeadingZeros(mask)) + (int) key) & mask);
+    }
+
+    final int getFirstLink(int hash) {
+        return buckets[hash & ~TAG_MASK];
+    }
+
+    /** Returns 0 at the end of a chain, without a branch: the link of {@link #NO_ROW} is always 0. */
+    final int getNextLink(int link) {
+        return nextLinks[link & ROW_MASK & -((link >>> RowLayout.ROW_NUMBER_BITS) & 1)];
+    }
+
+    /** Returns the row of {@code link} if it has the tag of {@code hash}, or else {@link #NO_ROW}, without a branch. */
+    static int matchLink(int link, int hash) {
+        return link & ROW_MASK & ((((link ^ hash) >>> TAG_SHIFT) - 1) >> (Integer.SIZE - 1));
+    }
+
+    private int searchChain(int firstLink, int owner, long key) {
+        int link = getNextLink(firstLink);
+        while (link != 0 && !hasKey(link & ROW_MASK, owner, key)) {
+            link = getNextLink(link);
+        }
+        return link & ROW_MASK;
+    }
+
+    private void unlinkRow(int firstRow, int row) {
+        int previous = firstRow;
+        while ((nextLinks[previous] & ROW_MASK) != row) {
+            previous = nextLinks[previous] & ROW_MASK;
+        }
+        nextLinks[previous] = getNextLink(nextLinks[previous]);
     }
 
     private void allocateIndex() {
-        int capacity = getCapacity();
-        buckets = new int[BitUtil.findNextPositivePowerOfTwo(capacity + capacity / 4)];
-        nextInBucket = new int[capacity];
+        buckets = new int
+                [BitUtil.findNextPositivePowerOfTwo(
+                        Math.max(getCapacity(), Math.min(MAX_SPARSE_BUCKET_COUNT, 4 * getCapacity())))];
+        nextLinks = new int[getCapacity()];
     }
 
-    private void indexRow(int row, int bucket) {
-        nextInBucket[row] = buckets[bucket];
-        buckets[bucket] = row;
+    private void indexRow(int row, int hash) {
+        int link = row | (hash & TAG_MASK);
+        int firstLink = getFirstLink(hash);
+        if (firstLink != 0) {
+            nextLinks[row] = firstLink;
+            link |= HAS_NEXT;
+        }
+        buckets[hash & ~TAG_MASK] = link;
     }
 
-    final boolean hasKey(int row, int owner, long key) {
+    private boolean hasKey(int row, int owner, long key) {
         return get(row, KEY) == key && getInt(row, OWNER) == owner;
     }
 
-    final int getFirstInBucket(int owner, long key) {
-        return buckets[getBucket(owner, key)];
-    }
-
-    final int getNextInBucket(int row) {
-        return nextInBucket[row];
-    }
-
-    final long touchBucket(int row) {
-        return (long) buckets[getBucketOfRow(row)] + nextInBucket[row];
-    }
-
-    private int getBucketOfRow(int row) {
-        return getBucket(getInt(row, OWNER), get(row, KEY));
-    }
-
-    private int getBucket(int owner, long key) {
-        int mask = buckets.length - 1;
-        long runHash = (key >>> KEY_RUN_SHIFT) * Hashes.MULTIPLIER + owner * OWNER_MULTIPLIER;
-        return (int) ((runHash >>> Long.numberOfLeadingZeros(mask)) + key) & mask;
+    private int computeRowHash(int row) {
+        return computeHash(getInt(row, OWNER), get(row, KEY));
     }
 }

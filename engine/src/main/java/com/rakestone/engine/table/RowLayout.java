@@ -15,6 +15,8 @@ public final class RowLayout {
     /** The width of a column that refers to a row of a {@link SlotTable}. */
     static final int ROW_NUMBER_BITS = 26;
 
+    public static final int CACHE_LINE_WORD_COUNT = BitUtil.CACHE_LINE_LENGTH / Long.BYTES;
+
     /** A space, then NAME:FIRST_BIT:WIDTH, or NAME:FIRST_BIT:[WORD_COUNT] for bytes. */
     private static final Pattern COLUMN_DESCRIPTION =
             Pattern.compile(" ([^ :]+):(\\d{1,5}):(?:(\\d{1,2})|\\[(\\d{1,3})])");
@@ -22,6 +24,13 @@ public final class RowLayout {
     private final StringBuilder description = new StringBuilder();
     private final IntArrayList usedBitsByWord = new IntArrayList();
     private final Map<String, Column> columnsByName = new LinkedHashMap<>();
+    private boolean isCacheLine;
+
+    /** Makes each row exactly one cache line. */
+    public RowLayout padToCacheLine() {
+        isCacheLine = true;
+        return this;
+    }
 
     public Column addLong(String name) {
         return addBits(name, Long.SIZE);
@@ -71,6 +80,14 @@ public final class RowLayout {
 
     RowLayout copy() {
         return parseDescription(describeColumns());
+    }
+
+    /** Returns the words from one row to the next. */
+    int getStride() {
+        if (isCacheLine && getWordCount() > CACHE_LINE_WORD_COUNT) {
+            throw new IllegalStateException("the columns" + description + " exceed a cache line");
+        }
+        return isCacheLine ? CACHE_LINE_WORD_COUNT : getWordCount();
     }
 
     int getWordCount() {

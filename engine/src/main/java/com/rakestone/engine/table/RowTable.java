@@ -13,8 +13,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Fixed-width rows in one {@code long[]}, addressed by row number. A row that was never written reads as zeros.
  *
- * <p>Every write goes through {@link #editRow}, which hands a row's old content to a snapshot in progress and keeps the
- * digest current. State that is kept in a table therefore needs no digest or snapshot code of its own.
+ * <p>A write hands the row's old content to a snapshot in progress and keeps the digest current, so state that is kept in
+ * a table needs no digest or snapshot code of its own. A subclass writes several columns with one {@link #beginWrite}
+ * and one {@link #endWrite}.
+ *
+ * <p>The digest is the sum of all values, each multiplied by an odd factor of its row and one of its column's name.
+ * It is a function of the content, whichever writes led to it and however a build lays out its columns. Any change of
+ * one value changes it, and a column of zeros does not.
  */
 public class RowTable {
     /** A large array starts at a heap region and has a 16-byte header, so this aligns row 0 with a cache line. */
@@ -24,8 +29,9 @@ public class RowTable {
     private final Column[] firstRowColumns;
     private final Column[] columns;
     private final int rowWidth;
-    private final RowEditor editor;
+    private final int stride;
     private long[] words;
+    private long digest;
     private int rowLimit;
 
     /** The rows that the snapshot in progress has already written. */
@@ -47,13 +53,14 @@ public class RowTable {
         firstRowColumns = layout.getColumnsByName(0).values().toArray(Column[]::new);
         columns = layout.getColumnsByName(1).values().toArray(Column[]::new);
         rowWidth = layout.rows().getWordCount();
+        stride = layout.rows().getStride();
         words = new long[computeArrayLength(initialCapacity)];
-        editor = new RowEditor(words);
+
         preservedRowBits = new long[initialCapacity / Long.SIZE + 1];
     }
 
     public final long get(int row, Column column) {
-        return column.extractValue(getWord(row, column.word()));
+        return column.extractValue(words[row * stride + PADDING_WORD_COUNT + column.word()]);
     }
 
     public final int getInt(int row, Column column) {
@@ -64,14 +71,8 @@ public class RowTable {
         return get(row, column) != 0;
     }
 
-    /** Prepares {@code row} for writing, once for any number of columns. */
-    public RowEditor editRow(int row) {
-        preserveRow(row);
-        return editor.selectRow(row, getRowOffset(row));
-    }
-
     public void set(int row, Column column, long value) {
-        editRow(row).set(column, value);
+        endWrite(row, write(beginWrite(row), column, value));
     }
 
     public final void setFlag(int row, Column column, boolean value) {
@@ -90,7 +91,9 @@ public class RowTable {
     }
 
     public final void setElement(int row, BytesColumn column, int wordIndex, long value) {
-        editRow(row).setElement(column, wordIndex, value);
+        int index = beginWrite(row) + column.firstWord() + wordIndex;
+        endWrite(row, (value - words[index]) * Column.computeDigestFactor(column.nameHash(), wordIndex));
+        words[index] = value;
     }
 
     public final void getBytes(int row, BytesColumn column, byte[] target, int offset) {
@@ -120,6 +123,15 @@ public class RowTable {
         setBytes(row, column, new UnsafeBuffer(Arrays.copyOf(text.getBytes(UTF_8), column.getLength())), 0);
     }
 
+    public final boolean isRowZero(int row) {
+        for (int word = 0; word < rowWidth; word++) {
+            if (getWord(row, word) != 0) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** Returns an exclusive bound on the rows in use. It is local to a replica, so use it only to end a scan. */
     public final int getRowLimit() {
         return rowLimit;
@@ -127,30 +139,50 @@ public class RowTable {
 
     /** Returns the heap that one row takes, with its share of the indexes. */
     public long getBytesPerRow() {
-        return (long) rowWidth * Long.BYTES;
+        return (long) stride * Long.BYTES;
     }
 
     /** Makes {@code row} addressable. */
     public final void ensureRow(int row) {
         if (row >= rowLimit) {
-            if (row >= getCapacity()) {
-                words = Arrays.copyOf(words, computeArrayLength(row + row / 2 + 1));
-                editor.wrapWords(words, editor.getDigest());
-                rebuildIndexes();
-            }
-            rowLimit = row + 1;
+            raiseRowLimit(row);
         }
     }
 
     public final void clearRow(int row) {
-        editRow(row).clearWords(rowWidth, computeRowDigest(row));
+        int offset = beginWrite(row);
+        endWrite(row, -sumDigestTerms(row));
+        Arrays.fill(words, offset, offset + rowWidth, 0);
+    }
+
+    /** Returns the offset of {@code row}, for {@link #write} and {@link #getWords}. {@link #endWrite} must follow. */
+    protected int beginWrite(int row) {
+        preserveRow(row);
+        return getRowOffset(row);
+    }
+
+    /** Returns the change of the column's digest term. */
+    protected final long write(int rowOffset, Column column, long value) {
+        long bits = words[rowOffset + column.word()];
+        words[rowOffset + column.word()] = column.insertValue(bits, value);
+        return ((value & column.mask()) - column.extractValue(bits)) * column.digestFactor();
+    }
+
+    /** {@code termChange} is the sum of the changes of the row's digest terms. */
+    protected final void endWrite(int row, long termChange) {
+        digest += termChange * getRowFactor(row);
+    }
+
+    /** The array is replaced when the table grows. */
+    protected final long[] getWords() {
+        return words;
     }
 
     /** Recomputes what a subclass derives from the rows, after the table has grown or has been loaded. */
     protected void rebuildIndexes() {}
 
     final int getCapacity() {
-        return (words.length - PADDING_WORD_COUNT) / rowWidth;
+        return (words.length - PADDING_WORD_COUNT) / stride;
     }
 
     final int getRowWidth() {
@@ -158,11 +190,11 @@ public class RowTable {
     }
 
     public long getDigest() {
-        return editor.getDigest();
+        return digest;
     }
 
     /** Reads both ends of a row, which loads its cache lines. */
-    final long touchRow(int row) {
+    public final long touchRow(int row) {
         return getWord(row, 0) + getWord(row, rowWidth - 1);
     }
 
@@ -175,12 +207,7 @@ public class RowTable {
     }
 
     final long computeRowDigest(int row) {
-        int offset = getRowOffset(row);
-        long sum = 0;
-        for (Column column : row == 0 ? firstRowColumns : columns) {
-            sum += column.extractValue(words[offset + column.word()]) * column.digestFactor();
-        }
-        return sum * RowEditor.getRowFactor(row);
+        return sumDigestTerms(row) * getRowFactor(row);
     }
 
     /** Bypasses the digest and copy-on-write; only for {@link SmallTable}. */
@@ -191,7 +218,7 @@ public class RowTable {
 
     final void clearRows() {
         Arrays.fill(words, 0, getRowOffset(rowLimit), 0);
-        editor.wrapWords(words, 0);
+        digest = 0;
     }
 
     void attachSnapshot(SnapshotCursor cursor, int tableId) {
@@ -223,19 +250,37 @@ public class RowTable {
 
     private void writeRowToSnapshot(int row) {
         preservedRowBits[row / Long.SIZE] |= 1L << row;
-        for (int word = 0; word < rowWidth; word++) {
-            if (getWord(row, word) != 0) {
-                Objects.requireNonNull(snapshot).writeRow(snapshotTableId, this, row);
-                return;
-            }
+        if (!isRowZero(row)) {
+            Objects.requireNonNull(snapshot).writeRow(snapshotTableId, this, row);
         }
     }
 
     private int getRowOffset(int row) {
-        return row * rowWidth + PADDING_WORD_COUNT;
+        return row * stride + PADDING_WORD_COUNT;
     }
 
     private int computeArrayLength(int capacity) {
-        return Math.toIntExact((long) capacity * rowWidth + PADDING_WORD_COUNT);
+        return Math.toIntExact((long) capacity * stride + PADDING_WORD_COUNT);
+    }
+
+    private void raiseRowLimit(int row) {
+        if (row >= getCapacity()) {
+            words = Arrays.copyOf(words, computeArrayLength(row + row / 2 + 1));
+            rebuildIndexes();
+        }
+        rowLimit = row + 1;
+    }
+
+    private long sumDigestTerms(int row) {
+        int offset = getRowOffset(row);
+        long sum = 0;
+        for (Column column : row == 0 ? firstRowColumns : columns) {
+            sum += column.computeDigestTerm(words[offset + column.word()]);
+        }
+        return sum;
+    }
+
+    static long getRowFactor(int row) {
+        return Hashes.foldBits(~row * Hashes.MULTIPLIER) | 1;
     }
 }

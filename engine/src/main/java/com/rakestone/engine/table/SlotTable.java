@@ -9,7 +9,7 @@ public class SlotTable extends RowTable {
     public static final int NO_ROW = 0;
 
     private static final RowLayout HEADER = new RowLayout();
-    static final Column IS_ALLOCATED = HEADER.addFlag("is_allocated");
+    protected static final Column IS_ALLOCATED = HEADER.addFlag("is_allocated");
 
     private RowAllocator allocator;
     private int size;
@@ -48,7 +48,7 @@ public class SlotTable extends RowTable {
     }
 
     /** Reads the word of the allocator that {@link #freeRow} will modify. */
-    final long touchAllocator(int row) {
+    public final long touchAllocator(int row) {
         return allocator.touchRow(row);
     }
 
@@ -69,6 +69,11 @@ public class SlotTable extends RowTable {
 
     protected final void freeRow(int row) {
         clearRow(row);
+        releaseRow(row);
+    }
+
+    /** The caller clears the row. */
+    final void releaseRow(int row) {
         allocator.markFree(row);
         size--;
     }

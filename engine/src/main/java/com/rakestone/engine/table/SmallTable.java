@@ -16,9 +16,9 @@ public class SmallTable extends RowTable {
     }
 
     @Override
-    public final RowEditor editRow(int row) {
+    protected final int beginWrite(int row) {
         isWrittenByRow[row] = true;
-        return super.editRow(row);
+        return super.beginWrite(row);
     }
 
     @Override

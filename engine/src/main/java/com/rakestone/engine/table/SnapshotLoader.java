@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** Reads a snapshot into empty tables. */
 record SnapshotLoader(TableSet tables, SnapshotReader reader) {
@@ -31,12 +32,13 @@ record SnapshotLoader(TableSet tables, SnapshotReader reader) {
         while ((marker = reader.readIndex("table marker", storedTables.size() + 1)) != SnapshotFormat.END_MARKER) {
             storedTables.get(marker - 1).readRow(reader);
         }
-        if (isFormat8) {
-            // Its digest depends on the layout of its tables. The block checksums have covered every row.
-            reader.readNumber();
-        } else {
-            reader.expectNumber("digest", tables.getDigest());
-        }
+        reader.expectNumber(
+                "digest",
+                isFormat8
+                        ? storedTables.stream()
+                                .mapToLong(StoredTable::getFormat8Digest)
+                                .reduce(0, Hashes::combineHash)
+                        : tables.getDigest());
     }
 
     private StoredTable readTable(String description) throws IOException {
@@ -47,7 +49,10 @@ record SnapshotLoader(TableSet tables, SnapshotReader reader) {
                     name,
                     TableLayout.parseDescription(description.substring(name.length())),
                     rowLimit,
-                    tables.getTablesByName().get(name));
+                    Stream.of(name, name + TableSet.EXTENSION_SUFFIX)
+                            .map(tables.getTablesByName()::get)
+                            .filter(Objects::nonNull)
+                            .toList());
         } catch (IllegalArgumentException invalid) {
             throw reader.createError("table " + name + ": " + invalid.getMessage());
         }

@@ -1,7 +1,7 @@
 package com.rakestone.engine.table;
 
 import java.io.IOException;
-import java.util.Map;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,34 +10,41 @@ import org.jspecify.annotations.Nullable;
  */
 final class StoredTable {
     private record Mapping(
-            String name, Column source, @Nullable Column target) {}
+            String name,
+            Column source,
+            @Nullable RowTable table,
+            @Nullable Column target) {}
 
     private final String name;
-    private final @Nullable RowTable table;
+    private final List<RowTable> tables;
     private final Mapping[] firstRowMappings;
     private final Mapping[] mappings;
     private final long[] words;
     private final int rowLimit;
+    private long format8Digest;
 
-    StoredTable(String name, TableLayout layout, int rowLimit, @Nullable RowTable table) {
+    /** Each column goes to the first of {@code tables} that has its name. */
+    StoredTable(String name, TableLayout layout, int rowLimit, List<RowTable> tables) {
         this.name = name;
-        this.table = table;
+        this.tables = tables;
         this.rowLimit = rowLimit;
         firstRowMappings = mapColumns(layout, 0);
         mappings = mapColumns(layout, 1);
         words = new long[Math.max(layout.rows().getWordCount(), layout.header().getWordCount())];
-        if (table != null) {
-            table.ensureRow(rowLimit - 1);
-        }
+        tables.forEach(table -> table.ensureRow(rowLimit - 1));
     }
 
     void readRow(SnapshotReader reader) throws IOException {
         int row = reader.readIndex("row number", rowLimit);
         for (int word = 0; word < words.length; word++) {
             words[word] = reader.readNumber();
+            format8Digest += words[word]
+                    * (Integer.reverseBytes((word + 1) * (int) Hashes.MULTIPLIER) | 1)
+                    * RowTable.getRowFactor(row);
         }
         for (Mapping mapping : row == 0 ? firstRowMappings : mappings) {
             Column source = mapping.source();
+            RowTable table = mapping.table();
             Column target = mapping.target();
             long value = source.extractValue(words[source.word()]);
             if (value == 0) {
@@ -58,11 +65,24 @@ final class StoredTable {
         }
     }
 
+    /** Returns the digest that format 8 computes over the stored words of the rows read so far. */
+    long getFormat8Digest() {
+        return format8Digest;
+    }
+
     private Mapping[] mapColumns(TableLayout layout, int row) {
-        Map<String, Column> targets =
-                table == null ? Map.of() : table.getLayout().getColumnsByName(row);
         return layout.getColumnsByName(row).entrySet().stream()
-                .map(entry -> new Mapping(entry.getKey(), entry.getValue(), targets.get(entry.getKey())))
+                .map(entry -> mapColumn(entry.getKey(), entry.getValue(), row))
                 .toArray(Mapping[]::new);
+    }
+
+    private Mapping mapColumn(String columnName, Column source, int row) {
+        for (RowTable table : tables) {
+            Column target = table.getLayout().getColumnsByName(row).get(columnName);
+            if (target != null) {
+                return new Mapping(columnName, source, table, target);
+            }
+        }
+        return new Mapping(columnName, source, null, null);
     }
 }

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Tables that are digested, saved and loaded together. Snapshots and digests identify a table by its name. */
 public final class TableSet {
+    static final String EXTENSION_SUFFIX = "_extension";
+
     private final List<RowTable> tables = new ArrayList<>();
     private final Map<String, RowTable> tablesByName = new LinkedHashMap<>();
     private final LongArrayList digestFactors = new LongArrayList();
@@ -33,6 +35,11 @@ public final class TableSet {
         digestFactors.addLong(Hashes.combineHash(0, name.hashCode()) | 1);
         description.append(name).append(table.getLayout().describeColumns()).append('\n');
         return this;
+    }
+
+    /** A stored column that the table {@code name} lacks is loaded into the same row of {@code extension}. */
+    public TableSet addExtension(String name, RowTable extension) {
+        return addTable(name + EXTENSION_SUFFIX, extension);
     }
 
     /** Neither the order of the tables nor an empty table affects it, so it is equal in every build with equal content. */

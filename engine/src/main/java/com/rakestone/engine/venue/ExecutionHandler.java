@@ -121,13 +121,8 @@ public final class ExecutionHandler {
                 || orders.getInt(order, OrderTable.SESSION_ID) != report.sessionId()) {
             return false;
         }
-        components.images().preserveOrder(order);
         boolean isWithinOrder = report.quantity() <= orders.get(order, OrderTable.RESERVED_QUANTITY);
-        orders.set(
-                order,
-                OrderTable.FILLED_QUANTITY,
-                Amounts.addSaturated(orders.get(order, OrderTable.FILLED_QUANTITY), report.quantity()));
-        components.lifecycle().refreshOrder(order);
+        components.lifecycle().fillOrder(order, report.quantity());
         return isWithinOrder;
     }
 

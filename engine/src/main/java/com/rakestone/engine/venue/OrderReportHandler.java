@@ -6,10 +6,9 @@ import static com.rakestone.engine.table.SlotTable.NO_ROW;
 import com.rakestone.engine.order.Components;
 import com.rakestone.engine.order.EventPublisher;
 import com.rakestone.engine.order.OrderLifecycle;
-import com.rakestone.engine.order.StateImages;
 import com.rakestone.engine.state.Alarms;
-import com.rakestone.engine.state.AliasTable;
 import com.rakestone.engine.state.OrderTable;
+import com.rakestone.engine.state.ReplaceChainTable;
 import com.rakestone.engine.state.RequestTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
@@ -27,7 +26,6 @@ public final class OrderReportHandler {
     private final SessionHandler sessionHandler;
     private final EventPublisher events;
     private final OrderLifecycle lifecycle;
-    private final StateImages images;
     private final Alarms alarms;
     private final ColdStartCheck coldStartCheck;
     private final SessionOrders sessionOrders;
@@ -39,7 +37,6 @@ public final class OrderReportHandler {
         requests = state.requests;
         events = components.events();
         lifecycle = components.lifecycle();
-        images = components.images();
         alarms = components.alarms();
         coldStartCheck = new ColdStartCheck(components);
         sessionOrders = new SessionOrders(components);
@@ -129,14 +126,11 @@ public final class OrderReportHandler {
             return false;
         }
         Event event = events.prepareEvent(
-                EventType.REPLACED, state.aliases.get(alias, AliasTable.CLIENT_ORDER_ID), Reason.NONE);
+                EventType.REPLACED, state.aliases.get(alias, ReplaceChainTable.CLIENT_ORDER_ID), Reason.NONE);
         event.orderId = orders.get(order, OrderTable.ORDER_ID);
-        event.quantity = state.aliases.get(alias, AliasTable.QUANTITY);
-        event.price = state.aliases.get(alias, AliasTable.PRICE);
-        images.preserveOrder(order);
-        orders.set(order, OrderTable.CURRENT_ID, event.clientOrderId);
-        orders.set(order, OrderTable.QUANTITY, event.quantity);
-        orders.set(order, OrderTable.PRICE, event.price);
+        event.quantity = state.aliases.get(alias, ReplaceChainTable.QUANTITY);
+        event.price = state.aliases.get(alias, ReplaceChainTable.PRICE);
+        lifecycle.confirmReplace(order, event.clientOrderId, event.quantity, event.price);
         events.publishEvent(orders.getInt(order, OrderTable.STRATEGY_ID), event);
         return true;
     }

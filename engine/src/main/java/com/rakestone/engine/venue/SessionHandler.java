@@ -115,8 +115,7 @@ public final class SessionHandler {
                 && orders.isSet(order, OrderTable.IS_OPEN)
                 && !sessions.isSet(entry.sessionId(), SessionTable.HAS_BREAK)) {
             Reason reason = orders.isCancelable(order) ? Reason.SEND_DEADLINE : orders.getCancelReason(order);
-            orders.setFlag(order, OrderTable.IS_ENDED_UNSENT, true);
-            components.lifecycle().endOrder(order, EventType.CANCELED, reason);
+            components.lifecycle().endUnsentOrder(order, reason);
         }
         if (orders.isSet(order, OrderTable.IS_ENDED_UNSENT)) {
             components.lifecycle().retireRequest(request);
@@ -198,8 +197,7 @@ public final class SessionHandler {
                     && state.orders.isSet(order, OrderTable.IS_OPEN)) {
                 Reason reason = findEndReason(order, requests.get(request, RequestTable.ARGUMENT), wallClockNs);
                 if (reason != Reason.NONE) {
-                    state.orders.setFlag(order, OrderTable.IS_ENDED_UNSENT, true);
-                    components.lifecycle().endOrder(order, EventType.CANCELED, reason);
+                    components.lifecycle().endUnsentOrder(order, reason);
                 }
             }
             if (state.orders.isSet(order, OrderTable.IS_ENDED_UNSENT)) {

@@ -7,8 +7,8 @@ import static com.rakestone.protocol.LittleEndian.putLong;
 import static com.rakestone.protocol.LittleEndian.putShort;
 
 import com.rakestone.engine.api.VenueQueue;
-import com.rakestone.engine.state.AliasTable;
 import com.rakestone.engine.state.OrderTable;
+import com.rakestone.engine.state.ReplaceChainTable;
 import com.rakestone.engine.state.RequestTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
@@ -188,11 +188,11 @@ public final class SessionQueue implements VenueQueue {
         putLong(
                 frame,
                 HEADER_LENGTH + VenueReplaceOrderEncoder.quantityEncodingOffset(),
-                state.aliases.get(alias, AliasTable.QUANTITY));
+                state.aliases.get(alias, ReplaceChainTable.QUANTITY));
         putLong(
                 frame,
                 HEADER_LENGTH + VenueReplaceOrderEncoder.priceEncodingOffset(),
-                state.aliases.get(alias, AliasTable.PRICE));
+                state.aliases.get(alias, ReplaceChainTable.PRICE));
         putInt(frame, HEADER_LENGTH + VenueReplaceOrderEncoder.tradingDayEncodingOffset(), state.group.getTradingDay());
         putShort(
                 frame,

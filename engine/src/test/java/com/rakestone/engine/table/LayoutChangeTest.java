@@ -77,10 +77,9 @@ class LayoutChangeTest {
 
         int appendOrder(long quantity, long price) {
             int row = orders.appendRow();
-            orders.editRow(row)
-                    .set(getColumn("quantity"), quantity)
-                    .set(getColumn("price"), price)
-                    .set(getColumn("name.0"), 'X');
+            orders.set(row, getColumn("quantity"), quantity);
+            orders.set(row, getColumn("price"), price);
+            orders.set(row, getColumn("name.0"), 'X');
             return row;
         }
 

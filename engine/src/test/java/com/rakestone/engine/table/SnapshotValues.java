@@ -26,10 +26,11 @@ public final class SnapshotValues {
     }
 
     private static Map<String, Long> readNonZeroValues(byte[] snapshot) throws IOException {
-        TableSet tables = new State(Capacities.MINIMAL).tables;
-        tables.loadSnapshot(new ByteArrayInputStream(snapshot));
+        State state = new State(Capacities.MINIMAL);
+        state.loadSnapshot(new ByteArrayInputStream(snapshot));
         Map<String, Long> values = new LinkedHashMap<>();
-        tables.getTablesByName()
+        state.tables
+                .getTablesByName()
                 .forEach((tableName, table) -> IntStream.range(0, table.getRowLimit())
                         .forEach(row -> table.getLayout().getColumnsByName(row).forEach((columnName, column) -> {
                             if (table.isSet(row, column)) {

@@ -9,7 +9,7 @@ import com.rakestone.engine.table.RowLayout;
  * has not answered. A settled one was confirmed, rejected or denied, and only remains a valid target.
  * {@link ReplaceChains} writes this table.
  */
-public final class AliasTable extends KeyedTable {
+public final class ReplaceChainTable extends KeyedTable {
     private static final RowLayout LAYOUT = createKeyedLayout();
 
     static final Column STRATEGY_ID = OWNER;
@@ -32,7 +32,23 @@ public final class AliasTable extends KeyedTable {
 
     static final Column SECOND_LINK = LAYOUT.addRowNumber("second_link");
 
-    AliasTable(int initialCapacity) {
+    ReplaceChainTable(int initialCapacity) {
         super(LAYOUT, initialCapacity);
+    }
+
+    int insertAlias(int strategyId, long clientOrderId, int order, long quantity, long price) {
+        int alias = insertRow(strategyId, clientOrderId);
+        int offset = beginWrite(alias);
+        endWrite(alias, write(offset, ORDER, order) + write(offset, QUANTITY, quantity) + write(offset, PRICE, price));
+        return alias;
+    }
+
+    void setLinks(int alias, int nextAlias, int firstLink, int secondLink) {
+        int offset = beginWrite(alias);
+        endWrite(
+                alias,
+                write(offset, NEXT_ALIAS, nextAlias)
+                        + write(offset, FIRST_LINK, firstLink)
+                        + write(offset, SECOND_LINK, secondLink));
     }
 }

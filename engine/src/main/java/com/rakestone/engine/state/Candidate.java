@@ -1,4 +1,4 @@
-package com.rakestone.engine.risk;
+package com.rakestone.engine.state;
 
 /** The new order or replace that is being checked. One instance is reused. */
 public final class Candidate {
@@ -16,6 +16,10 @@ public final class Candidate {
     public boolean isSell;
     public long quantity;
     public long price;
+    public long attributes;
+
+    /** The highest price at which the candidate can fill. */
+    public long valuationPrice;
 
     /** A replace that only lowers the quantity of its order's newest version. */
     public boolean isReducing;

@@ -1,0 +1,40 @@
+package com.rakestone.engine.state;
+
+import com.rakestone.engine.table.Column;
+import com.rakestone.engine.table.RowLayout;
+import com.rakestone.engine.table.RowTable;
+
+/** The columns that most orders leave zero, by the row of their order. See {@link OrderTable#hasExtension}. */
+public final class OrderExtensionTable extends RowTable {
+    private static final RowLayout LAYOUT = new RowLayout();
+
+    /** The ID of the last replace that the venue confirmed; 0 for none. */
+    static final Column CURRENT_ID = LAYOUT.addLong("current_id");
+
+    /** A bust does not reduce it, because a venue does not reopen busted quantity. */
+    static final Column FILLED_QUANTITY = LAYOUT.addLong("filled_quantity");
+
+    /** The heads of the order's three lists in the {@link ReplaceChainTable}; see {@link ReplaceChains}. */
+    public static final Column PENDING_ALIASES = LAYOUT.addRowNumber("pending_aliases");
+
+    public static final Column SETTLED_ALIASES = LAYOUT.addRowNumber("settled_aliases");
+    static final Column OLDER_PENDING_ALIASES = LAYOUT.addRowNumber("older_pending_aliases");
+    static final Column PENDING_REPLACE_COUNT = LAYOUT.addBits("pending_replace_count", Short.SIZE);
+
+    /** Set only between the load of a format 8 snapshot and {@link OrderTable#migrateFormat8Order}. */
+    static final Column IS_SELL = LAYOUT.addFlag("is_sell");
+
+    static final Column IS_IOC = LAYOUT.addFlag("is_ioc");
+
+    OrderExtensionTable(int initialCapacity) {
+        super(LAYOUT, initialCapacity + 1);
+        ensureRow(OrderTable.NO_ROW);
+    }
+
+    void clearExtension(int order) {
+        int offset = beginWrite(order);
+        endWrite(
+                order,
+                write(offset, CURRENT_ID, 0) + write(offset, FILLED_QUANTITY, 0) + write(offset, SETTLED_ALIASES, 0));
+    }
+}

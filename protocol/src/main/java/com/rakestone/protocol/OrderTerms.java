@@ -1,0 +1,68 @@
+package com.rakestone.protocol;
+
+import com.rakestone.protocol.sbe.Side;
+import com.rakestone.protocol.sbe.TimeInForce;
+
+/**
+ * What an order instructs a venue to do, as three words: the quantity, the price and the attributes. The journal and the
+ * order table hold the same words, so the state machine copies and hashes them without decoding them.
+ *
+ * <pre>
+ * attributes  bits 0-31 symbol ID, 32-47 venue ID, 48-55 side, 56-63 time in force
+ * </pre>
+ */
+public final class OrderTerms {
+    private static final int VENUE_SHIFT = 32;
+    private static final int SIDE_SHIFT = 48;
+    private static final int TIME_IN_FORCE_SHIFT = 56;
+    private static final int SELL_CODE = Side.SELL.value();
+
+    /** The codes of both enums are dense from 1. Each also has NULL_VAL and SBE_UNKNOWN. */
+    private static final int MAX_SIDE_CODE = Side.values().length - 2;
+
+    private static final int MAX_TIME_IN_FORCE_CODE = TimeInForce.values().length - 2;
+
+    private OrderTerms() {}
+
+    public static long createAttributes(int symbolId, int venueId, Side side, TimeInForce timeInForce) {
+        return Integer.toUnsignedLong(symbolId)
+                | (long) venueId << VENUE_SHIFT
+                | (long) side.value() << SIDE_SHIFT
+                | (long) timeInForce.value() << TIME_IN_FORCE_SHIFT;
+    }
+
+    /** Returns a negative number for an unknown symbol. */
+    public static int getSymbolId(long attributes) {
+        return (int) attributes;
+    }
+
+    public static int getVenueId(long attributes) {
+        return (char) (attributes >>> VENUE_SHIFT);
+    }
+
+    public static int getSideCode(long attributes) {
+        return (int) (attributes >>> SIDE_SHIFT) & 0xFF;
+    }
+
+    public static int getTimeInForceCode(long attributes) {
+        return (int) (attributes >>> TIME_IN_FORCE_SHIFT);
+    }
+
+    public static Side getSide(long attributes) {
+        return Side.get((short) getSideCode(attributes));
+    }
+
+    public static TimeInForce getTimeInForce(long attributes) {
+        return TimeInForce.get((short) getTimeInForceCode(attributes));
+    }
+
+    public static boolean isSell(long attributes) {
+        return getSideCode(attributes) == SELL_CODE;
+    }
+
+    public static boolean hasValidCodes(long attributes) {
+        int side = getSideCode(attributes);
+        int timeInForce = getTimeInForceCode(attributes);
+        return side >= 1 && side <= MAX_SIDE_CODE && timeInForce >= 1 && timeInForce <= MAX_TIME_IN_FORCE_CODE;
+    }
+}
