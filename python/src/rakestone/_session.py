@@ -116,7 +116,9 @@ class GroupSession:
             error = ClientTerminatedError(TerminationReason(reason), _wire.decode_detail(_wire.LOGOUT, body))
             if error.reason is not TerminationReason.WRONG_TRADING_DAY:
                 raise error
-            self.day_end = error
+            # The events of an abandoned logon were dropped, so only the current one can end the trading day.
+            if connection is self._logon_connection and epoch == self._epochs[connection]:
+                self.day_end = error
         if epoch == self._epochs[connection]:
             self._update_epoch(connection, 0)
 

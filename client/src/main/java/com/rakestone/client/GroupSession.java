@@ -191,8 +191,12 @@ final class GroupSession implements AutoCloseable {
         }
     }
 
+    /** The events of an abandoned logon were dropped, so only the current one can end the trading day. */
     private void onLogout(ReplicaLink link, LogoutDecoder logout) {
-        if (logout.reason() != LogoutReason.NOT_PRIMARY) {
+        boolean isFinal = logout.reason() == LogoutReason.WRONG_TRADING_DAY
+                ? link == logonLink && logout.epoch() == logonEpoch
+                : logout.reason() != LogoutReason.NOT_PRIMARY;
+        if (isFinal) {
             terminateSession(TerminationReason.fromLogout(logout.reason()), logout.detail());
         } else if (logout.epoch() == link.getPrimaryEpoch()) {
             link.setPrimaryEpoch(0);

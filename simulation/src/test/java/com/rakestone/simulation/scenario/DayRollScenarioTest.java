@@ -9,6 +9,7 @@ import com.rakestone.config.Layout;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.simulation.cluster.GatewayNode;
 import com.rakestone.venue.ledger.LedgerRowType;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -46,6 +47,28 @@ class DayRollScenarioTest extends GroupChangeScenario {
         assertThat(orders).allMatch(order -> listEventTypes(order).contains(EventType.FILLED));
         assertThat(listEvents(lateOrder)).isEmpty();
         assertThat(otherVenue.listRows(LedgerRowType.NEW)).hasSameSizeAs(orders);
+    }
+
+    /** The client follows the successor, and only then reads the old primary's last events and logout. */
+    @Test
+    void logoutOfAnAbandonedLogonDoesNotEndTheDay() {
+        startCluster("report_latency_us=20000");
+        TraceRow order = sendOrder(strategy, venue, CROSSING_PRICE);
+        awaitEvent(order, EventType.ACKED);
+        cluster.getLink(primary, strategy).setBlocked(true);
+        closeDay();
+        openNextDay();
+        group.listPeers(primary).forEach(peer -> cluster.getLink(strategy, peer).setBlocked(true));
+        cluster.getOperator()
+                .getClient()
+                .transferPrimary(1, standbyA.getIdentity().replicaId(), Duration.ofSeconds(1))
+                .requireDone();
+        cluster.runFor(Duration.ofMillis(20));
+        cluster.getNetwork().unblockAllLinks();
+
+        cluster.runUntil(() -> strategy.getTerminationReason() == TerminationReason.WRONG_TRADING_DAY);
+
+        assertThat(listEventTypes(order)).contains(EventType.FILLED);
     }
 
     @Test
