@@ -86,6 +86,13 @@ public record ClusterConfiguration(
         return getElement(adminKeys, key -> key.name().equals(name), "admin key '" + name + "'");
     }
 
+    public List<Integer> listSessionIds(String venueName) {
+        return sessions.stream()
+                .filter(session -> session.venue().equals(venueName))
+                .map(SessionConfiguration::id)
+                .toList();
+    }
+
     public List<SessionConfiguration> getSessionsOfGroup(int groupId) {
         return sessions.stream().filter(session -> session.group() == groupId).toList();
     }

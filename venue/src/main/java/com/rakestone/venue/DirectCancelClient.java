@@ -9,10 +9,13 @@ import com.rakestone.transport.Dialer;
 import com.rakestone.transport.FrameHandler;
 import com.rakestone.transport.Poller;
 import com.rakestone.transport.TransportContext;
+import com.rakestone.venue.market.Market;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,36 +24,42 @@ public final class DirectCancelClient implements FrameHandler {
     private static final BufferSizes BUFFER_SIZES = new BufferSizes(1024, 1024);
     private static final long RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long POLL_INTERVAL_MS = 5;
-    private static final long NO_REPLY = -1;
 
-    private final int sessionId;
+    private final List<Integer> sessionIds;
     private @Nullable Connection requestConnection;
-    private long canceledCount = NO_REPLY;
+    private long canceledCount;
+    private int replyCount;
 
-    private DirectCancelClient(int sessionId) {
-        this.sessionId = sessionId;
+    private DirectCancelClient(List<Integer> configuredSessionIds) {
+        sessionIds = Stream.concat(Stream.of(Market.ALL_SESSIONS), configuredSessionIds.stream())
+                .toList();
     }
 
     /**
-     * Cancels every open order of a session, and returns their number.
+     * Cancels every open order at the venue, and returns their number.
      *
-     * @param sessionId the session, or 0 for every session
+     * @param sessionIds the sessions to block even if they have never logged on, since a gateway may hold their orders
      * @throws IOException if the venue refuses the key, or does not answer within {@code timeout}
      */
-    public static long cancelAll(InetSocketAddress address, Credential credential, int sessionId, Duration timeout)
+    public static long cancelAll(
+            InetSocketAddress address, Credential credential, List<Integer> sessionIds, Duration timeout)
             throws IOException {
-        return cancelAll(TransportContext.createTcp(), address, credential, sessionId, timeout);
+        return cancelAll(TransportContext.createTcp(), address, credential, sessionIds, timeout);
     }
 
     /** As the other overload, on the network of {@code context}, whose poller it closes. */
     public static long cancelAll(
-            TransportContext context, InetSocketAddress address, Credential credential, int sessionId, Duration timeout)
+            TransportContext context,
+            InetSocketAddress address,
+            Credential credential,
+            List<Integer> sessionIds,
+            Duration timeout)
             throws IOException {
-        DirectCancelClient client = new DirectCancelClient(sessionId);
+        DirectCancelClient client = new DirectCancelClient(sessionIds);
         long deadlineNs = context.clock().nanoTime() + timeout.toNanos();
         try (Poller poller = context.poller();
                 Dialer dialer = new Dialer(context, address, credential, BUFFER_SIZES, RETRY_INTERVAL_NS)) {
-            while (client.canceledCount == NO_REPLY) {
+            while (client.replyCount < client.sessionIds.size()) {
                 poller.await(POLL_INTERVAL_MS);
                 long nowNs = context.clock().nanoTime();
                 Connection connection = dialer.poll(nowNs);
@@ -72,7 +81,9 @@ public final class DirectCancelClient implements FrameHandler {
     @Override
     public boolean onFrame(int type, DirectBuffer buffer, int offset, int length) {
         if (type == VenueDirectCancelReplyDecoder.TEMPLATE_ID && length >= VenueDirectCancelReplyDecoder.BLOCK_LENGTH) {
-            canceledCount = new VenueDirectCancelReplyDecoder()
+            replyCount++;
+            requestConnection = null;
+            canceledCount += new VenueDirectCancelReplyDecoder()
                     .wrap(buffer, offset, length, VenueDirectCancelReplyDecoder.SCHEMA_VERSION)
                     .canceledCount();
         }
@@ -82,7 +93,7 @@ public final class DirectCancelClient implements FrameHandler {
     private void exchangeFrames(Connection connection) {
         if (connection != requestConnection) {
             requestConnection = connection;
-            connection.claimMessage(new VenueDirectCancelEncoder()).sessionId(sessionId);
+            connection.claimMessage(new VenueDirectCancelEncoder()).sessionId(sessionIds.get(replyCount));
         }
         connection.flush();
         connection.poll(this);

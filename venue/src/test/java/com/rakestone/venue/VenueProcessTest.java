@@ -58,10 +58,11 @@ class VenueProcessTest {
         InetSocketAddress address = venue.cancelAddress().toSocketAddress();
         VenueProcess process = VenueProcess.start(configuration, "ALPHA");
         try (process) {
-            assertThat(DirectCancelClient.cancelAll(address, keys.loadVenueCancelKey(1), 0, TIMEOUT))
+            assertThat(DirectCancelClient.cancelAll(address, keys.loadVenueCancelKey(1), List.of(1), TIMEOUT))
                     .isZero();
             assertThatIOException()
-                    .isThrownBy(() -> DirectCancelClient.cancelAll(address, keys.loadVenueTradeKey(1), 0, TIMEOUT))
+                    .isThrownBy(
+                            () -> DirectCancelClient.cancelAll(address, keys.loadVenueTradeKey(1), List.of(1), TIMEOUT))
                     .withMessageContaining("NOT_AUTHORIZED");
         }
         process.awaitTermination();

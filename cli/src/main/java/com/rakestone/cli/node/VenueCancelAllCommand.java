@@ -26,8 +26,6 @@ import picocli.CommandLine.Option;
         description =
                 "Cancel every order at the venues without a gateway. The venues stay killed until 'resume --venue'.")
 final class VenueCancelAllCommand extends ReportingCommand {
-    private static final int EVERY_SESSION = 0;
-
     private record VenueResult(String venue, Outcome outcome, long canceledCount, String message) {}
 
     @Mixin
@@ -58,7 +56,7 @@ final class VenueCancelAllCommand extends ReportingCommand {
                         : List.of(cluster.getVenue(venueName)))
                 .stream()
                         .map(venue -> CompletableFuture.supplyAsync(
-                                () -> cancelOrders(new KeyDirectory(cluster), venue), task -> new Thread(task).start()))
+                                () -> cancelOrders(cluster, venue), task -> new Thread(task).start()))
                         .toList();
         Table table = report.addTable("venues", "venue", "outcome", "canceled", "message");
         int exitCode = ExitCodes.DONE;
@@ -70,12 +68,12 @@ final class VenueCancelAllCommand extends ReportingCommand {
         return exitCode;
     }
 
-    private VenueResult cancelOrders(KeyDirectory keys, VenueConfiguration venue) {
+    private VenueResult cancelOrders(ClusterConfiguration cluster, VenueConfiguration venue) {
         try {
             long canceledCount = DirectCancelClient.cancelAll(
                     venue.cancelAddress().toSocketAddress(),
-                    keys.loadVenueCancelKey(venue.id()),
-                    EVERY_SESSION,
+                    new KeyDirectory(cluster).loadVenueCancelKey(venue.id()),
+                    cluster.listSessionIds(venue.name()),
                     timeout);
             return new VenueResult(
                     venue.name(), Outcome.DONE, canceledCount, "blocked until 'resume --venue " + venue.name() + "'");

@@ -12,7 +12,6 @@ import com.rakestone.venue.VenueOptions;
 import com.rakestone.venue.ledger.LedgerReader;
 import com.rakestone.venue.ledger.LedgerRow;
 import com.rakestone.venue.ledger.LedgerRowType;
-import com.rakestone.venue.market.Market;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -109,7 +108,7 @@ public final class VenueNode extends Node {
                     cluster.getOperator().getTransport(),
                     port.address(),
                     port.credential(),
-                    Market.ALL_SESSIONS,
+                    cluster.getConfiguration().listSessionIds(getName()),
                     Duration.ofSeconds(5));
         } catch (IOException cause) {
             throw new UncheckedIOException(cause);

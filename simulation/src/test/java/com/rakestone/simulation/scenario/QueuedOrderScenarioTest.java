@@ -8,6 +8,7 @@ import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.simulation.cluster.GatewayNode;
+import com.rakestone.storage.memory.MemoryDisk;
 import com.rakestone.venue.ledger.LedgerRowType;
 import java.time.Duration;
 import java.util.List;
@@ -102,6 +103,22 @@ class QueuedOrderScenarioTest extends ClusterScenario {
         cluster.runUntilSettled();
 
         assertThat(listEvents(order)).last().extracting(event -> event.reason).isEqualTo(Reason.VENUE_DIRECT_CANCEL);
+        resumeAndTrade();
+    }
+
+    @Test
+    void directCancelBlocksASessionThatHasNeverLoggedOn() {
+        startCluster();
+        cluster.setPartitioned(venue, group.replicas(), true);
+        venue.restoreDisk(new MemoryDisk());
+        venue.start();
+        awaitEvent(sendOrder(strategy, venue, CROSSING_PRICE), EventType.ACKED);
+
+        venue.cancelOrdersDirectly();
+        cluster.setPartitioned(venue, group.replicas(), false);
+        cluster.runUntilSettled();
+
+        assertThat(listLedgerIds(LedgerRowType.FILLED)).isEmpty();
         resumeAndTrade();
     }
 
