@@ -181,7 +181,7 @@
     <field name="lastConflictId" id="5" type="int64" description="The client order ID of the last conflict; 0 for none"/>
   </sbe:message>
 
-  <!-- The body of a VenueOrderReport, followed by sessionId. -->
+  <!-- Version 1 only. Later versions write a ReportRunEntry. -->
   <sbe:message name="OrderReportEntry" id="10">
     <field name="sequence" id="1" type="int64"/>
     <field name="requestNumber" id="2" type="int64"/>
@@ -193,7 +193,7 @@
     <field name="sessionId" id="8" type="uint16"/>
   </sbe:message>
 
-  <!-- The body of a VenueExecutionReport, followed by sessionId. -->
+  <!-- An execution of version 1, or one with an unknown name or type, which a ReportRunEntry cannot hold. -->
   <sbe:message name="ExecutionReportEntry" id="11">
     <field name="sequence" id="1" type="int64"/>
     <field name="orderId" id="2" type="int64"/>
@@ -208,6 +208,15 @@
     <field name="type" id="11" type="EventType"/>
     <field name="side" id="12" type="Side"/>
     <field name="sessionId" id="13" type="uint16"/>
+  </sbe:message>
+
+  <!-- Consecutive reports of one session. Their records follow these fields; see ReportRunFormat. -->
+  <sbe:message name="ReportRunEntry" id="125">
+    <field name="firstSequence" id="1" type="int64"/>
+    <field name="firstRequestNumber" id="2" type="int64" description="Of the first report that has one"/>
+    <field name="tradingDay" id="3" type="int32"/>
+    <field name="sessionId" id="4" type="uint16"/>
+    <field name="hasOrderedAnswers" id="5" type="uint8" description="1: an answer that is repeated or out of request order is a break"/>
   </sbe:message>
 
   <!-- Ignored unless epoch is that of the batch and (epoch, logonNumber) is above the session's last. -->
