@@ -42,7 +42,7 @@ public final class StorageOptions {
 
     /** The longest batch that the journal accepts. One journal write holds up to four times as much. */
     public StorageOptions maxBatchLength(int value) {
-        requireRange("maxBatchLength", value, 512, Batch.MAX_LENGTH);
+        requireRange("maxBatchLength", value, KIB, Batch.MAX_LENGTH);
         maxBatchLength = value;
         return this;
     }

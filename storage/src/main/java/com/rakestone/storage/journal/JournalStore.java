@@ -36,7 +36,7 @@ public final class JournalStore implements AutoCloseable {
                 segments.getActive().getNumber() + 1,
                 () -> segments.getActive().getReadableLength());
         prefetcher = new Prefetcher(context);
-        archiver = new StreamingArchiver(environment.archiveDisk(), options);
+        archiver = new StreamingArchiver(environment.archiveDisk(), options, ring);
         retention = new SegmentRetention(context, preparer, prefetcher, diskSpace, archiver);
         writer = new JournalWriter(context, ring, preparer, archiver, scan.getEnd());
         journal = new Journal(context, ring, scan, prefetcher);

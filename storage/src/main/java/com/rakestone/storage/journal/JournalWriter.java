@@ -47,6 +47,7 @@ final class JournalWriter implements Agent, AutoCloseable {
         lastJournalTimeNs = end.journalTimeNs();
         file = new SegmentFile(context.disk(), segment.getNumber());
         file.resumeAt(end);
+        archiver.onSegmentStarted(segment.getNumber(), ring.getReadPosition());
     }
 
     @Override
@@ -107,7 +108,6 @@ final class JournalWriter implements Agent, AutoCloseable {
             return false;
         }
         block.append(batch.getBuffer(), batch.getOffset(), batch.getLength());
-        archiver.offerBatch(segment.getNumber(), batch);
         segmentEpochs.recordBatch(batch.getEpoch(), batch.getFirstIndex());
         lastIndex = batch.getLastIndex();
         lastJournalTimeNs = batch.getJournalTimeNs();
@@ -135,6 +135,7 @@ final class JournalWriter implements Agent, AutoCloseable {
         file = nextFile;
         segment = file.writeHeader(block, header);
         context.segments().add(segment);
+        archiver.onSegmentStarted(segment.getNumber(), ring.getReadPosition());
         segmentEpochs.resetTo(header.previous());
         lastIndex = header.previous().index();
         lastJournalTimeNs = header.journalTimeNs();

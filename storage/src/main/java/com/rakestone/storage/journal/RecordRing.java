@@ -14,7 +14,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * Positions count bytes from the ring's creation.
  */
 final class RecordRing {
-    private static final int HEADER_LENGTH = 2 * Integer.BYTES;
+    static final int HEADER_LENGTH = 2 * Integer.BYTES;
     private static final int PADDING_TAG = -1;
 
     private final UnsafeBuffer buffer;
@@ -78,6 +78,11 @@ final class RecordRing {
         return true;
     }
 
+    /** Consumer: returns the position of the current record. */
+    long getReadPosition() {
+        return readPosition;
+    }
+
     int getTag() {
         return buffer.getInt(getOffset(readPosition));
     }
@@ -106,7 +111,7 @@ final class RecordRing {
         return contiguousLength < getRecordLength(length) ? contiguousLength : 0;
     }
 
-    private static int getRecordLength(int length) {
+    static int getRecordLength(int length) {
         return BitUtil.align(HEADER_LENGTH + length, HEADER_LENGTH);
     }
 }

@@ -2,17 +2,11 @@ package com.rakestone.storage.journal;
 
 import com.rakestone.storage.StorageOptions;
 import com.rakestone.storage.disk.Disk;
-import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
-import org.agrona.BitUtil;
-import org.agrona.MutableDirectBuffer;
+import java.util.Queue;
 import org.agrona.concurrent.Agent;
-import org.agrona.concurrent.MessageHandler;
-import org.agrona.concurrent.UnsafeBuffer;
-import org.agrona.concurrent.ringbuffer.OneToOneRingBuffer;
-import org.agrona.concurrent.ringbuffer.RingBuffer;
-import org.agrona.concurrent.ringbuffer.RingBufferDescriptor;
+import org.agrona.concurrent.OneToOneConcurrentArrayQueue;
 
 /**
  * Compresses each segment's batches from memory while the segment is written, so that archiving reads nothing from the
@@ -21,48 +15,44 @@ import org.agrona.concurrent.ringbuffer.RingBufferDescriptor;
  */
 final class StreamingArchiver implements Agent, AutoCloseable {
     private static final String TEMPORARY_PREFIX = "pending-archive-";
-    private static final int BATCH_TYPE = 1;
-    private static final int MAX_BATCHES_PER_CYCLE = 1024;
+    private static final int MAX_LENGTH_PER_CYCLE = 1 << 20;
+    private static final int MAX_QUEUED_SEGMENTS = 1024;
 
-    /** In units of the longest batch. At the peak rate, the default holds a third of a second. */
-    private static final int QUEUE_CAPACITY_BATCHES = 16;
+    private record SegmentStart(long number, long ringPosition) {}
 
     private record PendingArchive(long firstIndex, long lastIndex) {}
 
     private final Disk disk;
     private final boolean isEnabled;
-    private final RingBuffer queue;
+    private final RecordRing ring;
+    private final RingFollower follower;
+    private final Queue<SegmentStart> segmentStarts = new OneToOneConcurrentArrayQueue<>(MAX_QUEUED_SEGMENTS);
     private final ArchiveWriter writer;
     private final Batch batch = new Batch();
-    private final MessageHandler batchHandler = this::onBatch;
     private final Map<Long, PendingArchive> archivesBySegment = new HashMap<>();
+    private long followedSegmentNumber;
     private long segmentNumber;
     private long firstIndex;
     private long lastIndex;
 
-    StreamingArchiver(Disk archiveDisk, StorageOptions options) {
+    StreamingArchiver(Disk archiveDisk, StorageOptions options, RecordRing ring) {
         disk = archiveDisk;
         isEnabled = !options.areArchivesDiscarded();
-        int capacity = BitUtil.findNextPositivePowerOfTwo(QUEUE_CAPACITY_BATCHES * options.getMaxBatchLength());
-        queue = new OneToOneRingBuffer(
-                new UnsafeBuffer(ByteBuffer.allocateDirect(capacity + RingBufferDescriptor.TRAILER_LENGTH)));
+        this.ring = ring;
+        follower = new RingFollower(ring, options.getMaxBatchLength());
         writer = new ArchiveWriter(disk);
         disk.list(TEMPORARY_PREFIX).forEach(disk::delete);
     }
 
-    /** Writer thread: queues a copy of a batch of segment {@code number}, unless the queue is full. */
-    void offerBatch(long number, Batch source) {
-        int offset = isEnabled ? queue.tryClaim(BATCH_TYPE, Long.BYTES + source.getLength()) : 0;
-        if (offset > 0) {
-            queue.buffer().putLong(offset, number);
-            queue.buffer().putBytes(offset + Long.BYTES, source.getBuffer(), source.getOffset(), source.getLength());
-            queue.commit(offset);
-        }
+    /** Writer thread: the batches from {@code ringPosition} on, which are not released yet, are in segment {@code number}. */
+    void onSegmentStarted(long number, long ringPosition) {
+        // If the queue is full, the earlier segment's file gets the wrong range and is not published.
+        segmentStarts.offer(new SegmentStart(number, ringPosition));
     }
 
     @Override
     public int doWork() {
-        if (queue.read(batchHandler, MAX_BATCHES_PER_CYCLE) == MAX_BATCHES_PER_CYCLE) {
+        if (isEnabled && compressBatches()) {
             return 1;
         }
         // A short write delays the journal's next one least. Under load, writes grow to a whole chunk.
@@ -96,9 +86,27 @@ final class StreamingArchiver implements Agent, AutoCloseable {
         }
     }
 
-    private void onBatch(int type, MutableDirectBuffer buffer, int offset, int length) {
-        long number = buffer.getLong(offset);
-        batch.wrap(buffer, offset + Long.BYTES);
+    /** Returns whether a backlog remains. */
+    private boolean compressBatches() {
+        // Read first, so that every segment start below it is visible.
+        long releasedPosition = ring.getReleasedPosition();
+        long endPosition = Math.min(releasedPosition, follower.getPosition() + MAX_LENGTH_PER_CYCLE);
+        while (follower.getPosition() < endPosition) {
+            SegmentStart next = segmentStarts.peek();
+            if (next != null && (next.ringPosition() <= follower.getPosition() || follower.isOverrun())) {
+                followedSegmentNumber = segmentStarts.remove().number();
+                follower.setPosition(next.ringPosition());
+            } else if (!follower.readRecord()) {
+                return false;
+            } else if (follower.getTag() == JournalTail.BATCH_TAG) {
+                appendBatch(followedSegmentNumber);
+            }
+        }
+        return follower.getPosition() < releasedPosition;
+    }
+
+    private void appendBatch(long number) {
+        batch.wrap(follower.getBody(), 0);
         if (number > segmentNumber) {
             closeSegment();
             segmentNumber = number;
