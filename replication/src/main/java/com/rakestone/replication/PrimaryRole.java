@@ -55,22 +55,18 @@ final class PrimaryRole extends VotingRole {
         }
     }
 
-    boolean appendEntry(int type, DirectBuffer body, int bodyOffset, int bodyLength) {
-        if (!isServing
-                || !hasStartedEpoch()
-                || handover.isInProgress()
-                || core.health.isPipelineStuck()
-                || core.getWindowSpace() == 0) {
-            return false;
+    int appendFrames(DirectBuffer frames, int startOffset, int endOffset, long reservedEntryCount) {
+        if (!isServing || !hasStartedEpoch() || handover.isInProgress() || core.health.isPipelineStuck()) {
+            return startOffset;
         }
-        if (!batchBuilder.hasCapacity(bodyLength)) {
-            sealBatch();
+        if (!batchBuilder.hasCapacity(Frame.getBodyLength(frames, startOffset)) && sealBatch() == 0) {
+            throw new IllegalArgumentException("An entry of length %d exceeds maxBatchLength %d"
+                    .formatted(Frame.getFrameLength(frames, startOffset), core.maxBatchLength));
         }
-        if (!hasJournalCapacity(bodyLength)) {
-            return false;
-        }
-        batchBuilder.append(type, body, bodyOffset, bodyLength);
-        return true;
+        int batchLength = Math.min(core.maxBatchLength, batchBuilder.getLength() + endOffset - startOffset);
+        return core.journal.hasCapacity(batchLength)
+                ? batchBuilder.appendFrames(frames, startOffset, endOffset, core.getWindowSpace() - reservedEntryCount)
+                : startOffset;
     }
 
     /** The journal writer gets the batch first, so that the local sync overlaps the two socket writes. */
@@ -98,7 +94,7 @@ final class PrimaryRole extends VotingRole {
 
     @Override
     void doWork() {
-        if (!hasStartedEpoch() && hasJournalCapacity(0)) {
+        if (!hasStartedEpoch() && core.journal.hasCapacity(Batch.HEADER_LENGTH + Frame.HEADER_LENGTH)) {
             batchBuilder.append(Replica.EPOCH_STARTED_TYPE, new UnsafeBuffer(), 0, 0);
             sealBatch();
         }
@@ -120,10 +116,6 @@ final class PrimaryRole extends VotingRole {
 
     private boolean hasStartedEpoch() {
         return core.journal.getLastIndex() >= epochStartIndex;
-    }
-
-    private boolean hasJournalCapacity(int bodyLength) {
-        return core.journal.hasCapacity(batchBuilder.getLength() + Frame.HEADER_LENGTH + bodyLength);
     }
 
     private boolean isFollowedBy(Peer peer) {

@@ -74,12 +74,13 @@ public final class Replica implements AutoCloseable {
     }
 
     /**
-     * Adds an entry with a copy of {@code body} to the open batch. A full batch is sealed first. Returns false if this
-     * replica is not the primary, is handing over, or has too many unapplied or unsynced entries.
+     * Copies entry frames from {@code startOffset} to the open batch, and returns the offset after the last one taken. A
+     * full batch is sealed first. Takes none if this replica is not the primary, is handing over or has too many unsynced
+     * entries, and leaves {@code reservedEntryCount} entries of the window for more urgent input.
      */
-    public boolean appendEntry(int type, DirectBuffer body, int offset, int length) {
+    public int appendFrames(DirectBuffer frames, int startOffset, int endOffset, long reservedEntryCount) {
         PrimaryRole primary = core.roles.getPrimaryRole();
-        return primary != null && primary.appendEntry(type, body, offset, length);
+        return primary == null ? startOffset : primary.appendFrames(frames, startOffset, endOffset, reservedEntryCount);
     }
 
     /** Returns the index of the last entry, including those of the open batch. */
@@ -87,7 +88,7 @@ public final class Replica implements AutoCloseable {
         return core.getLastClaimedIndex();
     }
 
-    /** Returns how many more entries the window admits, so that the caller can reserve some for urgent input. */
+    /** Returns how many more entries the window admits. */
     public long getWindowSpace() {
         return core.getWindowSpace();
     }

@@ -1,5 +1,6 @@
 package com.rakestone.replication;
 
+import com.rakestone.protocol.Frame;
 import com.rakestone.storage.Position;
 import com.rakestone.transport.ClusterSecret;
 import com.rakestone.transport.memory.MemoryNetwork;
@@ -31,7 +32,7 @@ final class TestGroup {
     final SplittableRandom random;
     final MemoryNetwork network;
     long timeNs;
-    private final UnsafeBuffer entry = new UnsafeBuffer(new byte[ENTRY_LENGTH]);
+    private final UnsafeBuffer entry = new UnsafeBuffer(new byte[Frame.HEADER_LENGTH + ENTRY_LENGTH]);
     private long lastValue;
 
     TestGroup(long seed, ReplicaOptions options) {
@@ -110,8 +111,8 @@ final class TestGroup {
 
     /** Returns the entry's value, or {@link #REFUSED}. */
     long appendEntry(TestNode node) {
-        entry.putLong(0, ++lastValue);
-        return node.replica.appendEntry(ENTRY_TYPE, entry, 0, ENTRY_LENGTH) ? lastValue : REFUSED;
+        entry.putLong(Frame.putHeader(entry, 0, ENTRY_TYPE, ENTRY_LENGTH), ++lastValue);
+        return node.replica.appendFrames(entry, 0, entry.capacity(), 0) > 0 ? lastValue : REFUSED;
     }
 
     /** Commits one entry through the current primary and returns its index. */

@@ -25,8 +25,8 @@ public final class SequencerAgent implements Agent {
     private final HealthMonitor healthMonitor;
     private final ChunkQueue.Handler urgentAppender;
     private final ChunkQueue.Handler requestAppender;
-    private final VersionEntryEncoder versionEntry =
-            new VersionEntryEncoder().wrap(new UnsafeBuffer(new byte[VersionEntryEncoder.BLOCK_LENGTH]), 0);
+    private final UnsafeBuffer versionFrame =
+            new UnsafeBuffer(new byte[Frame.HEADER_LENGTH + VersionEntryEncoder.BLOCK_LENGTH]);
     private long versionedEpoch;
     private int firstChannelIndex;
 
@@ -34,7 +34,11 @@ public final class SequencerAgent implements Agent {
             Replica replica, ReplicaOptions options, Pipeline pipeline, Storage storage, NanoClock clock) {
         this.replica = replica;
         this.pipeline = pipeline;
-        versionEntry.version(options.versions().min());
+        int bodyOffset =
+                Frame.putHeader(versionFrame, 0, VersionEntryEncoder.TEMPLATE_ID, VersionEntryEncoder.BLOCK_LENGTH);
+        new VersionEntryEncoder()
+                .wrap(versionFrame, bodyOffset)
+                .version(options.versions().min());
         healthMonitor = new HealthMonitor(replica, options, pipeline, storage, clock);
         // Requests leave part of the window free, so that a flood delays no admin command or venue report.
         long reservedEntryCount = options.maxUnappliedEntries() / 4;
@@ -65,9 +69,7 @@ public final class SequencerAgent implements Agent {
     /** Returns false while this replica leads an epoch that has no VersionEntry yet. No input may precede it. */
     private boolean tryAppendVersionEntry() {
         long epoch = replica.getPrimaryEpoch();
-        if (epoch > versionedEpoch
-                && replica.appendEntry(
-                        versionEntry.sbeTemplateId(), versionEntry.buffer(), 0, versionEntry.sbeBlockLength())) {
+        if (epoch > versionedEpoch && replica.appendFrames(versionFrame, 0, versionFrame.capacity(), 0) > 0) {
             versionedEpoch = epoch;
         }
         return epoch <= versionedEpoch;
@@ -95,16 +97,7 @@ public final class SequencerAgent implements Agent {
             // The epoch has ended. Strategies and venues send these inputs again to the next primary.
             return endOffset;
         }
-        int offset = startOffset;
-        while (offset < endOffset
-                && replica.getWindowSpace() > reservedEntryCount
-                && replica.appendEntry(
-                        Frame.getType(buffer, offset),
-                        buffer,
-                        offset + Frame.HEADER_LENGTH,
-                        Frame.getBodyLength(buffer, offset))) {
-            offset += Frame.getFrameLength(buffer, offset);
-        }
+        int offset = replica.appendFrames(buffer, startOffset, endOffset, reservedEntryCount);
         if (offset > startOffset) {
             pipeline.uncommittedEntries.offer(ENTRIES_TYPE, buffer, startOffset, offset - startOffset);
         }

@@ -38,6 +38,28 @@ public final class BatchBuilder {
         entryCount++;
     }
 
+    /**
+     * Copies the first frames from {@code startOffset}, as many as fit and at most {@code maxEntryCount}. Returns the
+     * offset after them.
+     */
+    public int appendFrames(DirectBuffer frames, int startOffset, int endOffset, long maxEntryCount) {
+        int limitOffset = startOffset + buffer.capacity() - length;
+        int offset = startOffset;
+        int frameCount = 0;
+        while (offset < endOffset && frameCount < maxEntryCount) {
+            int nextOffset = offset + Frame.getFrameLength(frames, offset);
+            if (nextOffset > limitOffset) {
+                break;
+            }
+            offset = nextOffset;
+            frameCount++;
+        }
+        buffer.putBytes(length, frames, startOffset, offset - startOffset);
+        length += offset - startOffset;
+        entryCount += frameCount;
+        return offset;
+    }
+
     /** Returns the length that the batch would have if it were sealed now. */
     public int getLength() {
         return length;
