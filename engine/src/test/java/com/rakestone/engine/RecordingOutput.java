@@ -3,7 +3,7 @@ package com.rakestone.engine;
 import com.rakestone.engine.api.AcceptedLogon;
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.CommandResult;
-import com.rakestone.engine.api.EngineOutput;
+import com.rakestone.engine.api.DecodedOutput;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.sbe.LogoutReason;
@@ -13,7 +13,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Keeps everything that an engine emits. */
-class RecordingOutput implements EngineOutput {
+class RecordingOutput implements DecodedOutput {
     record Logout(long connectionToken, LogoutReason reason) {}
 
     final List<Event> events = new ArrayList<>();

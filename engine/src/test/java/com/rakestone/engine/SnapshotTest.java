@@ -106,9 +106,8 @@ class SnapshotTest {
     }
 
     @Test
-    void digestCoversStateAndEvents() {
-        Stream<TestOrder> orders =
-                Stream.of(buy(1, 10, 20), buy(1, 20, 10), sell(1, 10, 20), buy(1, 10, 98), buy(1, 10, 99));
+    void digestCoversState() {
+        Stream<TestOrder> orders = Stream.of(buy(1, 10, 20), buy(1, 20, 10), sell(1, 10, 20), buy(1, 10, 98));
         assertThat(orders.map(order -> {
                     EngineFixture fixture = new EngineFixture();
                     fixture.submitOrder(order);

@@ -1,9 +1,8 @@
 package com.rakestone.eventstore;
 
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.EventRecord;
 import com.rakestone.protocol.Varints;
-import com.rakestone.protocol.sbe.EventType;
-import com.rakestone.protocol.sbe.Reason;
 
 /**
  * Appends events to one strategy's open event page. Deltas start from zero in each page.
@@ -38,7 +37,10 @@ final class EventPageEncoder {
         EventPageDecoder decoder = new EventPageDecoder(page);
         Event event = new Event();
         while (decoder.advance()) {
-            updateDeltas(decoder.decodeEvent(event));
+            decoder.decodeEvent(event);
+            previousJournalIndex = event.journalIndex;
+            previousJournalTimeNs = event.journalTimeNs;
+            previousOutcomeId = event.isOutcome() ? event.clientOrderId : previousOutcomeId;
         }
     }
 
@@ -48,61 +50,58 @@ final class EventPageEncoder {
         previousOutcomeId = 0;
     }
 
-    boolean hasCapacity(Event event) {
+    boolean hasCapacity(long[] words, int recordOffset) {
         int freeLength = page.getFreeLength();
         return freeLength >= MAX_BASE_LENGTH + MAX_DETAILS_LENGTH
-                || (freeLength >= MAX_BASE_LENGTH && !hasDetails(event));
+                || (freeLength >= MAX_BASE_LENGTH && !hasDetails(words, recordOffset));
     }
 
-    /** Returns the page's used length. */
-    int appendEvent(Event event, long fingerprint) {
-        boolean hasDetails = hasDetails(event);
+    /** Appends the {@link EventRecord} at {@code recordOffset}, and returns the page's used length. */
+    int appendEvent(long[] words, int recordOffset) {
+        int typeCode = EventRecord.getTypeCode(words[recordOffset + EventRecord.HEADER]);
+        long journalIndex = words[recordOffset + EventRecord.JOURNAL_INDEX];
+        long journalTimeNs = words[recordOffset + EventRecord.JOURNAL_TIME_NS];
+        long clientOrderId = words[recordOffset + EventRecord.CLIENT_ORDER_ID];
+        boolean hasDetails = hasDetails(words, recordOffset);
         int offset = page.getUsedLength();
-        bytes[offset++] = (byte) (event.type.value() | (hasDetails ? DETAILS_FLAG : 0));
-        offset = Varints.putSigned(bytes, offset, event.journalIndex - previousJournalIndex);
-        offset = Varints.putSigned(bytes, offset, event.journalTimeNs - previousJournalTimeNs);
-        offset = Varints.putSigned(bytes, offset, event.clientOrderId - previousOutcomeId);
-        if (event.isOutcome()) {
-            page.putLong(offset, fingerprint);
+        bytes[offset++] = (byte) (typeCode | (hasDetails ? DETAILS_FLAG : 0));
+        offset = Varints.putSigned(bytes, offset, journalIndex - previousJournalIndex);
+        offset = Varints.putSigned(bytes, offset, journalTimeNs - previousJournalTimeNs);
+        offset = Varints.putSigned(bytes, offset, clientOrderId - previousOutcomeId);
+        previousJournalIndex = journalIndex;
+        previousJournalTimeNs = journalTimeNs;
+        if (EventRecord.isOutcome(typeCode)) {
+            previousOutcomeId = clientOrderId;
+            page.putLong(offset, words[recordOffset + EventRecord.FINGERPRINT]);
             offset += Long.BYTES;
         }
-        int usedLength = hasDetails ? putDetails(offset, event) : offset;
+        int usedLength = hasDetails ? putDetails(offset, words, recordOffset) : offset;
         page.setUsedLength(usedLength);
-        updateDeltas(event);
         return usedLength;
     }
 
-    private void updateDeltas(Event event) {
-        previousJournalIndex = event.journalIndex;
-        previousJournalTimeNs = event.journalTimeNs;
-        if (event.isOutcome()) {
-            previousOutcomeId = event.clientOrderId;
-        }
+    private static boolean hasDetails(long[] words, int recordOffset) {
+        long header = words[recordOffset + EventRecord.HEADER];
+        long values = words[recordOffset + EventRecord.FIRST_VALUE]
+                | words[recordOffset + EventRecord.SECOND_VALUE]
+                | words[recordOffset + EventRecord.THIRD_VALUE];
+        long codes = EventRecord.getReasonCode(header) | EventRecord.getVenueId(header);
+        return (values | codes | (header & EventRecord.NOTIONAL_FLAG)) != 0;
     }
 
-    private static boolean hasDetails(Event event) {
-        long execution = event.quantity | event.price | getTypeSpecificDetail(event);
-        long denial = event.limitAmount | event.usedAmount | event.requestedAmount;
-        return event.reason != Reason.NONE || (execution | denial | event.venueId) != 0;
-    }
-
-    private static long getTypeSpecificDetail(Event event) {
-        if (event.type == EventType.DENIED) {
-            return event.isNotional ? 1 : 0;
-        }
-        return event.type == EventType.REPLACED ? event.orderId : event.executionId;
-    }
-
-    private int putDetails(int maskOffset, Event event) {
+    private int putDetails(int maskOffset, long[] words, int recordOffset) {
+        long header = words[recordOffset + EventRecord.HEADER];
         bytes[maskOffset] = 0;
-        int offset = putDetail(maskOffset + 1, maskOffset, 0, event.reason.value());
-        offset = putDetail(offset, maskOffset, 1, event.quantity);
-        offset = putDetail(offset, maskOffset, 2, event.price);
-        offset = putDetail(offset, maskOffset, 3, getTypeSpecificDetail(event));
-        offset = putDetail(offset, maskOffset, 4, event.limitAmount);
-        offset = putDetail(offset, maskOffset, 5, event.usedAmount);
-        offset = putDetail(offset, maskOffset, 6, event.requestedAmount);
-        return putDetail(offset, maskOffset, 7, event.venueId);
+        int offset = putDetail(maskOffset + 1, maskOffset, 0, EventRecord.getReasonCode(header));
+        int firstBit = 1;
+        if (EventRecord.getTypeCode(header) == EventRecord.DENIED) {
+            offset = putDetail(offset, maskOffset, 3, (header & EventRecord.NOTIONAL_FLAG) == 0 ? 0 : 1);
+            firstBit = 4;
+        }
+        offset = putDetail(offset, maskOffset, firstBit, words[recordOffset + EventRecord.FIRST_VALUE]);
+        offset = putDetail(offset, maskOffset, firstBit + 1, words[recordOffset + EventRecord.SECOND_VALUE]);
+        offset = putDetail(offset, maskOffset, firstBit + 2, words[recordOffset + EventRecord.THIRD_VALUE]);
+        return putDetail(offset, maskOffset, 7, EventRecord.getVenueId(header));
     }
 
     private int putDetail(int offset, int maskOffset, int bit, long value) {

@@ -2,6 +2,7 @@ package com.rakestone.eventstore;
 
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventHistory;
+import com.rakestone.protocol.EventRecord;
 import com.rakestone.storage.disk.StorageException;
 import java.nio.ByteBuffer;
 import org.agrona.CloseHelper;
@@ -16,7 +17,8 @@ import org.agrona.CloseHelper;
 public final class EventStore implements EventHistory, AutoCloseable {
     private static final int STATE_VERSION = 3;
     private static final int SINGLE_DAY_STATE_VERSION = 2;
-    private static final int STATE_HEADER_LENGTH = 3 * Integer.BYTES;
+    private static final int STATE_HEADER_LENGTH = 3 * Integer.BYTES + Long.BYTES;
+    private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     private final EventStoreOptions options;
     private final StoreResources resources;
@@ -27,6 +29,8 @@ public final class EventStore implements EventHistory, AutoCloseable {
     private final OutcomeLookup engineLookup;
     private final IndexPrefetcher indexPrefetcher;
     private final StoredDays days;
+    private final long[] encodedEvent = new long[EventRecord.WORD_COUNT];
+    private long eventHash;
 
     private EventStore(EventStoreContext context) {
         options = context.options();
@@ -79,17 +83,26 @@ public final class EventStore implements EventHistory, AutoCloseable {
 
     @Override
     public void append(int strategyId, Event event, long fingerprint) {
-        days.getCurrentDay().getOrCreateHistory(strategyId).appendEvent(event, fingerprint, index);
+        EventRecord.encodeEvent(strategyId, event, fingerprint, encodedEvent, 0);
+        appendRecords(encodedEvent, 0, EventRecord.WORD_COUNT);
+    }
+
+    /** Hashes the {@link EventRecord}s in a range of {@code words}, and stores those that have a sequence. */
+    public void appendRecords(long[] words, int startOffset, int endOffset) {
+        int groupLength = IndexPrefetcher.MAX_RECORD_COUNT * EventRecord.WORD_COUNT;
+        for (int offset = startOffset; offset < endOffset; offset += groupLength) {
+            appendGroup(words, offset, Math.min(offset + groupLength, endOffset));
+        }
+    }
+
+    /** Returns a hash of every event so far, of all days, except those with {@link EventRecord#DIGESTED_FLAG}. */
+    public long getEventHash() {
+        return eventHash;
     }
 
     @Override
     public long findOutcome(int strategyId, long clientOrderId, Event outcome) {
         return engineLookup.findOutcome(days.getCurrentDay().tradingDay, strategyId, clientOrderId, outcome);
-    }
-
-    @Override
-    public void prefetchOutcomes(int[] strategyIds, long[] clientOrderIds, int count) {
-        indexPrefetcher.prefetchIds(days.getCurrentDay(), strategyIds, clientOrderIds, count);
     }
 
     @Override
@@ -108,7 +121,7 @@ public final class EventStore implements EventHistory, AutoCloseable {
         ByteBuffer state = ByteBuffer.allocate(STATE_HEADER_LENGTH + PageLog.STATE_LENGTH + days.getStateLength());
         state.putInt(STATE_VERSION).putInt(options.pageLength()).putInt(options.segmentPageCount());
         log.captureState(state);
-        days.captureState(state);
+        days.captureState(state.putLong(eventHash));
         long firstPageNumber = log.getFirstRetainedPage();
         long endPageNumber = log.getPageCount();
         EventStoreCapture capture = new EventStoreCapture(log, resources.captures);
@@ -147,6 +160,22 @@ public final class EventStore implements EventHistory, AutoCloseable {
         resources.readers.runDueActions();
     }
 
+    private void appendGroup(long[] words, int startOffset, int endOffset) {
+        DayHistory day = days.getCurrentDay();
+        indexPrefetcher.prefetchIds(day, words, startOffset, endOffset);
+        long hash = eventHash;
+        for (int offset = startOffset; offset < endOffset; offset += EventRecord.WORD_COUNT) {
+            long header = words[offset + EventRecord.HEADER];
+            if ((header & EventRecord.DIGESTED_FLAG) == 0) {
+                hash = Long.rotateLeft((hash + EventRecord.computeHash(words, offset)) * HASH_MULTIPLIER, Integer.SIZE);
+            }
+            if (words[offset + EventRecord.SEQUENCE] != 0) {
+                day.getOrCreateHistory(EventRecord.getStrategyId(header)).appendEvent(words, offset, index);
+            }
+        }
+        eventHash = hash;
+    }
+
     private PageLoader createLoader(PageLoader.Mode mode) {
         return new PageLoader(resources, log, logFiles, mode);
     }
@@ -162,6 +191,7 @@ public final class EventStore implements EventHistory, AutoCloseable {
         if (version == SINGLE_DAY_STATE_VERSION) {
             days.restoreCurrentDay(state);
         } else {
+            eventHash = state.getLong();
             days.restoreState(state);
         }
         index.runSet.restoreState(state);

@@ -1,6 +1,6 @@
 package com.rakestone.eventstore;
 
-import com.rakestone.protocol.Event;
+import com.rakestone.protocol.EventRecord;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -69,18 +69,18 @@ final class EventTree {
         }
     }
 
-    /** Appends {@code event}. {@code highWaterMark} covers the outcomes before it. */
-    void appendEvent(Event event, long fingerprint, long highWaterMark) {
-        if (!encoder.hasCapacity(event)) {
+    /** Appends the {@link EventRecord} at {@code offset}. {@code highWaterMark} covers the outcomes before it. */
+    void appendEvent(long[] words, int offset, long highWaterMark) {
+        if (!encoder.hasCapacity(words, offset)) {
             version.incrementAndGet();
             VarHandle.storeStoreFence();
             sealPage(eventPage);
-            startEventPage(eventPage, event.sequence, highWaterMark);
+            startEventPage(eventPage, words[offset + EventRecord.SEQUENCE], highWaterMark);
             encoder.resetDeltas();
             publishedLength = eventPage.getUsedLength();
             version.incrementAndGet();
         }
-        PUBLISHED_LENGTH.lazySet(this, encoder.appendEvent(event, fingerprint));
+        PUBLISHED_LENGTH.lazySet(this, encoder.appendEvent(words, offset));
     }
 
     /** Copies the last event page whose {@code key} is at most {@code maxKey}. Returns false if {@code loader} does. */

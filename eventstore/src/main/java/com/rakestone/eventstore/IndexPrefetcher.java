@@ -1,5 +1,6 @@
 package com.rakestone.eventstore;
 
+import com.rakestone.protocol.EventRecord;
 import java.util.List;
 
 /**
@@ -7,10 +8,10 @@ import java.util.List;
  * Engine thread only. See journal/order-id-index.md.
  */
 final class IndexPrefetcher {
-    private static final int MAX_ID_COUNT = 128;
+    static final int MAX_RECORD_COUNT = 128;
 
     private final SecondaryIndex index;
-    private final long[] hashes = new long[MAX_ID_COUNT];
+    private final long[] hashes = new long[MAX_RECORD_COUNT];
 
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
     private long loadedSum;
@@ -19,12 +20,16 @@ final class IndexPrefetcher {
         this.index = index;
     }
 
-    void prefetchIds(DayHistory day, int[] strategyIds, long[] clientOrderIds, int count) {
+    void prefetchIds(DayHistory day, long[] words, int startOffset, int endOffset) {
         int hashCount = 0;
-        for (int i = 0; i < Math.min(count, MAX_ID_COUNT); i++) {
-            StrategyHistory history = day.findHistory(strategyIds[i]);
-            if (history != null && !history.isAboveHighWaterMark(clientOrderIds[i])) {
-                hashes[hashCount++] = IdHash.compute(strategyIds[i], clientOrderIds[i]);
+        for (int offset = startOffset; offset < endOffset; offset += EventRecord.WORD_COUNT) {
+            long header = words[offset + EventRecord.HEADER];
+            if (EventRecord.isOutcome(EventRecord.getTypeCode(header))) {
+                StrategyHistory history = day.findHistory(EventRecord.getStrategyId(header));
+                long clientOrderId = words[offset + EventRecord.CLIENT_ORDER_ID];
+                if (history != null && !history.isAboveHighWaterMark(clientOrderId)) {
+                    hashes[hashCount++] = IdHash.compute(history.strategyId, clientOrderId);
+                }
             }
         }
         if (hashCount > 1) {

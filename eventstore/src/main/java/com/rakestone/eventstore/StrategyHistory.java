@@ -1,6 +1,6 @@
 package com.rakestone.eventstore;
 
-import com.rakestone.protocol.Event;
+import com.rakestone.protocol.EventRecord;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 
@@ -59,15 +59,18 @@ final class StrategyHistory {
                 .putLong(maxTreeId);
     }
 
-    void appendEvent(Event event, long fingerprint, SecondaryIndex secondaryIndex) {
-        if (event.sequence != lastSequence + 1) {
+    void appendEvent(long[] words, int offset, SecondaryIndex secondaryIndex) {
+        long sequence = words[offset + EventRecord.SEQUENCE];
+        long clientOrderId = words[offset + EventRecord.CLIENT_ORDER_ID];
+        if (sequence != lastSequence + 1) {
             throw new IllegalArgumentException("Event of strategyId=%d has sequence=%d, expected %d"
-                    .formatted(strategyId, event.sequence, lastSequence + 1));
+                    .formatted(strategyId, sequence, lastSequence + 1));
         }
         lastSequence++;
-        tree.appendEvent(event, fingerprint, highWaterMark);
-        if (event.isOutcome() && !tryIndexInTree(event.clientOrderId)) {
-            secondaryIndex.addEntry(IdHash.compute(strategyId, event.clientOrderId), event.sequence);
+        tree.appendEvent(words, offset, highWaterMark);
+        if (EventRecord.isOutcome(EventRecord.getTypeCode(words[offset + EventRecord.HEADER]))
+                && !tryIndexInTree(clientOrderId)) {
+            secondaryIndex.addEntry(IdHash.compute(strategyId, clientOrderId), sequence);
         }
     }
 

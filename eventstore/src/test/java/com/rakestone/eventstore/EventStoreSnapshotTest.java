@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.rakestone.eventstore.StoreFixture.SavedSnapshot;
+import com.rakestone.protocol.Event;
+import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.storage.disk.OpenMode;
 import com.rakestone.storage.memory.SimulatedCrashException;
 import com.rakestone.storage.snapshot.DerivedFile;
 import java.nio.ByteBuffer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
@@ -33,6 +36,22 @@ class EventStoreSnapshotTest {
 
             fixture.model.assertMatches(fixture.store);
         }
+    }
+
+    @Test
+    void eventHashCoversEventsAndSurvivesSnapshot() {
+        assertThat(Stream.of(98, 99).map(requestedAmount -> {
+                    StoreFixture fixture = new StoreFixture(1);
+                    Event denial = new Event().reset(EventType.DENIED, 1);
+                    denial.sequence = 1;
+                    denial.requestedAmount = requestedAmount;
+                    fixture.store.append(1, denial, 1);
+                    long expectedHash = fixture.store.getEventHash();
+                    fixture.restoreSnapshot(fixture.takeSnapshot());
+                    assertThat(fixture.store.getEventHash()).isEqualTo(expectedHash);
+                    return expectedHash;
+                }))
+                .doesNotHaveDuplicates();
     }
 
     /** A wiped replica receives only a snapshot's state and listed bytes, and serves every event from sequence 1. */

@@ -103,17 +103,17 @@ final class HistoryModel {
         if (random.nextInt(4) == 0) {
             event.journalTimeNs = generateAmount(random);
             event.reason = random.nextBoolean() ? Reason.NONE : Reason.TOO_LATE;
-            event.quantity = generateAmount(random);
-            event.price = generateAmount(random);
-            long detail = generateAmount(random);
-            switch (event.type) {
-                case REPLACED -> event.orderId = detail;
-                case DENIED -> event.isNotional = detail != 0;
-                default -> event.executionId = detail;
+            if (event.type == EventType.DENIED) {
+                event.isNotional = random.nextBoolean();
+                event.limitAmount = generateAmount(random);
+                event.usedAmount = generateAmount(random);
+                event.requestedAmount = generateAmount(random);
+            } else {
+                event.quantity = generateAmount(random);
+                event.price = generateAmount(random);
+                event.orderId = event.type == EventType.REPLACED ? generateAmount(random) : 0;
+                event.executionId = event.type == EventType.REPLACED ? 0 : generateAmount(random);
             }
-            event.limitAmount = generateAmount(random);
-            event.usedAmount = generateAmount(random);
-            event.requestedAmount = generateAmount(random);
             event.venueId = random.nextInt(2) * 65_535;
         }
     }

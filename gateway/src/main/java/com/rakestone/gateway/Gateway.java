@@ -7,6 +7,7 @@ import com.rakestone.gateway.admin.AdminAgent;
 import com.rakestone.gateway.admin.AdminAuthorizer;
 import com.rakestone.gateway.admin.AdminOptions;
 import com.rakestone.gateway.allocation.AllocationLinks;
+import com.rakestone.gateway.events.EventAgent;
 import com.rakestone.gateway.lookup.MemoryLookups;
 import com.rakestone.gateway.monitoring.CommitLatencyRecorder;
 import com.rakestone.gateway.monitoring.MonitoringOptions;
@@ -48,6 +49,9 @@ import org.agrona.concurrent.NanoClock;
 public final class Gateway implements AutoCloseable {
     /** Each has one disk read outstanding. The number of strategy stages follows the core count. */
     private static final int DISK_LOOKUP_STAGES_PER_STRATEGY_STAGE = 4;
+
+    /** Gives 16,384 records in production: twice what a standby applies in one duty cycle. */
+    private static final int QUEUE_BYTES_PER_EVENT_RECORD = 32;
 
     private final List<StageAgent> agents = new ArrayList<>();
 
@@ -199,8 +203,16 @@ public final class Gateway implements AutoCloseable {
     }
 
     private Engine createEngineStage() {
+        EventAgent eventStage =
+                new EventAgent(pipeline, options.queueCapacity() / QUEUE_BYTES_PER_EVENT_RECORD, environment.threads());
+        addAgent(Stage.EVENTS, eventStage);
         StateContext context = new StateContext(
-                pipeline, storage, clock, options.replica().versions().max(), this::onDigest);
+                pipeline,
+                eventStage,
+                storage,
+                clock,
+                options.replica().versions().max(),
+                this::onDigest);
         EngineAgent agent = addResource(new EngineAgent(context, options.state(), venueSessions, commitLatency));
         addAgent(Stage.ENGINE, agent);
         addAgent(Stage.HISTORY, new HistoryAgent(pipeline));

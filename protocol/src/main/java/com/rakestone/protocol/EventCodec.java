@@ -7,7 +7,6 @@ import com.rakestone.protocol.sbe.DenialEventDecoder;
 import com.rakestone.protocol.sbe.DenialEventEncoder;
 import com.rakestone.protocol.sbe.EventFieldsDecoder;
 import com.rakestone.protocol.sbe.EventFieldsEncoder;
-import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.ExecutionEventDecoder;
 import com.rakestone.protocol.sbe.ExecutionEventEncoder;
 import com.rakestone.protocol.sbe.OrderEventEncoder;
@@ -26,40 +25,76 @@ public final class EventCodec {
 
     /** Returns the length of the frame that {@link #encodeFrame} writes for {@code event}. */
     public static int getFrameLength(Event event) {
-        return Frame.HEADER_LENGTH + getBodyLength(getFrameType(event.type));
+        return getFrameLength(event.type.value());
+    }
+
+    public static int getFrameLength(int typeCode) {
+        return Frame.HEADER_LENGTH + getBodyLength(getFrameType(typeCode));
     }
 
     /** Writes {@code event} as a frame, header included, and returns the frame length. */
     public static int encodeFrame(Event event, byte[] bytes, int frameOffset) {
-        int frameType = getFrameType(event.type);
-        int bodyLength = getBodyLength(frameType);
-        int offset = Frame.putHeader(bytes, frameOffset, frameType, bodyLength);
-        putLong(bytes, offset + EventFieldsEncoder.sequenceEncodingOffset(), event.sequence);
-        putLong(bytes, offset + EventFieldsEncoder.journalIndexEncodingOffset(), event.journalIndex);
-        putLong(bytes, offset + EventFieldsEncoder.journalTimeNsEncodingOffset(), event.journalTimeNs);
-        putLong(bytes, offset + EventFieldsEncoder.clientOrderIdEncodingOffset(), event.clientOrderId);
-        putLong(bytes, offset + EventFieldsEncoder.quantityEncodingOffset(), event.quantity);
-        putLong(bytes, offset + EventFieldsEncoder.priceEncodingOffset(), event.price);
-        putShort(bytes, offset + EventFieldsEncoder.venueIdEncodingOffset(), event.venueId);
-        bytes[offset + EventFieldsEncoder.typeEncodingOffset()] = (byte) event.type.value();
-        bytes[offset + EventFieldsEncoder.reasonEncodingOffset()] = (byte) event.reason.value();
-        if (frameType != OrderEventEncoder.TEMPLATE_ID) {
-            encodeExtension(event, frameType, bytes, offset);
-        }
-        return Frame.HEADER_LENGTH + bodyLength;
+        encodeIdentity(
+                bytes, frameOffset, event.sequence, event.journalIndex, event.journalTimeNs, event.clientOrderId);
+        return encodeContent(
+                bytes,
+                frameOffset,
+                EventRecord.createHeader(0, event),
+                EventRecord.getFirstValue(event),
+                EventRecord.getSecondValue(event),
+                EventRecord.getThirdValue(event));
     }
 
-    private static void encodeExtension(Event event, int frameType, byte[] bytes, int offset) {
+    /** As {@link #encodeFrame}, for the {@link EventRecord} at {@code offset}. */
+    public static int encodeRecord(long[] words, int offset, byte[] bytes, int frameOffset) {
+        encodeIdentity(
+                bytes,
+                frameOffset,
+                words[offset + EventRecord.SEQUENCE],
+                words[offset + EventRecord.JOURNAL_INDEX],
+                words[offset + EventRecord.JOURNAL_TIME_NS],
+                words[offset + EventRecord.CLIENT_ORDER_ID]);
+        return encodeContent(
+                bytes,
+                frameOffset,
+                words[offset + EventRecord.HEADER],
+                words[offset + EventRecord.FIRST_VALUE],
+                words[offset + EventRecord.SECOND_VALUE],
+                words[offset + EventRecord.THIRD_VALUE]);
+    }
+
+    private static void encodeIdentity(
+            byte[] bytes, int frameOffset, long sequence, long journalIndex, long journalTimeNs, long clientOrderId) {
+        int offset = frameOffset + Frame.HEADER_LENGTH;
+        putLong(bytes, offset + EventFieldsEncoder.sequenceEncodingOffset(), sequence);
+        putLong(bytes, offset + EventFieldsEncoder.journalIndexEncodingOffset(), journalIndex);
+        putLong(bytes, offset + EventFieldsEncoder.journalTimeNsEncodingOffset(), journalTimeNs);
+        putLong(bytes, offset + EventFieldsEncoder.clientOrderIdEncodingOffset(), clientOrderId);
+    }
+
+    private static int encodeContent(
+            byte[] bytes, int frameOffset, long header, long firstValue, long secondValue, long thirdValue) {
+        int frameType = getFrameType(EventRecord.getTypeCode(header));
+        int bodyLength = getBodyLength(frameType);
+        int offset = Frame.putHeader(bytes, frameOffset, frameType, bodyLength);
+        boolean isDenial = frameType == DenialEventEncoder.TEMPLATE_ID;
+        putLong(bytes, offset + EventFieldsEncoder.quantityEncodingOffset(), isDenial ? 0 : firstValue);
+        putLong(bytes, offset + EventFieldsEncoder.priceEncodingOffset(), isDenial ? 0 : secondValue);
+        putShort(bytes, offset + EventFieldsEncoder.venueIdEncodingOffset(), EventRecord.getVenueId(header));
+        bytes[offset + EventFieldsEncoder.typeEncodingOffset()] = (byte) EventRecord.getTypeCode(header);
+        bytes[offset + EventFieldsEncoder.reasonEncodingOffset()] = (byte) EventRecord.getReasonCode(header);
         if (frameType == ExecutionEventEncoder.TEMPLATE_ID) {
-            putLong(bytes, offset + ExecutionEventEncoder.executionIdEncodingOffset(), event.executionId);
+            putLong(bytes, offset + ExecutionEventEncoder.executionIdEncodingOffset(), thirdValue);
         } else if (frameType == ReplaceEventEncoder.TEMPLATE_ID) {
-            putLong(bytes, offset + ReplaceEventEncoder.orderIdEncodingOffset(), event.orderId);
-        } else {
-            putLong(bytes, offset + DenialEventEncoder.limitAmountEncodingOffset(), event.limitAmount);
-            putLong(bytes, offset + DenialEventEncoder.usedAmountEncodingOffset(), event.usedAmount);
-            putLong(bytes, offset + DenialEventEncoder.requestedAmountEncodingOffset(), event.requestedAmount);
-            bytes[offset + DenialEventEncoder.isNotionalEncodingOffset()] = (byte) (event.isNotional ? 1 : 0);
+            putLong(bytes, offset + ReplaceEventEncoder.orderIdEncodingOffset(), thirdValue);
+        } else if (isDenial) {
+            putLong(bytes, offset + DenialEventEncoder.limitAmountEncodingOffset(), firstValue);
+            putLong(bytes, offset + DenialEventEncoder.usedAmountEncodingOffset(), secondValue);
+            putLong(bytes, offset + DenialEventEncoder.requestedAmountEncodingOffset(), thirdValue);
+            bytes[offset + DenialEventEncoder.isNotionalEncodingOffset()] =
+                    (byte) ((header & EventRecord.NOTIONAL_FLAG) == 0 ? 0 : 1);
         }
+        return Frame.HEADER_LENGTH + bodyLength;
     }
 
     /** Decodes a frame body into {@code event}. Returns false if the frame is not an event or is too short. */
@@ -90,15 +125,14 @@ public final class EventCodec {
         return true;
     }
 
-    private static int getFrameType(EventType type) {
-        // Comparisons with constants, because a switch on an enum loads its ordinal and a lookup table.
-        if (type == EventType.FILLED || type == EventType.BUSTED) {
+    private static int getFrameType(int typeCode) {
+        if (typeCode == EventRecord.FILLED || typeCode == EventRecord.BUSTED) {
             return ExecutionEventEncoder.TEMPLATE_ID;
         }
-        if (type == EventType.REPLACED) {
+        if (typeCode == EventRecord.REPLACED) {
             return ReplaceEventEncoder.TEMPLATE_ID;
         }
-        return type == EventType.DENIED ? DenialEventEncoder.TEMPLATE_ID : OrderEventEncoder.TEMPLATE_ID;
+        return typeCode == EventRecord.DENIED ? DenialEventEncoder.TEMPLATE_ID : OrderEventEncoder.TEMPLATE_ID;
     }
 
     private static int getBodyLength(int frameType) {

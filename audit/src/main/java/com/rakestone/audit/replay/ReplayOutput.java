@@ -3,7 +3,7 @@ package com.rakestone.audit.replay;
 import com.rakestone.engine.api.AcceptedLogon;
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.CommandResult;
-import com.rakestone.engine.api.EngineOutput;
+import com.rakestone.engine.api.DecodedOutput;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.sbe.LogoutReason;
@@ -11,7 +11,7 @@ import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Passes the engine's output to the listener, if one is set, and discards what is addressed to connections. */
-final class ReplayOutput implements EngineOutput {
+final class ReplayOutput implements DecodedOutput {
     @Nullable
     ReplayListener listener;
 

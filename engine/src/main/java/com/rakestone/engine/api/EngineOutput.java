@@ -1,6 +1,7 @@
 package com.rakestone.engine.api;
 
-import com.rakestone.protocol.Event;
+import com.rakestone.protocol.EventRecord;
+import com.rakestone.protocol.RecordBuffer;
 import com.rakestone.protocol.sbe.LogoutReason;
 import org.agrona.DirectBuffer;
 
@@ -9,11 +10,10 @@ import org.agrona.DirectBuffer;
  * entry: a method must not block, apply an entry or start a snapshot.
  */
 public interface EngineOutput {
-    /**
-     * A strategy event; the instance is reused. If its sequence is not 0 it is already in the event history. Otherwise
-     * it answers a request of the strategy's current logon.
-     */
-    void onEvent(int strategyId, Event event);
+    /** Returns the buffer to which each strategy event is appended as an {@link EventRecord}. Called once. */
+    default RecordBuffer getEventRecords() {
+        return new RecordBuffer(EventRecord.WORD_COUNT);
+    }
 
     /** If the logon requested a state image, {@link ImageSource} produces it. */
     void onLogonAccepted(AcceptedLogon logon);

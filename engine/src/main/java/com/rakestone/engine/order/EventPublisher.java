@@ -1,32 +1,41 @@
 package com.rakestone.engine.order;
 
-import static com.rakestone.engine.table.Hashes.combineHash;
-
+import com.rakestone.engine.api.DecodedOutput;
 import com.rakestone.engine.api.EngineOutput;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
+import com.rakestone.engine.table.Hashes;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventHistory;
+import com.rakestone.protocol.EventRecord;
+import com.rakestone.protocol.RecordBuffer;
+import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
+import org.jspecify.annotations.Nullable;
 
-/** Sequences strategy events, stores them in the history and emits them. */
+/** Sequences strategy events and appends them to {@link EngineOutput#getEventRecords}. */
 public final class EventPublisher {
-    private final State state;
+    private final StrategyTable strategies;
+    private final GroupTable group;
     private final EntryContext context;
     private final EventHistory history;
-    private final EngineOutput output;
+    private final RecordBuffer records;
+    private final @Nullable DecodedOutput decodedOutput;
+    private final Event decodedEvent = new Event();
 
     /** One instance per type code, so that {@link Event#reset} rarely stores a reference. */
     private final Event[] reusedEvents = new Event[1 << Byte.SIZE];
 
     EventPublisher(State state, EntryContext context, EventHistory history, EngineOutput output) {
-        this.state = state;
         this.context = context;
         this.history = history;
-        this.output = output;
+        strategies = state.strategies;
+        group = state.group;
+        records = output.getEventRecords();
+        decodedOutput = output instanceof DecodedOutput decoded ? decoded : null;
         for (EventType type : EventType.values()) {
             reusedEvents[type.value()] = new Event();
         }
@@ -41,52 +50,77 @@ public final class EventPublisher {
         return reusedEvents[type.value()].reset(type, clientOrderId, reason);
     }
 
+    /** Publishes a sequenced event on the order path. The parameters are the words of its {@link EventRecord}. */
+    public void publishRecord(
+            long header, long clientOrderId, long firstValue, long secondValue, long thirdValue, long fingerprint) {
+        long sequence = strategies.add(EventRecord.getStrategyId(header), StrategyTable.LAST_SEQUENCE, 1);
+        int offset = records.claimRecord();
+        long[] words = records.getWords();
+        words[offset + EventRecord.HEADER] = header;
+        words[offset + EventRecord.SEQUENCE] = sequence;
+        words[offset + EventRecord.JOURNAL_INDEX] = context.index;
+        words[offset + EventRecord.JOURNAL_TIME_NS] = context.journalTimeNs;
+        words[offset + EventRecord.CLIENT_ORDER_ID] = clientOrderId;
+        words[offset + EventRecord.FIRST_VALUE] = firstValue;
+        words[offset + EventRecord.SECOND_VALUE] = secondValue;
+        words[offset + EventRecord.THIRD_VALUE] = thirdValue;
+        words[offset + EventRecord.FINGERPRINT] = fingerprint;
+        completeRecord(words, offset);
+    }
+
     public void publishEvent(int strategyId, Event event) {
         publishEvent(strategyId, event, EventHistory.NOT_FOUND);
     }
 
     /** {@code fingerprint} identifies the request of an outcome. */
     public void publishEvent(int strategyId, Event event, long fingerprint) {
-        stampEvent(event);
-        event.sequence = state.strategies.add(strategyId, StrategyTable.LAST_SEQUENCE, 1);
-        history.append(strategyId, event, fingerprint);
-        emitEvent(strategyId, event);
+        publishRecord(
+                EventRecord.createHeader(strategyId, event),
+                event.clientOrderId,
+                EventRecord.getFirstValue(event),
+                EventRecord.getSecondValue(event),
+                EventRecord.getThirdValue(event),
+                fingerprint);
     }
 
     /** Answers a request that gets no outcome of its own. */
     public void publishUnsequenced(int strategyId, Event event) {
-        stampEvent(event);
-        emitEvent(strategyId, event);
+        event.journalIndex = context.index;
+        event.journalTimeNs = context.journalTimeNs;
+        repeatOutcome(strategyId, event);
     }
 
     /** Answers a retry. The outcome keeps its original journal index and time. */
     public void repeatOutcome(int strategyId, Event outcome) {
         outcome.sequence = 0;
-        emitEvent(strategyId, outcome);
+        int offset = records.claimRecord();
+        EventRecord.encodeEvent(strategyId, outcome, EventHistory.NOT_FOUND, records.getWords(), offset);
+        completeRecord(records.getWords(), offset);
     }
 
-    private void stampEvent(Event event) {
-        event.journalIndex = context.index;
-        event.journalTimeNs = context.journalTimeNs;
+    private void completeRecord(long[] words, int offset) {
+        if (!group.isVersionActive(Versions.V2)) {
+            addToDigest(words, offset);
+        }
+        if (decodedOutput != null) {
+            deliverRecord(decodedOutput, words, offset);
+        }
     }
 
-    private void emitEvent(int strategyId, Event event) {
-        state.group.set(
-                GroupTable.EVENT_HASH,
-                combineHash(state.group.get(GroupTable.EVENT_HASH), hashEvent(strategyId, event)));
+    /** From version 2, the event store hashes the events instead. */
+    private void addToDigest(long[] words, int offset) {
+        long hash = Hashes.combineHash(group.get(GroupTable.EVENT_HASH), EventRecord.computeHash(words, offset));
+        group.set(GroupTable.EVENT_HASH, hash);
+        words[offset + EventRecord.HEADER] |= EventRecord.DIGESTED_FLAG;
+    }
+
+    private void deliverRecord(DecodedOutput output, long[] words, int offset) {
+        int strategyId = EventRecord.getStrategyId(words[offset + EventRecord.HEADER]);
+        Event event = EventRecord.decodeEvent(words, offset, decodedEvent);
+        if (event.sequence != 0) {
+            history.append(strategyId, event, words[offset + EventRecord.FINGERPRINT]);
+        }
+        records.removeWords(EventRecord.WORD_COUNT);
         output.onEvent(strategyId, event);
-    }
-
-    private static long hashEvent(int strategyId, Event event) {
-        long codes = ((long) strategyId << 32)
-                | ((long) event.venueId << 16)
-                | ((long) event.type.value() << 8)
-                | event.reason.value();
-        // Independent products with odd factors: a change of any one field changes the sum.
-        long identity = codes * 0x2545F491 + event.clientOrderId * 0x4F6CDD1D + event.journalIndex * 0x6C8E9CF5;
-        long execution = event.quantity * 0x5851F42D + event.price * 0x4C957F2D + event.executionId * 0x27BB2EE7;
-        long denial =
-                event.limitAmount * 0x369DEA0F + event.usedAmount * 0x31848BAB + event.requestedAmount * 0x7FEB352D;
-        return identity + Long.rotateLeft(execution, 21) + Long.rotateLeft(denial, 42);
     }
 }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * strategy stages --entries--+
- * engine stage ----entries---+--&gt; sequencer --committed batches--&gt; engine stage --notifications--&gt; strategy stages
+ * engine stage ----entries---+--&gt; sequencer --committed batches--&gt; engine stage --&gt; event stage --&gt; strategy stages
  * admin stage -----entries---+
  * </pre>
  */
@@ -50,6 +50,7 @@ public final class Pipeline {
     public final DiskLookups diskLookups;
     public final AppliedPosition appliedPosition = new AppliedPosition();
     public final ProgressFlag engineProgress = new ProgressFlag();
+    public final ProgressFlag eventProgress = new ProgressFlag();
     public final ProgressFlag historyProgress = new ProgressFlag();
     public final ProgressFlag adminProgress = new ProgressFlag();
 
@@ -129,7 +130,7 @@ public final class Pipeline {
     public boolean areOrdersExpected(Stage stage) {
         boolean isOnOrderPath = switch (stage) {
             case SEQUENCER, JOURNAL -> true;
-            case STRATEGY, ENGINE -> servingEpoch != 0;
+            case STRATEGY, ENGINE, EVENTS -> servingEpoch != 0;
             default -> false;
         };
         return isOnOrderPath && hasResponsiveStrategy();
@@ -137,6 +138,10 @@ public final class Pipeline {
 
     /** Returns the channel of the stage that owns every connection of a strategy. */
     public StrategyChannel getChannel(int strategyId) {
-        return strategyChannels.get(strategyId % strategyChannels.size());
+        return strategyChannels.get(getChannelIndex(strategyId, strategyChannels.size()));
+    }
+
+    public static int getChannelIndex(int strategyId, int channelCount) {
+        return strategyId % channelCount;
     }
 }

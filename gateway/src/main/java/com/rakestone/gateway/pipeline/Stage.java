@@ -8,6 +8,8 @@ public enum Stage {
     SEQUENCER,
     /** The state machine and the venue sessions. */
     ENGINE,
+    /** Stores the events and encodes them for the strategy stages. */
+    EVENTS,
     /** Synced journal writes. Blocks on the disk. */
     JOURNAL,
     /** Segments, archives, snapshots and journal reads. Blocks on the disk. */

@@ -44,9 +44,10 @@ final class CycleBudget {
     }
 
     /** Writes {@link Pipeline#backlogStartTimeNs} only when a backlog starts or ends. */
-    void publishBacklog() {
-        if (isExhausted() != (pipeline.backlogStartTimeNs != Pipeline.NO_BACKLOG)) {
-            pipeline.backlogStartTimeNs = isExhausted() ? clock.nanoTime() : Pipeline.NO_BACKLOG;
+    void publishBacklog(boolean isOutputBlocked) {
+        boolean hasBacklog = isExhausted() || isOutputBlocked;
+        if (hasBacklog != (pipeline.backlogStartTimeNs != Pipeline.NO_BACKLOG)) {
+            pipeline.backlogStartTimeNs = hasBacklog ? clock.nanoTime() : Pipeline.NO_BACKLOG;
         }
     }
 

@@ -1,6 +1,9 @@
 package com.rakestone.gateway.state;
 
 import com.rakestone.engine.Engine;
+import com.rakestone.gateway.events.EventAgent;
+import com.rakestone.gateway.events.OutputMessage;
+import com.rakestone.gateway.events.OutputQueue;
 import com.rakestone.gateway.monitoring.CommitLatencyRecorder;
 import com.rakestone.gateway.pipeline.Pipeline;
 import com.rakestone.gateway.session.VenueSessions;
@@ -14,6 +17,8 @@ public final class EngineAgent implements Agent, AutoCloseable {
     private final Pipeline pipeline;
     private final ReplicatedState state;
     private final OutputRouter outputRouter;
+    private final EventAgent eventStage;
+    private final OutputQueue outputQueue;
     private final VenueSessions venueSessions;
     private final LocalInputs localInputs;
     private final CommitLatencyRecorder commitLatency;
@@ -37,11 +42,13 @@ public final class EngineAgent implements Agent, AutoCloseable {
         clock = context.clock();
         window = new BatchWindow(context.storage().getJournal().getMaxBatchLength());
         budget = new CycleBudget(pipeline, clock);
-        outputRouter = new OutputRouter(pipeline, venueSessions);
+        eventStage = context.eventStage();
+        outputQueue = eventStage.getQueue();
+        outputRouter = new OutputRouter(outputQueue, venueSessions);
         state = new ReplicatedState(context, options, outputRouter);
         earlyPrefetch =
                 new EarlyPrefetch(pipeline.uncommittedEntries, state.getEngine().getPrefetcher());
-        imageProducer = new ImageProducer(pipeline.strategyChannels, getEngine().getImageSource(), outputRouter);
+        imageProducer = new ImageProducer(pipeline.strategyChannels, getEngine().getImageSource(), eventStage);
         coldStartGate = new ColdStartGate(pipeline, state.getEngine());
         localInputs = new LocalInputs(state, context.storage(), pipeline.engineEntries, clock.nanoTime());
     }
@@ -59,7 +66,7 @@ public final class EngineAgent implements Agent, AutoCloseable {
         }
         int workCount = applyCommittedBatches();
         coldStartGate.publishState();
-        outputRouter.publish();
+        outputQueue.publishRecords();
         long nowNs = clock.nanoTime();
         workCount += venueSessions.poll(state.getEngine(), nowNs);
         if (servingEpoch != 0) {
@@ -88,18 +95,16 @@ public final class EngineAgent implements Agent, AutoCloseable {
     /** Returns the work count. A standby that has no backlog reports none, so that its thread does not spin. */
     private int applyCommittedBatches() {
         budget.beginCycle(servingEpoch != 0);
-        while (!budget.isExhausted()
-                && state.hasCapacity()
-                && outputRouter.hasCapacity()
-                && window.fillFrom(pipeline.committedBatches)) {
+        while (!budget.isExhausted() && eventStage.hasCapacity() && window.fillFrom(pipeline.committedBatches)) {
             if (!earlyPrefetch.consumeEntries(window.getEntriesLength())) {
                 window.prefetchEntries(state.getEngine().getPrefetcher());
             }
             while (window.hasNextBatch()) {
                 applyBatch(window.takeNextBatch());
             }
+            outputQueue.publishRecords();
         }
-        budget.publishBacklog();
+        budget.publishBacklog(!eventStage.hasCapacity());
         return servingEpoch != 0 || budget.isExhausted() ? budget.getEntryCount() : 0;
     }
 
@@ -140,7 +145,9 @@ public final class EngineAgent implements Agent, AutoCloseable {
             earlyPrefetch.discardHints();
             getEngine().getImageSource().setEnabled(epoch != 0);
             pipeline.engineEntries.setEpoch(epoch);
-            outputRouter.setServingEpoch(epoch);
+            outputQueue.appendMessage(
+                    epoch == 0 ? new OutputMessage.SteppedDown() : new OutputMessage.BecamePrimary(epoch));
+            pipeline.adminWakeup.run();
             venueSessions.setTakeover(activeTakeover, clock.nanoTime());
         }
     }

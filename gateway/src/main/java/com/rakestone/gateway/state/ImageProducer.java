@@ -1,6 +1,7 @@
 package com.rakestone.gateway.state;
 
 import com.rakestone.engine.api.ImageSource;
+import com.rakestone.gateway.events.EventAgent;
 import com.rakestone.gateway.pipeline.ChunkQueue;
 import com.rakestone.gateway.pipeline.Notification;
 import com.rakestone.gateway.pipeline.StrategyChannel;
@@ -13,14 +14,14 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class ImageProducer implements ChunkQueue.Handler {
     private final List<StrategyChannel> channels;
     private final ImageSource images;
-    private final OutputRouter output;
+    private final EventAgent eventStage;
     private final UnsafeBuffer partEndFrame = new UnsafeBuffer(new byte[Frame.HEADER_LENGTH]);
     private int requestCount;
 
-    ImageProducer(List<StrategyChannel> channels, ImageSource images, OutputRouter output) {
+    ImageProducer(List<StrategyChannel> channels, ImageSource images, EventAgent eventStage) {
         this.channels = channels;
         this.images = images;
-        this.output = output;
+        this.eventStage = eventStage;
         Frame.putHeader(partEndFrame, 0, Notification.IMAGE_PART_END, 0);
     }
 
@@ -28,12 +29,12 @@ final class ImageProducer implements ChunkQueue.Handler {
     int pollRequests() {
         requestCount = 0;
         for (int index = 0; index < channels.size(); index++) {
-            if (channels.get(index).notifications.hasCapacity()) {
+            if (eventStage.hasCapacity()) {
                 channels.get(index).imageRequests.poll(this, 1);
             }
         }
         if (requestCount > 0) {
-            output.publish();
+            eventStage.getQueue().publishRecords();
         }
         return requestCount;
     }
@@ -45,7 +46,7 @@ final class ImageProducer implements ChunkQueue.Handler {
         if (token < 0) {
             images.discardImage(-token);
         } else if (images.continueImage(token)) {
-            output.onImageFrame(token, partEndFrame, 0, Frame.HEADER_LENGTH);
+            eventStage.getQueue().appendFrame(token, partEndFrame, 0, Frame.HEADER_LENGTH);
         }
         requestCount++;
         return offset + Long.BYTES;

@@ -3,11 +3,17 @@ package com.rakestone.gateway.state;
 import com.rakestone.engine.Engine;
 import com.rakestone.engine.api.EngineOutput;
 import com.rakestone.eventstore.EventStore;
+import com.rakestone.eventstore.EventStoreCapture;
 import com.rakestone.eventstore.EventStoreContext;
 import com.rakestone.eventstore.EventStoreVerifier;
+import com.rakestone.gateway.events.EventAgent;
+import com.rakestone.gateway.events.OutputMessage;
+import com.rakestone.gateway.events.OutputQueue;
 import com.rakestone.gateway.pipeline.Pipeline;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventHistory;
+import com.rakestone.protocol.EventRecord;
+import com.rakestone.protocol.RecordBuffer;
 import com.rakestone.storage.Position;
 import com.rakestone.storage.Storage;
 import com.rakestone.storage.journal.Batch;
@@ -30,6 +36,8 @@ final class ReplicatedState implements AutoCloseable {
     private final StateOptions options;
     private final NanoClock clock;
     private final Engine engine;
+    private final EventAgent eventStage;
+    private final OutputQueue outputQueue;
     private final SnapshotSchedule snapshotSchedule;
     private final DigestListener digestListener;
     private final DigestSchedule digestSchedule;
@@ -43,6 +51,8 @@ final class ReplicatedState implements AutoCloseable {
     ReplicatedState(StateContext context, StateOptions options, EngineOutput output) {
         this.options = options;
         pipeline = context.pipeline();
+        eventStage = context.eventStage();
+        outputQueue = eventStage.getQueue();
         storage = context.storage();
         snapshots = storage.getSnapshots();
         clock = context.clock();
@@ -52,7 +62,7 @@ final class ReplicatedState implements AutoCloseable {
         snapshotSchedule = new SnapshotSchedule(options.snapshotIntervalEntries(), options.snapshotOffsetEntries());
         snapshots.setDerivedFileVerifier(name -> EventStoreVerifier.createChunkVerifier(name, options.eventStore()));
         eventStore = loadSnapshot(snapshots.getLatest());
-        pipeline.eventStore = eventStore;
+        publishEventStore();
     }
 
     Engine getEngine() {
@@ -72,10 +82,6 @@ final class ReplicatedState implements AutoCloseable {
         return journalTimeNs;
     }
 
-    boolean hasCapacity() {
-        return eventStore.hasCapacity();
-    }
-
     /** The buffer of {@code batch} must wrap a whole byte array. */
     void applyBatch(Batch batch) {
         long previousIndex = engine.getAppliedIndex();
@@ -93,14 +99,14 @@ final class ReplicatedState implements AutoCloseable {
                 batch.getLength() - Batch.HEADER_LENGTH);
         long index = engine.getAppliedIndex();
         if (digestSchedule.pollAfterBatch(index, journalTimeNs)) {
-            digestListener.onDigest(index, engine.getDigest());
+            reportDigest(index);
         }
     }
 
     void pollDigest(long nowNs) {
         long index = engine.getAppliedIndex();
         if (digestSchedule.pollIdle(index, nowNs)) {
-            digestListener.onDigest(index, engine.getDigest());
+            reportDigest(index);
         }
     }
 
@@ -125,10 +131,13 @@ final class ReplicatedState implements AutoCloseable {
             return 0;
         }
         snapshotSchedule.setRequested(false);
+        CompletableFuture<EventStoreCapture> eventCapture = new CompletableFuture<>();
+        outputQueue.appendMessage(new OutputMessage.SnapshotStarted(eventCapture));
+        outputQueue.publishRecords();
         capture = new SnapshotCapture(
                 writer,
                 engine.startSnapshot(),
-                eventStore.capture(),
+                eventCapture,
                 () -> pipeline.appliedPosition.getConfirmedIndex() >= index);
         return 1;
     }
@@ -142,6 +151,7 @@ final class ReplicatedState implements AutoCloseable {
         // The snapshot covers the batches that are still queued.
         pipeline.committedBatches.poll((type, buffer, offset, length) -> true, Integer.MAX_VALUE);
         if (eventStoreClosure == null) {
+            eventStage.drainOutput();
             closeCapture();
             pipeline.eventStore = null;
             eventStoreClosure = CompletableFuture.runAsync(eventStore::close, pipeline.historyTasks);
@@ -149,7 +159,7 @@ final class ReplicatedState implements AutoCloseable {
             eventStoreClosure.join();
             eventStoreClosure = null;
             eventStore = loadSnapshot(snapshot);
-            pipeline.eventStore = eventStore;
+            publishEventStore();
             pipeline.installedSnapshot.compareAndSet(snapshot, null);
         }
         return true;
@@ -161,6 +171,20 @@ final class ReplicatedState implements AutoCloseable {
      */
     private boolean isSnapshotDeferred() {
         return (pipeline.isLagging && !storage.isDiskSpaceLow()) || !eventStore.isReadyForCapture();
+    }
+
+    private void reportDigest(long index) {
+        long stateDigest = engine.getDigest();
+        outputQueue.appendMessage(
+                new OutputMessage.DigestDue(eventHash -> digestListener.onDigest(index, stateDigest + eventHash)));
+        outputQueue.publishRecords();
+    }
+
+    /** The loaded reference data is published before this returns, because it holds the revoked keys. */
+    private void publishEventStore() {
+        outputQueue.appendMessage(new OutputMessage.SnapshotInstalled(eventStore));
+        eventStage.drainOutput();
+        pipeline.eventStore = eventStore;
     }
 
     private void closeCapture() {
@@ -187,31 +211,29 @@ final class ReplicatedState implements AutoCloseable {
         }
     }
 
-    /** The engine outlives each event store, since an installed snapshot brings its own. */
+    /** Passes each change to the event stage, which is the only writer of the event store. */
     private final class CurrentHistory implements EventHistory {
         @Override
         public void append(int strategyId, Event event, long fingerprint) {
-            eventStore.append(strategyId, event, fingerprint);
+            RecordBuffer records = outputQueue.getEventRecords();
+            int offset = records.claimRecord();
+            EventRecord.encodeEvent(strategyId, event, fingerprint, records.getWords(), offset);
         }
 
         @Override
         public long findOutcome(int strategyId, long clientOrderId, Event outcome) {
+            eventStage.drainOutput();
             return eventStore.findOutcome(strategyId, clientOrderId, outcome);
         }
 
         @Override
-        public void prefetchOutcomes(int[] strategyIds, long[] clientOrderIds, int count) {
-            eventStore.prefetchOutcomes(strategyIds, clientOrderIds, count);
-        }
-
-        @Override
         public void retainDay() {
-            eventStore.retainDay();
+            outputQueue.appendMessage(new OutputMessage.DayRetained());
         }
 
         @Override
         public void startDay(int tradingDay) {
-            eventStore.startDay(tradingDay);
+            outputQueue.appendMessage(new OutputMessage.DayStarted(tradingDay));
         }
     }
 }

@@ -4,6 +4,7 @@ import com.rakestone.engine.table.SnapshotCursor;
 import com.rakestone.eventstore.EventStoreCapture;
 import com.rakestone.storage.snapshot.SnapshotStatus;
 import com.rakestone.storage.snapshot.SnapshotWriter;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -19,7 +20,7 @@ final class SnapshotCapture implements AutoCloseable {
 
     private final SnapshotWriter writer;
     private final SnapshotCursor engineCursor;
-    private final EventStoreCapture eventCapture;
+    private final CompletableFuture<EventStoreCapture> eventCapture;
     private final BooleanSupplier isStateConfirmed;
     private final UnsafeBuffer stepBuffer = new UnsafeBuffer(new byte[STEP_LENGTH]);
     private @Nullable DirectBuffer eventState;
@@ -28,7 +29,7 @@ final class SnapshotCapture implements AutoCloseable {
     SnapshotCapture(
             SnapshotWriter writer,
             SnapshotCursor engineCursor,
-            EventStoreCapture eventCapture,
+            CompletableFuture<EventStoreCapture> eventCapture,
             BooleanSupplier isStateConfirmed) {
         this.isStateConfirmed = isStateConfirmed;
         this.writer = writer;
@@ -45,7 +46,9 @@ final class SnapshotCapture implements AutoCloseable {
         if (!engineCursor.isComplete()) {
             return writeBytes(stepBuffer, 0, engineCursor.read(stepBuffer, 0, maxLength));
         }
-        return eventCapture.isWritten() && isStateConfirmed.getAsBoolean() ? writeEventState(maxLength) : 0;
+        return eventCapture.isDone() && eventCapture.join().isWritten() && isStateConfirmed.getAsBoolean()
+                ? writeEventState(maxLength)
+                : 0;
     }
 
     boolean isFinished() {
@@ -57,17 +60,17 @@ final class SnapshotCapture implements AutoCloseable {
     public void close() {
         writer.abort();
         engineCursor.close();
-        eventCapture.close();
+        var unused = eventCapture.thenAccept(EventStoreCapture::close);
     }
 
     private int writeEventState(int maxLength) {
         if (eventState == null) {
-            eventState = new UnsafeBuffer(eventCapture.getState());
+            eventState = new UnsafeBuffer(eventCapture.join().getState());
         }
         int length = Math.min(maxLength, eventState.capacity() - eventStateOffset);
         eventStateOffset += writeBytes(eventState, eventStateOffset, length);
         if (length > 0 && eventStateOffset == eventState.capacity()) {
-            writer.finish(eventCapture.getFiles());
+            writer.finish(eventCapture.join().getFiles());
         }
         return length;
     }

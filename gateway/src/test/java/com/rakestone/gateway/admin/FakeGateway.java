@@ -10,7 +10,7 @@ import com.rakestone.engine.api.AcceptedLogon;
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.CommandResult;
-import com.rakestone.engine.api.EngineOutput;
+import com.rakestone.engine.api.DecodedOutput;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.eventstore.EventStore;
 import com.rakestone.eventstore.EventStoreContext;
@@ -31,7 +31,7 @@ import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** A real engine behind a short entry queue, in place of replication. */
-final class FakeGateway implements GatewayControl, EngineOutput {
+final class FakeGateway implements GatewayControl, DecodedOutput {
     private static final int QUEUE_CAPACITY = 4;
 
     final Engine engine;

@@ -42,12 +42,12 @@ class CycleBudgetTest {
         while (!budget.isExhausted()) {
             budget.addEntries(1);
         }
-        budget.publishBacklog();
+        budget.publishBacklog(false);
         return budget.getEntryCount();
     }
 
     private void runEmptyCycle() {
         budget.beginCycle(true);
-        budget.publishBacklog();
+        budget.publishBacklog(false);
     }
 }

@@ -6,6 +6,8 @@ import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.eventstore.EventStore;
 import com.rakestone.eventstore.EventStoreContext;
 import com.rakestone.eventstore.EventStoreOptions;
+import com.rakestone.gateway.events.EventAgent;
+import com.rakestone.gateway.events.OutputMessage;
 import com.rakestone.gateway.pipeline.Pipeline;
 import com.rakestone.gateway.pipeline.PipelineFixture;
 import com.rakestone.gateway.session.SessionContext;
@@ -33,7 +35,7 @@ import org.agrona.concurrent.SleepingMillisIdleStrategy;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Replays a journal through the primary's engine stage, without its sockets, and prints the thread's CPU time per entry.
+ * Replays a journal through the engine and event stages, without sockets, and prints the thread's CPU time per entry.
  * The argument is a replica's data directory, or a file that the engine's SyntheticJournal wrote. The system property
  * {@code passCount} sets the number of replays. journal/engine-instruction-count.md has the command and the results.
  */
@@ -51,7 +53,7 @@ final class EngineStageBenchmark {
 
     private final Pipeline pipeline = new Pipeline(2, QUEUE_CAPACITY, Batch.MAX_LENGTH, (stage, index) -> () -> {});
     private final EventStore eventStore;
-    private final OutputRouter router;
+    private final EventAgent eventStage = new EventAgent(pipeline, 16_384, (stage, index) -> () -> {});
     private final Engine engine;
     private final VenueQueue[] venueQueues;
     private final long[] lastSentNumbers = new long[SESSION_COUNT];
@@ -64,10 +66,11 @@ final class EngineStageBenchmark {
         this.eventStore = eventStore;
         BufferSizes sizes = new BufferSizes(QUEUE_CAPACITY, QUEUE_CAPACITY);
         SessionContext context = new SessionContext(transport, () -> 0, sizes, pipeline.engineEntries, 1, epoch -> {});
-        router = new OutputRouter(
-                pipeline,
+        OutputRouter router = new OutputRouter(
+                eventStage.getQueue(),
                 new VenueSessions(context, new SessionEndpoints(List.of(), PipelineFixture.SECRET), pipeline));
-        router.setServingEpoch(1);
+        eventStage.getQueue().appendMessage(new OutputMessage.SnapshotInstalled(eventStore));
+        eventStage.getQueue().appendMessage(new OutputMessage.BecamePrimary(1));
         engine = new Engine(Capacities.DEFAULTS, eventStore, router);
         venueQueues = IntStream.rangeClosed(1, SESSION_COUNT)
                 .mapToObj(engine::getVenueQueue)
@@ -172,7 +175,7 @@ final class EngineStageBenchmark {
                 applyBatch(window.takeNextBatch());
             }
         }
-        router.publish();
+        eventStage.drainOutput();
         for (int index = 0; index < pipeline.strategyChannels.size(); index++) {
             pipeline.getChannel(index).notifications.poll((epoch, buffer, start, end) -> end, Integer.MAX_VALUE);
         }

@@ -3,6 +3,7 @@ package com.rakestone.gateway.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.eventstore.EventStoreOptions;
+import com.rakestone.gateway.events.EventAgent;
 import com.rakestone.gateway.pipeline.Pipeline;
 import com.rakestone.gateway.pipeline.PipelineFixture;
 import com.rakestone.gateway.session.SessionContext;
@@ -33,6 +34,7 @@ class ReplicatedStateTest {
     private final MemoryDisk disk = new MemoryDisk();
     private final Storage storage = Storage.open(
             StorageContext.of(disk, environment::getTimeNs), new ReplicaIdentity(1, 1, 0), StorageOptions.small());
+    private final EventAgent eventStage = new EventAgent(pipeline, 16, (stage, index) -> () -> {});
     private final ReplicatedState state = createState();
 
     @BeforeEach
@@ -102,6 +104,7 @@ class ReplicatedStateTest {
         Agent history = new HistoryAgent(pipeline);
         for (int cycle = 0; cycle < 100; cycle++) {
             environment.runCycles(1, state::pollSnapshot);
+            eventStage.doWork();
             history.doWork();
             storage.getSnapshots().getAgent().doWork();
         }
@@ -118,11 +121,16 @@ class ReplicatedStateTest {
                 environment.transport, () -> 0, PipelineFixture.BUFFER_SIZES, pipeline.engineEntries, 1, epoch -> {});
         return new ReplicatedState(
                 new StateContext(
-                        pipeline, storage, environment::getTimeNs, Versions.SUPPORTED.max(), (index, digest) -> {}),
+                        pipeline,
+                        eventStage,
+                        storage,
+                        environment::getTimeNs,
+                        Versions.SUPPORTED.max(),
+                        (index, digest) -> {}),
                 new StateOptions(
                         HeapBudget.UNCHECKED, EventStoreOptions.small(), Long.MAX_VALUE, SNAPSHOT_INTERVAL_ENTRIES, 0),
                 new OutputRouter(
-                        pipeline,
+                        eventStage.getQueue(),
                         new VenueSessions(
                                 sessionContext, new SessionEndpoints(List.of(), PipelineFixture.SECRET), pipeline)));
     }

@@ -1,0 +1,69 @@
+package com.rakestone.gateway.events;
+
+import com.rakestone.eventstore.EventStore;
+import com.rakestone.gateway.pipeline.Pipeline;
+import java.util.Objects;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies the state machine's output. An event is stored before a strategy stage receives it or anything after it: the
+ * retry filter, a resuming strategy and the end of a trading day all rely on that.
+ */
+final class OutputDispatcher implements OutputQueue.Handler {
+    private final Pipeline pipeline;
+    private final StrategyNotifier notifier;
+    private @Nullable EventStore eventStore;
+
+    OutputDispatcher(Pipeline pipeline, StrategyNotifier notifier) {
+        this.pipeline = pipeline;
+        this.notifier = notifier;
+    }
+
+    boolean hasStoreCapacity() {
+        return eventStore == null || eventStore.hasCapacity();
+    }
+
+    @Override
+    public void onEvents(long[] words, int startOffset, int endOffset) {
+        getEventStore().appendRecords(words, startOffset, endOffset);
+        notifier.sendEvents(words, startOffset, endOffset);
+    }
+
+    @Override
+    public void onFrame(long connectionToken, DirectBuffer frame) {
+        notifier.sendFrame(connectionToken, frame);
+    }
+
+    @Override
+    public void onMessage(OutputMessage message) {
+        if (message instanceof OutputMessage.DigestDue due) {
+            due.listener().accept(getEventStore().getEventHash());
+        } else if (message instanceof OutputMessage.BecamePrimary primary) {
+            notifier.setServingEpoch(primary.epoch());
+        } else if (message instanceof OutputMessage.SteppedDown) {
+            notifier.setServingEpoch(0);
+        } else if (message instanceof OutputMessage.SnapshotInstalled installed) {
+            eventStore = installed.eventStore();
+        } else if (message instanceof OutputMessage.SnapshotStarted started) {
+            started.capture().complete(getEventStore().capture());
+        } else if (message instanceof OutputMessage.DayRetained) {
+            getEventStore().retainDay();
+        } else if (message instanceof OutputMessage.DayStarted day) {
+            getEventStore().startDay(day.tradingDay());
+        } else if (message instanceof OutputMessage.ReferenceDataChanged change) {
+            pipeline.referenceData = change.referenceData();
+        } else if (message instanceof OutputMessage.LogonAccepted accepted) {
+            notifier.sendLogonAccepted(accepted.logon());
+        } else if (message instanceof OutputMessage.LoggedOut logout) {
+            notifier.sendLogout(logout.connectionToken(), logout.reason(), logout.detail());
+        } else if (message instanceof OutputMessage.CommandApplied command && notifier.isServing()) {
+            pipeline.commandResults.add(command.result());
+            pipeline.adminWakeup.run();
+        }
+    }
+
+    private EventStore getEventStore() {
+        return Objects.requireNonNull(eventStore, "output precedes SnapshotInstalled");
+    }
+}

@@ -1,0 +1,167 @@
+package com.rakestone.gateway.events;
+
+import com.rakestone.gateway.pipeline.RecordRing;
+import com.rakestone.protocol.EventRecord;
+import com.rakestone.protocol.RecordBuffer;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.MutableDirectBuffer;
+
+/**
+ * Carries events, image frames and {@link OutputMessage}s from the engine stage to the event stage, in one order.
+ *
+ * <p>The state machine cannot stop in the middle of an entry, so it appends to a private buffer. What does not fit the
+ * ring stays there, and the engine stage takes no new input until {@link #hasCapacity}.
+ */
+public final class OutputQueue {
+    /** Receives the output on the event stage. */
+    interface Handler {
+        /** Receives consecutive {@link EventRecord}s. */
+        void onEvents(long[] words, int startOffset, int endOffset);
+
+        void onFrame(long connectionToken, DirectBuffer frame);
+
+        void onMessage(OutputMessage message);
+    }
+
+    // Type codes that no event has.
+    private static final int MESSAGE = 0xF0;
+    private static final int FRAGMENT = 0xF1;
+    private static final int LAST_FRAGMENT = 0xF2;
+
+    // The words of a fragment of a frame.
+    private static final int TOKEN = 1;
+    private static final int PAYLOAD = 2;
+    private static final int FRAGMENT_LENGTH = (EventRecord.WORD_COUNT - PAYLOAD) * Long.BYTES;
+
+    private final RecordRing ring;
+    private final RecordBuffer records = new RecordBuffer(EventRecord.WORD_COUNT);
+    private final MutableDirectBuffer paddedFrame = new ExpandableArrayBuffer();
+    private final Runnable consumerWakeup;
+
+    /** Each has a record, which bounds their number. */
+    private final Queue<OutputMessage> messages = new ConcurrentLinkedQueue<>();
+
+    private volatile boolean hasOverflow;
+
+    OutputQueue(int recordCapacity, Runnable consumerWakeup) {
+        this.consumerWakeup = consumerWakeup;
+        ring = new RecordRing(EventRecord.WORD_COUNT, recordCapacity);
+    }
+
+    public RecordBuffer getEventRecords() {
+        return records;
+    }
+
+    public void appendMessage(OutputMessage message) {
+        messages.add(message);
+        int offset = records.claimRecord();
+        records.getWords()[offset + EventRecord.HEADER] = MESSAGE;
+    }
+
+    /** Appends a frame of the strategy protocol for one connection, without allocating. */
+    public void appendFrame(long connectionToken, DirectBuffer buffer, int frameOffset, int frameLength) {
+        paddedFrame.checkLimit(frameLength + FRAGMENT_LENGTH);
+        paddedFrame.putBytes(0, buffer, frameOffset, frameLength);
+        int copiedLength = 0;
+        while (copiedLength < frameLength) {
+            int offset = records.claimRecord();
+            long[] words = records.getWords();
+            for (int word = PAYLOAD; word < EventRecord.WORD_COUNT; word++, copiedLength += Long.BYTES) {
+                words[offset + word] = paddedFrame.getLong(copiedLength);
+            }
+            words[offset + EventRecord.HEADER] = copiedLength < frameLength ? FRAGMENT : LAST_FRAGMENT;
+            words[offset + TOKEN] = connectionToken;
+        }
+    }
+
+    /** Makes the output visible to the event stage. The engine stage calls this in every duty cycle. */
+    public void publishRecords() {
+        if (transferRecords()) {
+            consumerWakeup.run();
+        }
+    }
+
+    /** As {@link #publishRecords}, without the wakeup. Returns whether it moved a record to the ring. */
+    boolean transferRecords() {
+        boolean hasTransferred = ring.transferFrom(records);
+        if (hasOverflow != (records.getWordCount() > 0)) {
+            hasOverflow = records.getWordCount() > 0;
+        }
+        return hasTransferred;
+    }
+
+    /** Returns whether the last {@link #publishRecords} left nothing behind. */
+    boolean hasCapacity() {
+        return !hasOverflow;
+    }
+
+    /** Returns whether the event stage has processed all output. Engine stage only. */
+    public boolean isDrained() {
+        return records.getWordCount() == 0 && ring.isEmpty();
+    }
+
+    Reader createReader(Handler handler) {
+        return new Reader(ring, messages, handler);
+    }
+
+    /** The consumer's end. */
+    static final class Reader implements RecordRing.Handler {
+        private final MutableDirectBuffer frame = new ExpandableArrayBuffer();
+        private final RecordRing ring;
+        private final Queue<OutputMessage> messages;
+        private final Handler handler;
+        private int frameLength;
+
+        private Reader(RecordRing ring, Queue<OutputMessage> messages, Handler handler) {
+            this.ring = ring;
+            this.messages = messages;
+            this.handler = handler;
+        }
+
+        boolean hasRecords() {
+            return !ring.isEmpty();
+        }
+
+        /** Returns the number of records that it delivered. */
+        int pollRecords(int recordLimit) {
+            return ring.pollRecords(this, recordLimit);
+        }
+
+        @Override
+        public void onRecords(long[] words, int startOffset, int endOffset) {
+            int eventsOffset = startOffset;
+            for (int offset = startOffset; offset < endOffset; offset += EventRecord.WORD_COUNT) {
+                int typeCode = EventRecord.getTypeCode(words[offset + EventRecord.HEADER]);
+                if (typeCode >= MESSAGE) {
+                    deliverEvents(words, eventsOffset, offset);
+                    eventsOffset = offset + EventRecord.WORD_COUNT;
+                    if (typeCode == MESSAGE) {
+                        handler.onMessage(messages.remove());
+                    } else {
+                        addFragment(words, offset);
+                    }
+                }
+            }
+            deliverEvents(words, eventsOffset, endOffset);
+        }
+
+        private void deliverEvents(long[] words, int startOffset, int endOffset) {
+            if (startOffset < endOffset) {
+                handler.onEvents(words, startOffset, endOffset);
+            }
+        }
+
+        private void addFragment(long[] words, int offset) {
+            for (int word = PAYLOAD; word < EventRecord.WORD_COUNT; word++, frameLength += Long.BYTES) {
+                frame.putLong(frameLength, words[offset + word]);
+            }
+            if (words[offset + EventRecord.HEADER] == LAST_FRAGMENT) {
+                frameLength = 0;
+                handler.onFrame(words[offset + TOKEN], frame);
+            }
+        }
+    }
+}
