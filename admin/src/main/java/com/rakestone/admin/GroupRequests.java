@@ -1,8 +1,6 @@
 package com.rakestone.admin;
 
 import com.rakestone.config.ClusterConfiguration;
-import com.rakestone.config.InvalidInputException;
-import com.rakestone.engine.CommandEncoder;
 import com.rakestone.engine.api.Command;
 import java.time.Duration;
 import java.util.Collection;
@@ -18,18 +16,29 @@ import java.util.stream.Collectors;
  *
  * @param timeout applies to each request
  * @param originFactory returns the operator's author and reason, with a new command ID
+ * @param filePacker compresses the rows of a command that may exceed the size of a request
  */
 public record GroupRequests(
         ClusterConfiguration configuration,
         AdminClient client,
         Duration timeout,
-        Supplier<CommandOrigin> originFactory) {
+        Supplier<CommandOrigin> originFactory,
+        Function<Command, Command> filePacker) {
+
+    /** Sends every command unpacked. */
+    public GroupRequests(
+            ClusterConfiguration configuration,
+            AdminClient client,
+            Duration timeout,
+            Supplier<CommandOrigin> originFactory) {
+        this(configuration, client, timeout, originFactory, Function.identity());
+    }
 
     /** Executes each command in its group, concurrently. */
     public List<GroupResult> executeCommands(Map<Integer, Command> commandsByGroupId, CommandOrigin origin) {
         Map<Integer, AdminRequest> requests = new TreeMap<>();
-        commandsByGroupId.forEach(
-                (groupId, command) -> requests.put(groupId, new AdminRequest.Execute(origin, packFile(command))));
+        commandsByGroupId.forEach((groupId, command) ->
+                requests.put(groupId, new AdminRequest.Execute(origin, filePacker.apply(command))));
         return client.sendToPrimaries(requests, timeout);
     }
 
@@ -52,13 +61,5 @@ public record GroupRequests(
         GroupResult result = executeCommands(Map.of(groupId, command), origin).get(0);
         result.requireDone();
         return result;
-    }
-
-    private static Command packFile(Command command) {
-        try {
-            return CommandEncoder.packFile(command);
-        } catch (IllegalArgumentException cause) {
-            throw new InvalidInputException(String.valueOf(cause.getMessage()));
-        }
     }
 }

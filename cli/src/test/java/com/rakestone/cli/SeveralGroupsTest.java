@@ -19,6 +19,7 @@ class SeveralGroupsTest extends ClusterTestBase {
     @Test
     void strategyMovesToAnotherGroupOnlyBetweenTradingDays() {
         submitRestingOrder(1, 1).expectDone().expectOutput("group=1");
+        submitRestingOrder(2, 7).expectDone();
         writeFile(
                 "cluster.toml",
                 TextFiles.read(cluster.getConfigurationFile()).replace("[\"ACCOUNT1\"]", "[\"ACCOUNT2\"]"));
@@ -30,6 +31,8 @@ class SeveralGroupsTest extends ClusterTestBase {
                 .isEqualTo(2);
 
         submitRestingOrder(1, 1).expectDone().expectOutput("ACKED sequence=1", "group=2");
+        submitRestingOrder(2, 7).expectRefusal("ACKED sequence=1");
+        run("events --strategy 2 --day previous").expectDone().expectOutput("ACKED", "DAY_EXPIRED", "DAY_CLOSED");
         run("reconcile").expectDone().expectOutput("break_count: 0");
         assertThat(run("order explain --strategy 1 --id 1 --json")
                         .getJson("/orders")

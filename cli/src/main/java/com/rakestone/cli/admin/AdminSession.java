@@ -14,6 +14,7 @@ import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.GroupConfiguration;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.Routes;
+import com.rakestone.engine.CommandEncoder;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import java.nio.file.Path;
@@ -55,7 +56,16 @@ public record AdminSession(ClusterConfiguration configuration, AdminClient clien
                 configuration,
                 client,
                 timeout,
-                () -> CommandOrigin.generate(new SecureRandom(), origin.author(), origin.reason()));
+                () -> CommandOrigin.generate(new SecureRandom(), origin.author(), origin.reason()),
+                AdminSession::packFile);
+    }
+
+    private static Command packFile(Command command) {
+        try {
+            return CommandEncoder.packFile(command);
+        } catch (IllegalArgumentException cause) {
+            throw new InvalidInputException(String.valueOf(cause.getMessage()));
+        }
     }
 
     /** Executes a query in each group that serves {@code target}. */
