@@ -24,10 +24,12 @@ import com.rakestone.engine.table.SnapshotCursor;
 import com.rakestone.engine.venue.SessionQueue;
 import com.rakestone.protocol.EventHistory;
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.Versions;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -98,6 +100,11 @@ public final class Engine {
                 dispatcher.dispatchEntry(frames, offset);
             }
         }
+    }
+
+    /** For audits: {@code observer} gets each venue report just before it is applied, and may query this engine. */
+    public void setReportObserver(Consumer<VenueReport> observer) {
+        dispatcher.setReportObserver(observer);
     }
 
     public EntryPrefetcher getPrefetcher() {

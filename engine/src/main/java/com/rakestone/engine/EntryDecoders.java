@@ -19,6 +19,7 @@ import com.rakestone.protocol.sbe.NewOrderEntryDecoder;
 import com.rakestone.protocol.sbe.OrderReportEntryDecoder;
 import com.rakestone.protocol.sbe.OrderWithheldEntryDecoder;
 import com.rakestone.protocol.sbe.ReplaceEntryDecoder;
+import com.rakestone.protocol.sbe.ReportRunEntryDecoder;
 import com.rakestone.protocol.sbe.RetryCountsEntryDecoder;
 import com.rakestone.protocol.sbe.SessionBreakEntryDecoder;
 import com.rakestone.protocol.sbe.SessionDownEntryDecoder;
@@ -91,6 +92,7 @@ final class EntryDecoders {
                         new ReplaceEntryDecoder(),
                         new CancelAllEntryDecoder(),
                         new OrderReportEntryDecoder(),
+                        new ReportRunEntryDecoder(),
                         new TickEntryDecoder(),
                         new ColdStartEntryDecoder(),
                         new CommandEntryDecoder(),
@@ -117,7 +119,7 @@ final class EntryDecoders {
         boolean isValid = length <= buffer.capacity() - offset
                 && (CommandFrames.isCommand(type)
                         ? isValidCommand(type, buffer, offset, length)
-                        : length == blockLengthsByType[type]);
+                        : isValidLength(type, length));
         MessageDecoderFlyweight decoder = decodersByType[type];
         if (isValid && decoder != null) {
             decoder.wrap(buffer, offset, blockLengthsByType[type], 0);
@@ -138,6 +140,12 @@ final class EntryDecoders {
     static String describeHeader(DirectBuffer buffer, int frameOffset) {
         return "invalid entry with type " + Frame.getType(buffer, frameOffset) + " and body length "
                 + Frame.getBodyLength(buffer, frameOffset);
+    }
+
+    private boolean isValidLength(int type, int length) {
+        return type == ReportRunEntryDecoder.TEMPLATE_ID
+                ? length >= blockLengthsByType[type]
+                : length == blockLengthsByType[type];
     }
 
     private static boolean isValidCommand(int type, DirectBuffer buffer, int offset, int length) {

@@ -16,12 +16,11 @@ import com.rakestone.engine.strategy.LogonHandler;
 import com.rakestone.engine.strategy.RequestEntry;
 import com.rakestone.engine.strategy.RequestHandler;
 import com.rakestone.engine.venue.ColdStartCheck;
-import com.rakestone.engine.venue.ExecutionHandler;
-import com.rakestone.engine.venue.OrderReport;
-import com.rakestone.engine.venue.OrderReportHandler;
+import com.rakestone.engine.venue.ReportEntries;
 import com.rakestone.engine.venue.SessionHandler;
 import com.rakestone.engine.venue.SessionResets;
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.AllocationConfirmationEntryDecoder;
 import com.rakestone.protocol.sbe.AllocationEntryDecoder;
@@ -39,6 +38,7 @@ import com.rakestone.protocol.sbe.NewOrderEntryDecoder;
 import com.rakestone.protocol.sbe.OrderReportEntryDecoder;
 import com.rakestone.protocol.sbe.OrderWithheldEntryDecoder;
 import com.rakestone.protocol.sbe.ReplaceEntryDecoder;
+import com.rakestone.protocol.sbe.ReportRunEntryDecoder;
 import com.rakestone.protocol.sbe.RetryCountsEntryDecoder;
 import com.rakestone.protocol.sbe.SessionBreakEntryDecoder;
 import com.rakestone.protocol.sbe.SessionDownEntryDecoder;
@@ -50,6 +50,7 @@ import com.rakestone.protocol.sbe.TickEntryDecoder;
 import com.rakestone.protocol.sbe.UnknownNameOrderEntryDecoder;
 import com.rakestone.protocol.sbe.VenueRestartEntryDecoder;
 import com.rakestone.protocol.sbe.VersionEntryDecoder;
+import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 
@@ -58,7 +59,7 @@ final class EntryDispatcher implements RequestProcessor {
     private final EntryDecoders decoders = new EntryDecoders();
     private final ExpandableArrayBuffer body = new ExpandableArrayBuffer();
     private final RequestEntry request = new RequestEntry();
-    private final OrderReport orderReport = new OrderReport();
+
     private final Staging staging;
 
     private final Alarms alarms;
@@ -68,8 +69,7 @@ final class EntryDispatcher implements RequestProcessor {
     private final SessionHandler sessions;
     private final SessionResets sessionResets;
     private final ColdStartCheck coldStartCheck;
-    private final OrderReportHandler orderReports;
-    private final ExecutionHandler executions;
+    private final ReportEntries reports;
     private final CommandHandler commands;
     private final VersionActivation versions;
     private final GroupTable group;
@@ -86,8 +86,7 @@ final class EntryDispatcher implements RequestProcessor {
         sessions = new SessionHandler(components);
         sessionResets = new SessionResets(components);
         coldStartCheck = new ColdStartCheck(components);
-        orderReports = new OrderReportHandler(components, sessions);
-        executions = new ExecutionHandler(components, sessions);
+        reports = new ReportEntries(components, sessions);
         commands = new CommandHandler(components, logons);
         staging = commands.getStaging();
         versions = new VersionActivation(components);
@@ -146,6 +145,16 @@ final class EntryDispatcher implements RequestProcessor {
         return requests.resolveOrderId(strategyId, targetId);
     }
 
+    void setReportObserver(Consumer<VenueReport> observer) {
+        reports.setObserver(observer);
+    }
+
+    private void applyReportRun(byte[] bytes, int bodyOffset, int bodyLength) {
+        if (!reports.tryApplyRun(bytes, bodyOffset, bodyLength)) {
+            handleUnknownEntry("invalid record in a ReportRunEntry with body length " + bodyLength);
+        }
+    }
+
     private void handleUnknownEntry(String problem) {
         if (group.isVersionActive(Versions.V2)) {
             throw new UnsupportedJournalException(group.get(GroupTable.APPLIED_INDEX), problem);
@@ -180,7 +189,7 @@ final class EntryDispatcher implements RequestProcessor {
                 requests.applyReplace(request.decodeReplace(bytes, offset), isIdKnownUnused);
             case CancelAllEntryDecoder.TEMPLATE_ID ->
                 requests.applyCancelAll(request.decodeCommonFields(bytes, offset));
-            case OrderReportEntryDecoder.TEMPLATE_ID -> orderReports.applyReport(orderReport.decodeBody(bytes, offset));
+            case OrderReportEntryDecoder.TEMPLATE_ID -> reports.applyOrderReport(bytes, offset);
             default -> {
                 return false;
             }
@@ -190,7 +199,10 @@ final class EntryDispatcher implements RequestProcessor {
 
     private void dispatchOtherEntry(DirectBuffer buffer, int frameOffset) {
         switch (Frame.getType(buffer, frameOffset)) {
-            case ExecutionReportEntryDecoder.TEMPLATE_ID -> executions.applyReport(decoders.execution);
+            case ExecutionReportEntryDecoder.TEMPLATE_ID ->
+                reports.applyExecution(decoders.execution, body.byteArray());
+            case ReportRunEntryDecoder.TEMPLATE_ID ->
+                applyReportRun(body.byteArray(), 0, Frame.getBodyLength(buffer, frameOffset));
             case EntryDecoders.EPOCH_STARTED -> {
                 logons.applyEpochStart();
                 waitingRequests.shortenWaits();

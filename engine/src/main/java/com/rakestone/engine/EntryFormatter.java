@@ -1,6 +1,8 @@
 package com.rakestone.engine;
 
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.ReportRunReader;
+import com.rakestone.protocol.sbe.ReportRunEntryDecoder;
 import java.util.regex.Pattern;
 import org.agrona.DirectBuffer;
 import org.agrona.sbe.MessageDecoderFlyweight;
@@ -32,7 +34,10 @@ public final class EntryFormatter {
         String text = PREFIX.matcher(decoder.toString()).replaceFirst("$1 ")
                 + CommandFrames.decodeKey(buffer, frameOffset)
                         .map(key -> "|key=" + key)
-                        .orElse("");
+                        .orElse("")
+                + (type == ReportRunEntryDecoder.TEMPLATE_ID
+                        ? "|reports=" + ReportRunReader.describeReports(buffer, frameOffset)
+                        : "");
         return CONTROL_CHARACTER.matcher(text).replaceAll("?").strip();
     }
 }

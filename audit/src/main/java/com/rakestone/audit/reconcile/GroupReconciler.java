@@ -5,9 +5,7 @@ import com.rakestone.audit.replay.ReplayListener;
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.CommandResult;
 import com.rakestone.engine.api.Topology;
-import com.rakestone.protocol.Frame;
-import com.rakestone.protocol.sbe.ExecutionReportEntryDecoder;
-import com.rakestone.protocol.sbe.OrderReportEntryDecoder;
+import com.rakestone.protocol.VenueReport;
 import java.util.List;
 import java.util.TreeMap;
 import org.agrona.CloseHelper;
@@ -20,8 +18,7 @@ final class GroupReconciler implements ReplayListener, AutoCloseable {
     private final List<LedgerFile> ledgers;
     private final Reconciliation result;
     private final Int2ObjectHashMap<SessionReconciler> sessions = new Int2ObjectHashMap<>();
-    private final OrderReportEntryDecoder orderReport = new OrderReportEntryDecoder();
-    private final ExecutionReportEntryDecoder execution = new ExecutionReportEntryDecoder();
+
     private boolean mayHaveNewSessions = true;
 
     GroupReconciler(Replay replay, List<LedgerFile> ledgers, Reconciliation result) {
@@ -35,19 +32,13 @@ final class GroupReconciler implements ReplayListener, AutoCloseable {
         if (mayHaveNewSessions) {
             openNewSessions();
         }
-        int type = Frame.getType(buffer, frameOffset);
-        if (type == OrderReportEntryDecoder.TEMPLATE_ID) {
-            SessionReconciler session = sessions.get(
-                    Replay.decodeEntry(orderReport, buffer, frameOffset).sessionId());
-            if (session != null) {
-                session.compareOrderReport(orderReport);
-            }
-        } else if (type == ExecutionReportEntryDecoder.TEMPLATE_ID) {
-            SessionReconciler session = sessions.get(
-                    Replay.decodeEntry(execution, buffer, frameOffset).sessionId());
-            if (session != null) {
-                session.compareExecution(execution);
-            }
+    }
+
+    @Override
+    public void onReport(VenueReport report) {
+        SessionReconciler session = sessions.get(report.sessionId);
+        if (session != null) {
+            session.compareReport(report);
         }
     }
 

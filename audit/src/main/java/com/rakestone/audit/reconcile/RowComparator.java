@@ -1,11 +1,11 @@
 package com.rakestone.audit.reconcile;
 
 import com.rakestone.audit.replay.Replay;
+import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.Prices;
-import com.rakestone.protocol.sbe.ExecutionReportEntryDecoder;
-import com.rakestone.protocol.sbe.OrderReportEntryDecoder;
+import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.VenueCancelOrderDecoder;
 import com.rakestone.protocol.sbe.VenueEndOfDayDecoder;
@@ -60,21 +60,25 @@ final class RowComparator {
         return takeDifferences();
     }
 
-    String compareOrderReport(OrderReportEntryDecoder report, LedgerRow row) {
-        compareValue("type", report.type(), row.getType().getEventType());
-        compareValue("reason", report.reason(), row.getReason());
-        compareNumber("request_number", report.requestNumber(), row.getRequestNumber());
-        compareOrderKey(report.tradingDay(), report.strategyId(), report.orderId(), row);
+    String compareOrderReport(VenueReport report, LedgerRow row) {
+        compareValue("type", report.getType(), row.getType().getEventType());
+        compareValue("reason", report.getReason(), row.getReason());
+        compareNumber("request_number", report.requestNumber, row.getRequestNumber());
+        compareOrderKey(report.tradingDay, report.strategyId, report.orderId, row);
         return takeDifferences();
     }
 
-    String compareExecution(ExecutionReportEntryDecoder report, LedgerRow row) {
-        compareValue("type", report.type(), row.getType().getEventType());
-        compareNumber("execution_id", report.executionId(), row.getExecutionId());
-        compareNumber("client_order_id", report.clientOrderId(), row.getClientOrderId());
-        compareOrderKey(report.tradingDay(), report.strategyId(), report.orderId(), row);
-        compareInstrument(report.account(), report.symbol(), report.side(), row);
-        compareAmounts(report.quantity(), report.price(), row);
+    String compareExecution(VenueReport report, ReferenceSnapshot referenceData, LedgerRow row) {
+        compareValue("type", report.getType(), row.getType().getEventType());
+        compareNumber("execution_id", report.executionId, row.getExecutionId());
+        compareNumber("client_order_id", report.clientOrderId, row.getClientOrderId());
+        compareOrderKey(report.tradingDay, report.strategyId, report.orderId, row);
+        compareInstrument(
+                report.getAccount(referenceData.accounts()),
+                report.getSymbol(referenceData.symbols()),
+                report.getSide(),
+                row);
+        compareAmounts(report.quantity, report.price, row);
         return takeDifferences();
     }
 

@@ -4,8 +4,7 @@ import com.rakestone.audit.reconcile.Break.Kind;
 import com.rakestone.audit.replay.Replay;
 import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.protocol.Prices;
-import com.rakestone.protocol.sbe.ExecutionReportEntryDecoder;
-import com.rakestone.protocol.sbe.OrderReportEntryDecoder;
+import com.rakestone.protocol.VenueReport;
 import com.rakestone.venue.ledger.LedgerRow;
 import org.jspecify.annotations.Nullable;
 
@@ -43,19 +42,17 @@ final class SessionReconciler implements AutoCloseable {
         comparator = new RowComparator(rows.getNames());
     }
 
-    void compareOrderReport(OrderReportEntryDecoder report) {
-        LedgerRow row = seekReport(report.sequence(), report.strategyId(), report.orderId());
-        if (row != null) {
-            reportMissingArrivals(report.requestNumber() + 1);
-            completeReport(row, comparator.compareOrderReport(report, row));
+    void compareReport(VenueReport report) {
+        LedgerRow row = seekReport(report.sequence, report.strategyId, report.orderId);
+        if (row == null) {
+            return;
         }
-    }
-
-    void compareExecution(ExecutionReportEntryDecoder report) {
-        LedgerRow row = seekReport(report.sequence(), report.strategyId(), report.orderId());
-        if (row != null) {
+        if (report.isExecution) {
             executionCount++;
-            completeReport(row, comparator.compareExecution(report, row));
+            completeReport(row, comparator.compareExecution(report, replay.getReferenceData(), row));
+        } else {
+            reportMissingArrivals(report.requestNumber + 1);
+            completeReport(row, comparator.compareOrderReport(report, row));
         }
     }
 

@@ -57,6 +57,11 @@ public final class Replay implements AutoCloseable {
             checkpoints.loadLatest(engine, options.tradingDay());
         }
         index = engine.getAppliedIndex();
+        engine.setReportObserver(report -> {
+            if (output.listener != null) {
+                listener.onReport(report);
+            }
+        });
         beginDay(listener);
         journal.readBatches(index + 1, batch -> applyBatch(batch, listener));
         if (!hasSelectedDay) {

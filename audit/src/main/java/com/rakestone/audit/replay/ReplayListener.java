@@ -3,12 +3,16 @@ package com.rakestone.audit.replay;
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.CommandResult;
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.VenueReport;
 import org.agrona.DirectBuffer;
 
 /** Receives the entries of the selected trading days, and the engine's output for them. */
 public interface ReplayListener {
     /** Called before the engine applies the entry. */
     void onEntry(DirectBuffer buffer, int frameOffset);
+
+    /** Called before the engine applies each report of an entry. {@code report} is reused. */
+    void onReport(VenueReport report);
 
     /** Called while the engine applies an entry. {@code event} is reused. */
     default void onEvent(int strategyId, Event event) {}

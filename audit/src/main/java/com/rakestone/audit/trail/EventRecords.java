@@ -1,41 +1,36 @@
 package com.rakestone.audit.trail;
 
 import com.rakestone.audit.replay.Replay;
+import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.protocol.Event;
-import com.rakestone.protocol.Frame;
-import com.rakestone.protocol.sbe.ExecutionReportEntryDecoder;
-import com.rakestone.protocol.sbe.OrderReportEntryDecoder;
+import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.Reason;
-import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Converts events into records, and adds the fields that only the venue's report has. */
 final class EventRecords {
     private final Replay replay;
-    private final OrderReportEntryDecoder orderReport = new OrderReportEntryDecoder();
-    private final ExecutionReportEntryDecoder execution = new ExecutionReportEntryDecoder();
 
     EventRecords(Replay replay) {
         this.replay = replay;
     }
 
-    /** {@code buffer} and {@code frameOffset} locate the entry that caused the event. */
-    TrailRecord convertEvent(int strategyId, Event event, DirectBuffer buffer, int frameOffset) {
+    /** {@code report} is the one being applied, if any. */
+    TrailRecord convertEvent(int strategyId, Event event, @Nullable VenueReport report) {
         TrailRecord record = copyFields(strategyId, event);
         // A report can also fire timers, whose events have other types.
-        int entryType = Frame.getType(buffer, frameOffset);
-        if (entryType == OrderReportEntryDecoder.TEMPLATE_ID
-                && Replay.decodeEntry(orderReport, buffer, frameOffset).type() == event.type) {
-            record.venue = VenueNames.findBySessionId(replay.getReferenceData(), orderReport.sessionId());
-            record.origClientOrderId = orderReport.orderId();
-        } else if (entryType == ExecutionReportEntryDecoder.TEMPLATE_ID
-                && Replay.decodeEntry(execution, buffer, frameOffset).type() == event.type) {
-            record.venue = VenueNames.findBySessionId(replay.getReferenceData(), execution.sessionId());
-            record.origClientOrderId = execution.orderId();
-            record.account = execution.account();
-            record.symbol = execution.symbol();
-            record.side = execution.side().name();
+        if (report == null || report.getType() != event.type) {
+            return record;
+        }
+        ReferenceSnapshot referenceData = replay.getReferenceData();
+        record.venue = VenueNames.findBySessionId(referenceData, report.sessionId);
+        record.origClientOrderId = report.orderId;
+        if (report.isExecution) {
+            record.account = report.getAccount(referenceData.accounts());
+            record.symbol = report.getSymbol(referenceData.symbols());
+            record.side = report.getSide().name();
             if (event.reason == Reason.PREVIOUS_DAY) {
-                record.orderDay = execution.tradingDay();
+                record.orderDay = report.tradingDay;
                 record.detail = "order of trading day " + record.orderDay;
             }
         }

@@ -9,13 +9,16 @@ import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.CommandResult;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.ExecutionReportEntryDecoder;
 import com.rakestone.protocol.sbe.OrderReportEntryDecoder;
+import com.rakestone.protocol.sbe.ReportRunEntryDecoder;
 import com.rakestone.protocol.sbe.StagePrepareEntryDecoder;
 import com.rakestone.protocol.sbe.TickEntryDecoder;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Turns a replay into records, in journal order. */
 final class TrailBuilder implements ReplayListener {
@@ -27,6 +30,7 @@ final class TrailBuilder implements ReplayListener {
     private final RequestRecords requests;
     private final EventRecords events;
     private final UnsafeBuffer currentEntry = new UnsafeBuffer();
+    private @Nullable VenueReport currentReport;
 
     /** With a {@code selectedStrategyId}, the other strategies' requests and events are omitted. */
     TrailBuilder(Replay replay, int selectedStrategyId, Consumer<TrailRecord> consumer) {
@@ -40,6 +44,7 @@ final class TrailBuilder implements ReplayListener {
     @Override
     public void onEntry(DirectBuffer buffer, int frameOffset) {
         currentEntry.wrap(buffer, frameOffset, Frame.getFrameLength(buffer, frameOffset));
+        currentReport = null;
         int type = Frame.getType(buffer, frameOffset);
         if (RequestRecords.isRequest(type)) {
             if (isSelected(requests.decodeStrategyId(buffer, frameOffset))) {
@@ -54,9 +59,14 @@ final class TrailBuilder implements ReplayListener {
     }
 
     @Override
+    public void onReport(VenueReport report) {
+        currentReport = report;
+    }
+
+    @Override
     public void onEvent(int strategyId, Event event) {
         if (isSelected(strategyId)) {
-            consumer.accept(events.convertEvent(strategyId, event, currentEntry, 0));
+            consumer.accept(events.convertEvent(strategyId, event, currentReport));
         }
     }
 
@@ -82,7 +92,8 @@ final class TrailBuilder implements ReplayListener {
     }
 
     private static boolean isRecordedByItsOutput(int entryType) {
-        return entryType == OrderReportEntryDecoder.TEMPLATE_ID
+        return entryType == ReportRunEntryDecoder.TEMPLATE_ID
+                || entryType == OrderReportEntryDecoder.TEMPLATE_ID
                 || entryType == ExecutionReportEntryDecoder.TEMPLATE_ID
                 || CommandFrames.isCommand(entryType)
                 || entryType == StagePrepareEntryDecoder.TEMPLATE_ID

@@ -3,7 +3,9 @@ package com.rakestone.cli.inspect;
 import com.rakestone.admin.AdminJson;
 import com.rakestone.engine.CommandFrames;
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.ReportRunReader;
 import com.rakestone.protocol.sbe.CommandEntryDecoder;
+import com.rakestone.protocol.sbe.ReportRunEntryDecoder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -62,6 +64,9 @@ final class EntryDecoder {
                 new JsonTokenListener(json));
         ObjectNode fields = (ObjectNode) AdminJson.MAPPER.readTree(json.toString());
         CommandFrames.decodeKey(buffer, frameOffset).ifPresent(key -> fields.put("key", key.toString()));
+        if (type == ReportRunEntryDecoder.TEMPLATE_ID) {
+            fields.set("reports", AdminJson.MAPPER.valueToTree(ReportRunReader.describeReports(buffer, frameOffset)));
+        }
         return fields;
     }
 

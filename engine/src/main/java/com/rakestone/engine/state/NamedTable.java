@@ -70,6 +70,10 @@ public class NamedTable extends RowTable {
         return namesById.get(id);
     }
 
+    public final String getNameOrEmpty(int id) {
+        return names.getNameOrEmpty(id);
+    }
+
     public final void putName(int id, byte[] bytes, int offset) {
         getBytes(id, nameColumn, bytes, offset);
     }

@@ -10,10 +10,10 @@ import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.BreakCause;
 import com.rakestone.protocol.sbe.EventType;
-import com.rakestone.protocol.sbe.ExecutionReportEntryDecoder;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.Side;
 
@@ -23,45 +23,40 @@ public final class ExecutionHandler {
     private final State state;
     private final CarriedExposure carriedExposure;
     private final OrderTable orders;
-    private final SessionHandler sessionHandler;
 
-    public ExecutionHandler(Components components, SessionHandler sessionHandler) {
+    public ExecutionHandler(Components components) {
         this.components = components;
-        this.sessionHandler = sessionHandler;
+
         state = components.state();
         orders = state.orders;
         carriedExposure = new CarriedExposure(components);
     }
 
-    public void applyReport(ExecutionReportEntryDecoder report) {
-        if (sessionHandler.acceptReport(report.sessionId(), report.sequence()) && !bookExecution(report)) {
-            components.alarms().raiseBreak(report.sessionId(), BreakCause.CONTRADICTORY_REPORT, report.sequence());
+    public void applyReport(VenueReport report) {
+        if (!bookExecution(report)) {
+            components.alarms().raiseBreak(report.sessionId, BreakCause.CONTRADICTORY_REPORT, report.sequence);
         }
     }
 
     /** Returns false if the report contradicts the journal. It is booked all the same if its fields are valid. */
-    private boolean bookExecution(ExecutionReportEntryDecoder report) {
-        int accountId = state.accounts.findId(
-                report.buffer(), report.offset() + ExecutionReportEntryDecoder.accountEncodingOffset());
-        int symbolId = state.symbols.findId(
-                report.buffer(), report.offset() + ExecutionReportEntryDecoder.symbolEncodingOffset());
-        if (accountId < 0 || symbolId < 0 || !hasValidFields(report)) {
+    private boolean bookExecution(VenueReport report) {
+        if (!hasKnownNames(report) || !hasValidFields(report)) {
             reportUnbookedExecution(report);
             return false;
         }
-        int position = state.positions.findOrAddPosition(accountId, symbolId);
-        boolean isFill = report.type() == EventType.FILLED;
-        boolean isCurrentDay = report.tradingDay() == state.group.getTradingDay();
+        int position = state.positions.findOrAddPosition(report.accountId, report.symbolId);
+        boolean isFill = report.getType() == EventType.FILLED;
+        boolean isCurrentDay = report.tradingDay == state.group.getTradingDay();
         // The reservation is released first, so that the fill is never counted twice in the over-limit review.
         boolean isConsistent = !isFill || !isCurrentDay || fillOrder(report, position);
-        if (isFill && state.sessions.isSet(report.sessionId(), SessionTable.IS_DETACHED)) {
-            carriedExposure.releaseFill(report.sessionId(), position, report.side(), report.quantity());
+        if (isFill && state.sessions.isSet(report.sessionId, SessionTable.IS_DETACHED)) {
+            carriedExposure.releaseFill(report.sessionId, position, report.getSide(), report.quantity);
         }
         long sign = isFill ? 1 : -1;
-        long quantity = report.side() == Side.BUY ? report.quantity() : -report.quantity();
-        long notional = isCurrentDay ? Amounts.multiplySaturated(report.quantity(), report.price()) : 0;
+        long quantity = report.getSide() == Side.BUY ? report.quantity : -report.quantity;
+        long notional = isCurrentDay ? Amounts.multiplySaturated(report.quantity, report.price) : 0;
         components.exposure().bookExecution(position, sign * quantity, sign * notional);
-        if (report.tradingDay() < state.group.getTradingDay() && state.group.isVersionActive(Versions.V2)) {
+        if (report.tradingDay < state.group.getTradingDay() && state.group.isVersionActive(Versions.V2)) {
             // Loaded opening positions include the executions of earlier days, so they must replace this one.
             state.positions.add(position, PositionTable.OPENING_QUANTITY, sign * quantity);
         }
@@ -73,66 +68,74 @@ public final class ExecutionHandler {
                     .alarms()
                     .raiseOnce(
                             Alarm.Kind.PREVIOUS_DAY_EXECUTION,
-                            report.type() + " with executionId " + report.executionId() + " for tradingDay "
-                                    + report.tradingDay());
+                            report.getType() + " with executionId " + report.executionId + " for tradingDay "
+                                    + report.tradingDay);
         }
         return isConsistent && isKnownDay(report);
     }
 
-    private boolean hasValidFields(ExecutionReportEntryDecoder report) {
-        return (report.type() == EventType.FILLED || report.type() == EventType.BUSTED)
-                && (report.side() == Side.BUY || report.side() == Side.SELL)
-                && report.quantity() > 0
-                && report.price() > 0
-                && report.tradingDay() > 0
+    private boolean hasKnownNames(VenueReport report) {
+        return report.accountId >= 0
+                && report.accountId < state.accounts.size()
+                && report.symbolId >= 0
+                && report.symbolId < state.symbols.size();
+    }
+
+    private boolean hasValidFields(VenueReport report) {
+        return (report.getType() == EventType.FILLED || report.getType() == EventType.BUSTED)
+                && (report.getSide() == Side.BUY || report.getSide() == Side.SELL)
+                && report.quantity > 0
+                && report.price > 0
+                && report.tradingDay > 0
                 && state.group.getTradingDay() > 0
                 && (isKnownDay(report) || state.group.isVersionActive(Versions.V2));
     }
 
     /** A journal that was restored from a backup may lack days on which the venue traded. */
-    private boolean isKnownDay(ExecutionReportEntryDecoder report) {
-        return report.tradingDay() <= state.group.getTradingDay() || state.usedDays.containsId(report.tradingDay());
+    private boolean isKnownDay(VenueReport report) {
+        return report.tradingDay <= state.group.getTradingDay() || state.usedDays.containsId(report.tradingDay);
     }
 
     /** No position can take the execution, so the operator and the strategy must learn of it. */
-    private void reportUnbookedExecution(ExecutionReportEntryDecoder report) {
+    private void reportUnbookedExecution(VenueReport report) {
         if (!state.group.isVersionActive(Versions.V2)) {
             return;
         }
-        String execution = report.type() + " with executionId " + report.executionId() + ": " + report.side() + " "
-                + report.quantity() + " of symbol '" + report.symbol() + "' for account '" + report.account() + "'";
+        String account = report.accountId < 0 ? report.unknownAccount : state.accounts.getNameOrEmpty(report.accountId);
+        String symbol = report.symbolId < 0 ? report.unknownSymbol : state.symbols.getNameOrEmpty(report.symbolId);
+        String execution = report.getType() + " with executionId " + report.executionId + ": " + report.getSide() + " "
+                + report.quantity + " of symbol '" + symbol + "' for account '" + account + "'";
         components.alarms().raiseUnbookedExecution(execution.replaceAll("\\P{Print}", "?"));
         if (hasValidFields(report)) {
             publishExecution(
-                    report, report.tradingDay() == state.group.getTradingDay() ? Reason.NONE : Reason.PREVIOUS_DAY);
+                    report, report.tradingDay == state.group.getTradingDay() ? Reason.NONE : Reason.PREVIOUS_DAY);
         }
     }
 
     /** Returns false if the fill does not match its order or exceeds it. A fill of a finished order is merely late. */
-    private boolean fillOrder(ExecutionReportEntryDecoder report, int position) {
-        int order = orders.findRow(report.strategyId(), report.orderId());
+    private boolean fillOrder(VenueReport report, int position) {
+        int order = orders.findRow(report.strategyId, report.orderId);
         if (!orders.isSet(order, OrderTable.IS_OPEN)) {
-            return state.strategies.isConfigured(report.strategyId())
-                    && report.orderId()
-                            <= state.strategies.get(report.strategyId(), StrategyTable.HIGHEST_CLIENT_ORDER_ID);
+            return state.strategies.isConfigured(report.strategyId)
+                    && report.orderId <= state.strategies.get(report.strategyId, StrategyTable.HIGHEST_CLIENT_ORDER_ID);
         }
         if (orders.getInt(order, OrderTable.POSITION) != position
-                || orders.getSide(order) != report.side()
-                || orders.getInt(order, OrderTable.SESSION_ID) != report.sessionId()) {
+                || orders.getSide(order) != report.getSide()
+                || orders.getInt(order, OrderTable.SESSION_ID) != report.sessionId) {
             return false;
         }
-        boolean isWithinOrder = report.quantity() <= orders.get(order, OrderTable.RESERVED_QUANTITY);
-        components.lifecycle().fillOrder(order, report.quantity());
+        boolean isWithinOrder = report.quantity <= orders.get(order, OrderTable.RESERVED_QUANTITY);
+        components.lifecycle().fillOrder(order, report.quantity);
         return isWithinOrder;
     }
 
-    private void publishExecution(ExecutionReportEntryDecoder report, Reason reason) {
-        if (state.strategies.isConfigured(report.strategyId())) {
-            Event event = components.events().prepareEvent(report.type(), report.clientOrderId(), reason);
-            event.executionId = report.executionId();
-            event.quantity = report.quantity();
-            event.price = report.price();
-            components.events().publishEvent(report.strategyId(), event);
+    private void publishExecution(VenueReport report, Reason reason) {
+        if (state.strategies.isConfigured(report.strategyId)) {
+            Event event = components.events().prepareEvent(report.getType(), report.clientOrderId, reason);
+            event.executionId = report.executionId;
+            event.quantity = report.quantity;
+            event.price = report.price;
+            components.events().publishEvent(report.strategyId, event);
         }
     }
 }

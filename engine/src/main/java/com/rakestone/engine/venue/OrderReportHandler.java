@@ -3,6 +3,7 @@ package com.rakestone.engine.venue;
 import static com.rakestone.engine.state.OrderTable.IS_OPEN;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
+import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.engine.order.Components;
 import com.rakestone.engine.order.EventPublisher;
 import com.rakestone.engine.order.OrderLifecycle;
@@ -13,6 +14,7 @@ import com.rakestone.engine.state.RequestTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.BreakCause;
 import com.rakestone.protocol.sbe.EventType;
@@ -20,6 +22,9 @@ import com.rakestone.protocol.sbe.Reason;
 
 /** Books a venue's answers and unsolicited cancels. A method returns false if the report contradicts the journal. */
 public final class OrderReportHandler {
+    /** Bounds the work of an answer without a request number, and so how many requests it can overtake. */
+    private static final int MAX_SEARCHED_REQUEST_COUNT = 1024;
+
     private final State state;
     private final OrderTable orders;
     private final RequestTable requests;
@@ -42,19 +47,16 @@ public final class OrderReportHandler {
         sessionOrders = new SessionOrders(components);
     }
 
-    public void applyReport(OrderReport report) {
-        if (!sessionHandler.acceptReport(report.sessionId, report.sequence)) {
-            return;
-        }
-        boolean isConsistent = report.tradingDay == state.group.getTradingDay()
-                && (report.requestNumber == 0 ? bookUnsolicitedCancel(report) : bookAnswer(report));
+    public void applyReport(VenueReport report) {
+
+        boolean isConsistent = report.tradingDay == state.group.getTradingDay() && bookReport(report);
         if (!isConsistent) {
             handleUnmatchedReport(report);
         }
     }
 
     /** A direct cancel's report names no order, and a detached session's reports name deleted ones. */
-    private void handleUnmatchedReport(OrderReport report) {
+    private void handleUnmatchedReport(VenueReport report) {
         coldStartCheck.recordReportedDay(report.tradingDay);
         if (report.getType() == EventType.SESSION_DOWN && state.group.isVersionActive(Versions.V2)) {
             sessionHandler.applyDirectCancel(report.sessionId);
@@ -63,17 +65,53 @@ public final class OrderReportHandler {
         }
     }
 
-    private boolean bookUnsolicitedCancel(OrderReport report) {
+    private boolean bookReport(VenueReport report) {
+        if (!report.hasOrderedAnswers) {
+            return bookUnorderedReport(report);
+        }
+        return report.requestNumber == 0 ? bookUnsolicitedCancel(report) : bookAnswer(report, report.requestNumber);
+    }
+
+    /** Such a venue may also repeat an ACCEPTED. */
+    private boolean bookUnorderedReport(VenueReport report) {
+        long number = report.requestNumber == 0 ? findAnsweredNumber(report) : report.requestNumber;
+        if (requests.findRow(report.sessionId, number) != NO_ROW) {
+            return bookAnswer(report, number);
+        }
+        return report.getType() == EventType.ACCEPTED || bookUnsolicitedCancel(report);
+    }
+
+    /** Returns the order's oldest request of the answered kind, among the session's oldest; or NO_REQUEST. */
+    private long findAnsweredNumber(VenueReport report) {
+        int order = orders.findRow(report.strategyId, report.orderId);
+        int remainingCount = orders.getInt(order, OrderTable.UNANSWERED_COUNT);
+        long number = requests.findNextNumber(report.sessionId, 0);
+        for (int count = 0;
+                count < MAX_SEARCHED_REQUEST_COUNT && remainingCount > 0 && number != VenueQueue.NO_REQUEST;
+                count++) {
+            int request = requests.findRow(report.sessionId, number);
+            if (requests.getInt(request, RequestTable.ORDER) == order) {
+                if (requests.getInt(request, RequestTable.KIND) == getAnsweredKind(report.getType())) {
+                    return number;
+                }
+                remainingCount--;
+            }
+            number = requests.findNextNumber(report.sessionId, number);
+        }
+        return VenueQueue.NO_REQUEST;
+    }
+
+    private boolean bookUnsolicitedCancel(VenueReport report) {
         int order = orders.findRow(report.strategyId, report.orderId);
         return report.getType() == EventType.CANCELED
                 && orders.getInt(order, OrderTable.SESSION_ID) == report.sessionId
                 && endOrder(order, EventType.CANCELED, report.getReason());
     }
 
-    private boolean bookAnswer(OrderReport report) {
+    private boolean bookAnswer(VenueReport report, long number) {
         EventType type = report.getType();
         int sessionId = report.sessionId;
-        long number = report.requestNumber;
+
         int request = requests.findRow(sessionId, number);
         int order = requests.getInt(request, RequestTable.ORDER);
         if (request == NO_ROW
@@ -83,8 +121,9 @@ public final class OrderReportHandler {
             return false;
         }
         long lastAnsweredNumber = state.sessions.get(sessionId, SessionTable.LAST_ANSWERED_NUMBER);
-        boolean isInRequestOrder =
-                number == lastAnsweredNumber + 1 || number == requests.findNextNumber(sessionId, lastAnsweredNumber);
+        boolean isInRequestOrder = !report.hasOrderedAnswers
+                || number == lastAnsweredNumber + 1
+                || number == requests.findNextNumber(sessionId, lastAnsweredNumber);
         boolean isConsistent = switch (type) {
             case ACCEPTED, REPLACE_REJECTED -> publishAnswer(report, request);
             case REJECTED -> endOrder(order, EventType.REJECTED, report.getReason());
@@ -98,7 +137,7 @@ public final class OrderReportHandler {
         return isConsistent && isInRequestOrder;
     }
 
-    private boolean publishAnswer(OrderReport report, int request) {
+    private boolean publishAnswer(VenueReport report, int request) {
         events.publishEvent(
                 report.strategyId,
                 events.prepareEvent(report.getType(), state.getRequestId(request), report.getReason()));
@@ -114,7 +153,7 @@ public final class OrderReportHandler {
     }
 
     /** The strategy is not told about a cancel that the gateway made itself. */
-    private boolean rejectCancel(OrderReport report, int request, int order) {
+    private boolean rejectCancel(VenueReport report, int request, int order) {
         if (orders.isSet(order, IS_OPEN)) {
             lifecycle.clearPendingCancel(order);
         }
