@@ -79,12 +79,16 @@ class TradingDayTest extends ClusterTestBase {
 
     /** The position, the limit and the kill carry over, and IDs are free again. */
     private void startNextDay() {
-        run("day open").expectDone();
-        run(BUY_AT_BRAVO + " --id 1 --price 95").expectDone().expectOutput("ACKED sequence=1");
-        run(BUY_AT_BRAVO + " --id 2 --price 95").expectRefusal("POSITION_LIMIT");
-        submitRestingOrder(2, 1).expectRefusal("HALTED");
+        String day = "--day="
+                + run("day open --json").expectDone().getJson("/trading_day").asString();
+        run(BUY_AT_BRAVO + " --id 1 --price 95").expectRefusal("ACKED");
+        run(BUY_AT_BRAVO + " --id 1 --price 95", day).expectDone().expectOutput("ACKED sequence=1");
+        run(BUY_AT_BRAVO + " --id 2 --price 95", day).expectRefusal("POSITION_LIMIT");
+        String submit =
+                "order submit --strategy 2 --venue ALPHA --symbol SYM2 --side BUY --quantity 10 --price 95 --wait 30";
+        run(submit + " --id 1", day).expectRefusal("HALTED");
         run("resume --strategy 2").expectDone();
-        submitRestingOrder(2, 2).expectDone();
+        run(submit + " --id 2", day).expectDone();
     }
 
     /** The documented copy of the archives is enough to audit the day. */

@@ -1,0 +1,26 @@
+# Loading positions, and correcting a day
+
+## Positions
+
+In `per-venue`, every group got the firm-wide file: the home group booked it, and the members zeroed their parts. With the home group paused, a member
+freed allocation that nobody else counted, so a position could reach twice its limit.
+
+| Option | Assessment |
+|---|---|
+| Members transfer positions and allocation to the home group at each day roll | Not built: a message and two allocation rows for every position, daily. |
+| The command reads the members' parts, and only the home group books the rest | Chosen. A member's opening part changes only with the day or a late execution, and the load names its day and day state. It needs every group, and a member's part can stay non-zero for a flat firm-wide position. |
+
+The command also turns omitted positions into explicit zero rows, so no entry scans the position table. A retry therefore has other rows than the original,
+and is not sent to a group that already has every value. A late execution of an earlier day now changes the opening quantity too; otherwise a file that
+includes it counts it twice.
+
+## Dates
+
+Increasing dates were what kept IDs unique. A set of used dates does that now, so a date can go back. Three other places assumed the order: the validity of a
+late execution, the audit replay's end of day, and allocation messages, where one queued under a mistyped date would have blocked its link for good.
+
+## The previous day
+
+The event store keeps the event trees of one more day, but not its ID index, so event files need twice the disk. A logon for that day uses the existing
+messages. A day without trading does not displace it, since a correction rolls twice. The order commands find a repeated ID by replaying that day, which is slow
+for a busy strategy; `--day` with the current day avoids it. IDs that contain the date were rejected: they would put a strategy's own IDs below its highest one.
