@@ -1,27 +1,33 @@
 package com.rakestone.protocol;
 
+import static com.rakestone.protocol.LittleEndian.getLong;
+import static com.rakestone.protocol.LittleEndian.getUnsignedByte;
+import static com.rakestone.protocol.LittleEndian.getUnsignedShort;
 import static com.rakestone.protocol.LittleEndian.putLong;
 import static com.rakestone.protocol.LittleEndian.putShort;
 
-import com.rakestone.protocol.sbe.DenialEventDecoder;
 import com.rakestone.protocol.sbe.DenialEventEncoder;
-import com.rakestone.protocol.sbe.EventFieldsDecoder;
 import com.rakestone.protocol.sbe.EventFieldsEncoder;
-import com.rakestone.protocol.sbe.ExecutionEventDecoder;
+import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.ExecutionEventEncoder;
 import com.rakestone.protocol.sbe.OrderEventEncoder;
-import com.rakestone.protocol.sbe.ReplaceEventDecoder;
+import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.ReplaceEventEncoder;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 
 /** Converts between an {@link Event} and its three wire messages. An instance belongs to one thread. */
 public final class EventCodec {
     public static final int MAX_FRAME_LENGTH = Frame.HEADER_LENGTH + DenialEventEncoder.BLOCK_LENGTH;
 
-    private final EventFieldsDecoder fieldsDecoder = new EventFieldsDecoder();
-    private final ExecutionEventDecoder executionDecoder = new ExecutionEventDecoder();
-    private final DenialEventDecoder denialDecoder = new DenialEventDecoder();
-    private final ReplaceEventDecoder replaceDecoder = new ReplaceEventDecoder();
+    private static final EventType[] TYPES_BY_CODE = IntStream.range(0, 256)
+            .mapToObj(code -> EventType.get((short) code))
+            .toArray(EventType[]::new);
+    private static final Reason[] REASONS_BY_CODE =
+            IntStream.range(0, 256).mapToObj(code -> Reason.get((short) code)).toArray(Reason[]::new);
+
+    /** One copy costs less than reading each field from a {@link DirectBuffer}. */
+    private final byte[] body = new byte[MAX_FRAME_LENGTH];
 
     /** Returns the length of the frame that {@link #encodeFrame} writes for {@code event}. */
     public static int getFrameLength(Event event) {
@@ -99,28 +105,30 @@ public final class EventCodec {
 
     /** Decodes a frame body into {@code event}. Returns false if the frame is not an event or is too short. */
     public boolean decodeBody(int frameType, DirectBuffer buffer, int offset, int length, Event event) {
-        if (length < getBodyLength(frameType)) {
+        int bodyLength = getBodyLength(frameType);
+        if (length < bodyLength) {
             return false;
         }
-        fieldsDecoder.wrap(buffer, offset);
-        event.reset(fieldsDecoder.type(), fieldsDecoder.clientOrderId());
-        event.sequence = fieldsDecoder.sequence();
-        event.journalIndex = fieldsDecoder.journalIndex();
-        event.journalTimeNs = fieldsDecoder.journalTimeNs();
-        event.quantity = fieldsDecoder.quantity();
-        event.price = fieldsDecoder.price();
-        event.venueId = fieldsDecoder.venueId();
-        event.reason = fieldsDecoder.reason();
-        if (frameType == ExecutionEventDecoder.TEMPLATE_ID) {
-            event.executionId = executionDecoder.wrap(buffer, offset, length, 0).executionId();
-        } else if (frameType == DenialEventDecoder.TEMPLATE_ID) {
-            denialDecoder.wrap(buffer, offset, length, 0);
-            event.limitAmount = denialDecoder.limitAmount();
-            event.usedAmount = denialDecoder.usedAmount();
-            event.requestedAmount = denialDecoder.requestedAmount();
-            event.isNotional = denialDecoder.isNotional() != 0;
-        } else if (frameType == ReplaceEventDecoder.TEMPLATE_ID) {
-            event.orderId = replaceDecoder.wrap(buffer, offset, length, 0).orderId();
+        buffer.getBytes(offset, body, 0, bodyLength);
+        event.reset(
+                TYPES_BY_CODE[getUnsignedByte(body, EventFieldsEncoder.typeEncodingOffset())],
+                getLong(body, EventFieldsEncoder.clientOrderIdEncodingOffset()),
+                REASONS_BY_CODE[getUnsignedByte(body, EventFieldsEncoder.reasonEncodingOffset())]);
+        event.sequence = getLong(body, EventFieldsEncoder.sequenceEncodingOffset());
+        event.journalIndex = getLong(body, EventFieldsEncoder.journalIndexEncodingOffset());
+        event.journalTimeNs = getLong(body, EventFieldsEncoder.journalTimeNsEncodingOffset());
+        event.quantity = getLong(body, EventFieldsEncoder.quantityEncodingOffset());
+        event.price = getLong(body, EventFieldsEncoder.priceEncodingOffset());
+        event.venueId = getUnsignedShort(body, EventFieldsEncoder.venueIdEncodingOffset());
+        if (frameType == ExecutionEventEncoder.TEMPLATE_ID) {
+            event.executionId = getLong(body, ExecutionEventEncoder.executionIdEncodingOffset());
+        } else if (frameType == DenialEventEncoder.TEMPLATE_ID) {
+            event.limitAmount = getLong(body, DenialEventEncoder.limitAmountEncodingOffset());
+            event.usedAmount = getLong(body, DenialEventEncoder.usedAmountEncodingOffset());
+            event.requestedAmount = getLong(body, DenialEventEncoder.requestedAmountEncodingOffset());
+            event.isNotional = body[DenialEventEncoder.isNotionalEncodingOffset()] != 0;
+        } else if (frameType == ReplaceEventEncoder.TEMPLATE_ID) {
+            event.orderId = getLong(body, ReplaceEventEncoder.orderIdEncodingOffset());
         }
         return true;
     }

@@ -32,20 +32,32 @@ public final class Frame {
         return frameOffset + HEADER_LENGTH;
     }
 
+    public static int getHeader(DirectBuffer buffer, int frameOffset) {
+        return buffer.getInt(frameOffset, ByteOrder.LITTLE_ENDIAN);
+    }
+
+    public static int getType(int header) {
+        return header >>> 24;
+    }
+
     public static int getType(byte[] bytes, int frameOffset) {
-        return LittleEndian.getInt(bytes, frameOffset) >>> 24;
+        return getType(LittleEndian.getInt(bytes, frameOffset));
     }
 
     public static int getType(DirectBuffer buffer, int frameOffset) {
-        return buffer.getInt(frameOffset, ByteOrder.LITTLE_ENDIAN) >>> 24;
+        return getType(getHeader(buffer, frameOffset));
+    }
+
+    public static int getBodyLength(int header) {
+        return header & MAX_BODY_LENGTH;
     }
 
     public static int getBodyLength(byte[] bytes, int frameOffset) {
-        return LittleEndian.getInt(bytes, frameOffset) & MAX_BODY_LENGTH;
+        return getBodyLength(LittleEndian.getInt(bytes, frameOffset));
     }
 
     public static int getBodyLength(DirectBuffer buffer, int frameOffset) {
-        return buffer.getInt(frameOffset, ByteOrder.LITTLE_ENDIAN) & MAX_BODY_LENGTH;
+        return getBodyLength(getHeader(buffer, frameOffset));
     }
 
     /** Returns the length of the header and the body together. */

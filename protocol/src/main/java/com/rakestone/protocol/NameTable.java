@@ -30,9 +30,21 @@ public final class NameTable {
 
     /** Returns the ID of the encoded name. For an absent name the result is negative: {@code ~}{@link #getHash}. */
     public int findId(DirectBuffer buffer, int offset) {
-        long first = buffer.getLong(offset, LITTLE_ENDIAN);
-        long second = buffer.getLong(offset + Long.BYTES, LITTLE_ENDIAN);
-        long third = buffer.getLong(offset + 2 * Long.BYTES, LITTLE_ENDIAN);
+        return findId(
+                buffer.getLong(offset, LITTLE_ENDIAN),
+                buffer.getLong(offset + Long.BYTES, LITTLE_ENDIAN),
+                buffer.getLong(offset + 2 * Long.BYTES, LITTLE_ENDIAN));
+    }
+
+    /** As {@link #findId(DirectBuffer, int)}. */
+    public int findId(byte[] bytes, int offset) {
+        return findId(
+                LittleEndian.getLong(bytes, offset),
+                LittleEndian.getLong(bytes, offset + Long.BYTES),
+                LittleEndian.getLong(bytes, offset + 2 * Long.BYTES));
+    }
+
+    private int findId(long first, long second, long third) {
         int hash = computeHash(first, second, third);
         int mask = slots.length - 1;
         for (int slot = hash & mask; slots[slot] != 0; slot = (slot + 1) & mask) {

@@ -25,4 +25,14 @@ public final class Names {
                     fieldName + " '" + name + "' must have 1 to " + LENGTH + " printable ASCII characters");
         }
     }
+
+    /** Writes the {@value #LENGTH} bytes of a valid {@code name} at {@code offset}. */
+    public static void putName(byte[] bytes, int offset, String name) {
+        LittleEndian.putLong(bytes, offset, 0);
+        LittleEndian.putLong(bytes, offset + Long.BYTES, 0);
+        LittleEndian.putLong(bytes, offset + 2 * Long.BYTES, 0);
+        for (int index = 0; index < name.length(); index++) {
+            bytes[offset + index] = (byte) name.charAt(index);
+        }
+    }
 }

@@ -34,6 +34,7 @@ public final class Connection implements AutoCloseable {
     private @Nullable String closeReason;
     private @Nullable RefusalReason refusalReason;
     private int protocolVersion;
+    private long readPosition;
 
     Connection(Socket socket) {
         this.socket = socket;
@@ -120,7 +121,7 @@ public final class Connection implements AutoCloseable {
             readSocket();
         }
         int frameCount = 0;
-        while (frameCount < frameLimit && hasCompleteFrame() && deliverFrame(handler)) {
+        while (frameCount < frameLimit && tryDeliverFrame(handler)) {
             frameCount++;
         }
         return frameCount;
@@ -144,6 +145,21 @@ public final class Connection implements AutoCloseable {
             frameCount++;
         }
         return frameCount;
+    }
+
+    /** Returns the position in the inbound stream of the first frame that no handler has consumed. */
+    public long getConsumedPosition() {
+        return readPosition - inbound.size();
+    }
+
+    /** Returns a position up to which the inbound stream has reached this host. It may make one system call. */
+    public long getArrivedPosition() {
+        try {
+            return readPosition + (isOpen() && socket.isReadable() ? socket.getReadableByteCount() : 0);
+        } catch (IOException cause) {
+            close("read failed: " + cause.getMessage());
+            return readPosition;
+        }
     }
 
     /** Returns the negotiated version. The peer may be sent only the messages, fields and codes of that version. */
@@ -229,8 +245,11 @@ public final class Connection implements AutoCloseable {
 
     private void readSocket() {
         try {
-            if (isOpen() && inbound.readFrom(socket) < 0) {
+            int byteCount = inbound.readFrom(socket);
+            if (byteCount < 0) {
                 close("closed by the peer");
+            } else {
+                readPosition += byteCount;
             }
         } catch (IOException cause) {
             close("read failed: " + cause.getMessage());
@@ -238,10 +257,13 @@ public final class Connection implements AutoCloseable {
     }
 
     private boolean hasCompleteFrame() {
-        if (inbound.size() < Frame.HEADER_LENGTH) {
-            return false;
-        }
-        int frameLength = Frame.getFrameLength(inbound.buffer, inbound.head);
+        return inbound.size() >= Frame.HEADER_LENGTH
+                && hasCompleteBody(Frame.getBodyLength(inbound.buffer, inbound.head));
+    }
+
+    /** Refuses the connection if the first frame can never fit the receive buffer. */
+    private boolean hasCompleteBody(int bodyLength) {
+        int frameLength = Frame.HEADER_LENGTH + bodyLength;
         if (frameLength > inbound.buffer.capacity()) {
             refuse(
                     RefusalReason.MALFORMED_FRAME,
@@ -250,9 +272,16 @@ public final class Connection implements AutoCloseable {
         return frameLength <= inbound.size();
     }
 
-    private boolean deliverFrame(FrameHandler handler) {
-        int type = Frame.getType(inbound.buffer, inbound.head);
-        int length = Frame.getBodyLength(inbound.buffer, inbound.head);
+    private boolean tryDeliverFrame(FrameHandler handler) {
+        if (inbound.size() < Frame.HEADER_LENGTH) {
+            return false;
+        }
+        int header = Frame.getHeader(inbound.buffer, inbound.head);
+        int type = Frame.getType(header);
+        int length = Frame.getBodyLength(header);
+        if (!hasCompleteBody(length)) {
+            return false;
+        }
         int offset = inbound.head + Frame.HEADER_LENGTH;
         if (type == RefusalDecoder.TEMPLATE_ID) {
             onRefusal(new UnsafeBuffer(inbound.buffer, offset, length));

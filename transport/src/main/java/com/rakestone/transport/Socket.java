@@ -19,6 +19,9 @@ public interface Socket extends AutoCloseable {
     /** Returns false, without a system call, if {@link #read} is known to return 0. */
     boolean isReadable();
 
+    /** Returns the number of bytes in the socket's receive buffer. */
+    int getReadableByteCount() throws IOException;
+
     /** Returns the number of bytes read, or -1 at the end of the stream. */
     int read(ByteBuffer destination) throws IOException;
 

@@ -77,6 +77,11 @@ final class TcpSocket implements Socket {
     }
 
     @Override
+    public int getReadableByteCount() throws IOException {
+        return getChannel().socket().getInputStream().available();
+    }
+
+    @Override
     public int read(ByteBuffer destination) throws IOException {
         int byteCount = getChannel().read(destination);
         if (destination.hasRemaining()) {

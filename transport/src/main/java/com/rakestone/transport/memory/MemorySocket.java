@@ -40,6 +40,11 @@ final class MemorySocket implements Socket {
     }
 
     @Override
+    public int getReadableByteCount() {
+        return inbound.countDeliveredBytes();
+    }
+
+    @Override
     public int read(ByteBuffer destination) throws IOException {
         requireNotReset();
         return inbound.read(destination);

@@ -31,6 +31,13 @@ final class Pipe {
         return !segments.isEmpty() && link.hasDelivered(segments.element().arrivalTimeNs());
     }
 
+    int countDeliveredBytes() {
+        return segments.stream()
+                .takeWhile(segment -> link.hasDelivered(segment.arrivalTimeNs()))
+                .mapToInt(segment -> segment.bytes().remaining())
+                .sum();
+    }
+
     int write(ByteBuffer source) {
         byte[] bytes = new byte[Math.min(source.remaining(), capacity - byteCount)];
         if (bytes.length > 0) {
