@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
-/** The histories of every strategy for one trading day. The engine thread adds them; any thread may find one. */
+/** The histories of every strategy for one trading day. The event stage adds them; any thread may find one. */
 final class DayHistory {
     private static final int INITIAL_TABLE_LENGTH = 64;
 

@@ -1,6 +1,7 @@
 package com.rakestone.eventstore;
 
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.EventRecord;
 import com.rakestone.protocol.VarintReader;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
@@ -9,6 +10,7 @@ import com.rakestone.protocol.sbe.Reason;
 final class EventPageDecoder {
     private final Page page;
     private final VarintReader reader;
+    private final long[] outcomeIdsByLowByte = new long[EventPageEncoder.ID_TABLE_LENGTH];
     private int endOffset;
     private int typeCode;
     private long sequence;
@@ -35,29 +37,38 @@ final class EventPageDecoder {
         journalIndex = 0;
         journalTimeNs = 0;
         previousOutcomeId = 0;
+        // The encoder refers to no other slot that the page has not filled.
+        outcomeIdsByLowByte[0] = 0;
         detailMask = 0;
     }
 
     /** Moves to the next event. Returns false at the end of the page. */
     boolean advance() {
-        while (detailMask != 0) {
-            readDetail();
+        for (; detailMask != 0; detailMask &= detailMask - 1) {
+            reader.readSigned();
         }
         if (reader.getOffset() >= endOffset) {
             return false;
         }
         int header = reader.readUnsignedByte();
-        typeCode = header & ~EventPageEncoder.DETAILS_FLAG;
-        sequence++;
-        journalIndex += reader.readSigned();
-        journalTimeNs += reader.readSigned();
-        clientOrderId = previousOutcomeId + reader.readSigned();
-        if (isOutcome()) {
-            previousOutcomeId = clientOrderId;
-            fingerprint = page.getLong(reader.getOffset());
-            reader.setOffset(reader.getOffset() + Long.BYTES);
+        typeCode = header & EventPageEncoder.TYPE_MASK;
+        if (typeCode == 0) {
+            typeCode = reader.readUnsignedByte();
         }
-        detailMask = header == typeCode ? 0 : reader.readUnsignedByte();
+        sequence++;
+        readPosition(header & EventPageEncoder.POSITION_MASK);
+        boolean hasIdFlag = (header & EventPageEncoder.ID_FLAG) != 0;
+        if (isOutcome()) {
+            clientOrderId = hasIdFlag ? readLong() : previousOutcomeId + reader.readSigned();
+            previousOutcomeId = clientOrderId;
+            outcomeIdsByLowByte[Byte.toUnsignedInt((byte) clientOrderId)] = clientOrderId;
+            fingerprint = readLong();
+        } else {
+            clientOrderId = hasIdFlag
+                    ? outcomeIdsByLowByte[reader.readUnsignedByte()]
+                    : previousOutcomeId + reader.readSigned();
+        }
+        detailMask = (header & EventPageEncoder.DETAILS_FLAG) == 0 ? 0 : reader.readUnsignedByte();
         return true;
     }
 
@@ -97,7 +108,22 @@ final class EventPageDecoder {
     }
 
     private boolean isOutcome() {
-        return typeCode == EventType.ACKED.value() || typeCode == EventType.DENIED.value();
+        return EventRecord.isOutcome(typeCode);
+    }
+
+    private void readPosition(int mode) {
+        if (mode == EventPageEncoder.NEXT_ENTRY) {
+            journalIndex++;
+        } else if (mode != EventPageEncoder.SAME_ENTRY) {
+            journalIndex += reader.readSigned();
+            journalTimeNs += mode == EventPageEncoder.NEW_TIME ? reader.readSigned() : 0;
+        }
+    }
+
+    private long readLong() {
+        int offset = reader.getOffset();
+        reader.setOffset(offset + Long.BYTES);
+        return page.getLong(offset);
     }
 
     private long readDetail() {

@@ -3,29 +3,45 @@ package com.rakestone.eventstore;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventRecord;
 import com.rakestone.protocol.Varints;
+import java.util.Arrays;
 
 /**
  * Appends events to one strategy's open event page. Deltas start from zero in each page.
  *
  * <pre>
- * byte     event type, plus DETAILS_FLAG
- * varint   journalIndex  - that of the previous event
- * varint   journalTimeNs - that of the previous event
- * varint   clientOrderId - that of the previous outcome
+ * byte     bits 0-3 event type, or 0 if the type follows in a byte; bits 4-5 position mode; ID_FLAG; DETAILS_FLAG
+ * varint   journalIndex  - that of the previous event, in the modes NEW_TIME and SAME_TIME
+ * varint   journalTimeNs - that of the previous event, in the mode NEW_TIME
+ * varint   clientOrderId - that of the previous outcome. With ID_FLAG instead: in an outcome, the ID as an int64; in any
+ *          other event, the ID's low byte, which selects the page's latest outcome with that byte
  * int64    fingerprint, in an outcome only
  * byte     with DETAILS_FLAG only: a bit for each non-zero field, then those fields as varints
  * </pre>
  *
  * Varints are zigzag LEB128. The detail fields, from bit 0: reason, quantity, price, executionId, limitAmount,
  * usedAmount, requestedAmount, venueId. Instead of executionId, REPLACED has orderId and DENIED has isNotional.
+ * A page of version 1 has the same encoding, without ID_FLAG and with only the mode NEW_TIME.
  */
 final class EventPageEncoder {
     static final int DETAILS_FLAG = 0x80;
-    private static final int MAX_BASE_LENGTH = 1 + 3 * Varints.MAX_LENGTH + Long.BYTES;
+    static final int ID_FLAG = 0x40;
+    static final int TYPE_MASK = 0x0F;
+    static final int POSITION_MASK = 0x30;
+    static final int NEW_TIME = 0x00;
+    static final int SAME_TIME = 0x10;
+    static final int NEXT_ENTRY = 0x20;
+    static final int SAME_ENTRY = 0x30;
+    static final int ID_TABLE_LENGTH = 1 << Byte.SIZE;
+
+    /** The varint of a larger delta has at least eight bytes. */
+    private static final long MAX_ID_DELTA = 1L << 48;
+
+    private static final int MAX_BASE_LENGTH = 2 + 3 * Varints.MAX_LENGTH + Long.BYTES;
     private static final int MAX_DETAILS_LENGTH = 1 + 8 * Varints.MAX_LENGTH;
 
     private final Page page;
     private final byte[] bytes;
+    private final long[] outcomeIdsByLowByte = new long[ID_TABLE_LENGTH];
     private long previousJournalIndex;
     private long previousJournalTimeNs;
     private long previousOutcomeId;
@@ -40,7 +56,9 @@ final class EventPageEncoder {
             decoder.decodeEvent(event);
             previousJournalIndex = event.journalIndex;
             previousJournalTimeNs = event.journalTimeNs;
-            previousOutcomeId = event.isOutcome() ? event.clientOrderId : previousOutcomeId;
+            if (event.isOutcome()) {
+                recordOutcomeId(event.clientOrderId);
+            }
         }
     }
 
@@ -48,6 +66,7 @@ final class EventPageEncoder {
         previousJournalIndex = 0;
         previousJournalTimeNs = 0;
         previousOutcomeId = 0;
+        Arrays.fill(outcomeIdsByLowByte, 0);
     }
 
     boolean hasCapacity(long[] words, int recordOffset) {
@@ -59,25 +78,72 @@ final class EventPageEncoder {
     /** Appends the {@link EventRecord} at {@code recordOffset}, and returns the page's used length. */
     int appendEvent(long[] words, int recordOffset) {
         int typeCode = EventRecord.getTypeCode(words[recordOffset + EventRecord.HEADER]);
-        long journalIndex = words[recordOffset + EventRecord.JOURNAL_INDEX];
-        long journalTimeNs = words[recordOffset + EventRecord.JOURNAL_TIME_NS];
+        int headerOffset = page.getUsedLength();
+        int offset = headerOffset;
+        if (typeCode > TYPE_MASK) {
+            bytes[offset++] = 0;
+        }
+        bytes[offset++] = (byte) typeCode;
+        offset = putPosition(
+                offset,
+                headerOffset,
+                words[recordOffset + EventRecord.JOURNAL_INDEX],
+                words[recordOffset + EventRecord.JOURNAL_TIME_NS]);
         long clientOrderId = words[recordOffset + EventRecord.CLIENT_ORDER_ID];
-        boolean hasDetails = hasDetails(words, recordOffset);
-        int offset = page.getUsedLength();
-        bytes[offset++] = (byte) (typeCode | (hasDetails ? DETAILS_FLAG : 0));
-        offset = Varints.putSigned(bytes, offset, journalIndex - previousJournalIndex);
-        offset = Varints.putSigned(bytes, offset, journalTimeNs - previousJournalTimeNs);
-        offset = Varints.putSigned(bytes, offset, clientOrderId - previousOutcomeId);
+        offset = EventRecord.isOutcome(typeCode)
+                ? putOutcome(offset, headerOffset, clientOrderId, words[recordOffset + EventRecord.FINGERPRINT])
+                : putReportId(offset, headerOffset, clientOrderId);
+        if (hasDetails(words, recordOffset)) {
+            bytes[headerOffset] |= (byte) DETAILS_FLAG;
+            offset = putDetails(offset, words, recordOffset);
+        }
+        page.setUsedLength(offset);
+        return offset;
+    }
+
+    private int putPosition(int offset, int headerOffset, long journalIndex, long journalTimeNs) {
+        long indexDelta = journalIndex - previousJournalIndex;
+        long timeDeltaNs = journalTimeNs - previousJournalTimeNs;
         previousJournalIndex = journalIndex;
         previousJournalTimeNs = journalTimeNs;
-        if (EventRecord.isOutcome(typeCode)) {
-            previousOutcomeId = clientOrderId;
-            page.putLong(offset, words[recordOffset + EventRecord.FINGERPRINT]);
-            offset += Long.BYTES;
+        if (timeDeltaNs != 0) {
+            return Varints.putSigned(bytes, Varints.putSigned(bytes, offset, indexDelta), timeDeltaNs);
         }
-        int usedLength = hasDetails ? putDetails(offset, words, recordOffset) : offset;
-        page.setUsedLength(usedLength);
-        return usedLength;
+        if ((indexDelta & ~1L) == 0) {
+            bytes[headerOffset] |= (byte) (indexDelta == 0 ? SAME_ENTRY : NEXT_ENTRY);
+            return offset;
+        }
+        bytes[headerOffset] |= (byte) SAME_TIME;
+        return Varints.putSigned(bytes, offset, indexDelta);
+    }
+
+    private int putOutcome(int offset, int headerOffset, long clientOrderId, long fingerprint) {
+        long delta = clientOrderId - previousOutcomeId;
+        recordOutcomeId(clientOrderId);
+        int fingerprintOffset;
+        if (Math.abs(delta) > MAX_ID_DELTA) {
+            bytes[headerOffset] |= (byte) ID_FLAG;
+            page.putLong(offset, clientOrderId);
+            fingerprintOffset = offset + Long.BYTES;
+        } else {
+            fingerprintOffset = Varints.putSigned(bytes, offset, delta);
+        }
+        page.putLong(fingerprintOffset, fingerprint);
+        return fingerprintOffset + Long.BYTES;
+    }
+
+    private int putReportId(int offset, int headerOffset, long clientOrderId) {
+        if (outcomeIdsByLowByte[Byte.toUnsignedInt((byte) clientOrderId)] != clientOrderId) {
+            return Varints.putSigned(bytes, offset, clientOrderId - previousOutcomeId);
+        }
+        bytes[headerOffset] |= (byte) ID_FLAG;
+        bytes[offset] = (byte) clientOrderId;
+        return offset + 1;
+    }
+
+    private void recordOutcomeId(long clientOrderId) {
+        previousOutcomeId = clientOrderId;
+        outcomeIdsByLowByte[Byte.toUnsignedInt((byte) clientOrderId)] = clientOrderId;
     }
 
     private static boolean hasDetails(long[] words, int recordOffset) {

@@ -3,7 +3,7 @@ package com.rakestone.eventstore;
 import com.rakestone.protocol.Event;
 import java.util.function.Consumer;
 
-/** Reads a day's events without affecting the engine thread. An instance belongs to one thread. */
+/** Reads a day's events without affecting the event stage. An instance belongs to one thread. */
 public final class EventReader {
     /** The requested trading day is neither the current nor the retained one. */
     public static final int WRONG_TRADING_DAY = -1;

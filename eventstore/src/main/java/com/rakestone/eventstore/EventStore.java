@@ -10,7 +10,7 @@ import org.agrona.CloseHelper;
 /**
  * The trading day's events and request outcomes, in constant memory. See docs/event-store.md.
  *
- * <p>The engine thread calls the {@link EventHistory} methods, {@link #hasCapacity} and {@link #capture}; of these only
+ * <p>The event stage calls the {@link EventHistory} methods, {@link #hasCapacity} and {@link #capture}; of these only
  * {@link #findOutcome} can read the disk. {@link #getAgent} does all writing. Other threads use their own
  * {@link EventReader} and {@link OutcomeLookup}.
  */
@@ -200,7 +200,7 @@ public final class EventStore implements EventHistory, AutoCloseable {
     private void completeOpen() {
         logFiles.openSegments();
         index.runSet.removeUnlistedFiles();
-        // The first capture in a process spends milliseconds loading classes; take that off the engine thread.
+        // The first capture in a process spends milliseconds loading classes; take that off the event stage.
         capture().close();
     }
 

@@ -32,7 +32,7 @@ public final class EventStoreVerifier {
         return (fileOffset, bytes) -> {
             int offset = 0;
             for (; offset < Math.min(bytes.capacity(), filterLength - fileOffset); offset += FilterBlock.LENGTH) {
-                emptyProbe.isContainedAt(bytes, offset, (int) ((fileOffset + offset) / FilterBlock.LENGTH), fileName);
+                emptyProbe.findFirstEntry(bytes, offset, (int) ((fileOffset + offset) / FilterBlock.LENGTH), fileName);
             }
             for (; offset < bytes.capacity(); offset += pageLength) {
                 PageChunk.verifyPage(checksum, new UnsafeBuffer(bytes, offset, pageLength), fileName, (int)

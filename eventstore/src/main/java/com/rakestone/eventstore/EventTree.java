@@ -11,12 +11,18 @@ import java.util.concurrent.atomic.AtomicLong;
  * One strategy's events as an append-only B+ tree. Only the rightmost page of each level is open and in memory; a full
  * page is sealed into the {@link PageLog} and gets an entry in the open page above it.
  *
- * <p>The engine thread appends and never waits. Any thread may search: it copies an open page under a sequence lock
+ * <p>The event stage appends and never waits. Any thread may search: it reads an open page under a sequence lock
  * that changes only when a page is sealed, so a busy strategy does not starve its readers.
  */
 final class EventTree {
     private static final AtomicIntegerFieldUpdater<EventTree> PUBLISHED_LENGTH =
             AtomicIntegerFieldUpdater.newUpdater(EventTree.class, "publishedLength");
+
+    /** A page was sealed during the search. */
+    private static final long CONFLICT = -1;
+
+    /** The search ended in the open event page, and copied it. */
+    private static final long COPIED = -2;
 
     private final PageLog log;
     private final Page eventPage;
@@ -85,18 +91,30 @@ final class EventTree {
 
     /** Copies the last event page whose {@code key} is at most {@code maxKey}. Returns false if {@code loader} does. */
     boolean loadEventPage(TreeKey key, long maxKey, PageLoader loader, Page target) {
-        while (!tryCopyOpenPage(key, maxKey, target)) {
+        long link = searchOpenPages(key, maxKey, target);
+        while (link == CONFLICT) {
             Thread.onSpinWait();
+            link = searchOpenPages(key, maxKey, target);
         }
-        while (target.getLevel() > 0) {
-            if (!loader.loadLogPage(key.findChild(target, maxKey), target)) {
-                return false;
+        if (link == COPIED) {
+            return true;
+        }
+        long pageNumber = link >>> Byte.SIZE;
+        for (int level = (byte) link; level > 0; level--) {
+            long childNumber = loader.findChildInMemory(pageNumber, key, maxKey);
+            if (childNumber == PageCache.MISS) {
+                if (!loader.loadLogPage(pageNumber, target)) {
+                    return false;
+                }
+                childNumber = key.findChild(target.bytes, 0, target.bytes.length, maxKey);
             }
+            pageNumber = childNumber;
         }
-        return true;
+        return loader.loadLogPage(pageNumber, target);
     }
 
-    private boolean tryCopyOpenPage(TreeKey key, long maxKey, Page target) {
+    /** Returns {@link #CONFLICT}, {@link #COPIED}, or a sealed page's number followed by its level in the low byte. */
+    private long searchOpenPages(TreeKey key, long maxKey, Page target) {
         long expectedVersion = version.get() & ~1L;
         int eventsLength = publishedLength;
         Page[] pages = openPages;
@@ -104,12 +122,16 @@ final class EventTree {
         while (level < pages.length - 1 && key.getFirstKey(pages[level]) > maxKey) {
             level++;
         }
-        target.copyFrom(pages[level].bytes, 0);
+        byte[] bytes = pages[level].bytes;
+        long link = COPIED;
         if (level == 0) {
+            target.copyFrom(bytes, 0);
             target.setUsedLength(eventsLength);
+        } else {
+            link = (key.findChild(bytes, 0, bytes.length, maxKey) << Byte.SIZE) | (level - 1);
         }
         VarHandle.acquireFence();
-        return version.get() == expectedVersion;
+        return version.get() == expectedVersion ? link : CONFLICT;
     }
 
     private static void startEventPage(Page page, long firstSequence, long highWaterMark) {

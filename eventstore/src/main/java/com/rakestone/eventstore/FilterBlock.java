@@ -1,13 +1,16 @@
 package com.rakestone.eventstore;
 
+import com.rakestone.protocol.LittleEndian;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.agrona.DirectBuffer;
 
 /**
  * One block of a blocked Bloom filter: a cache line of seven data words and a check word. A hash sets two bits in each
  * data word. The check word is verified on every probe, because a flipped bit could make a used ID look new.
+ *
+ * <p>The check word is XORed with the index of the block's first entry in the run and a 32-bit hash of that index, so
+ * that a search starts at the right page. A run of version 1 has no such index.
  *
  * <p>An instance holds the bits of the hashes added to it: a whole block when writing, one hash when probing.
  */
@@ -17,9 +20,15 @@ final class FilterBlock {
     /** Gives about two false positives in 100,000 probes. Each one costs a disk read. */
     static final int MEAN_ENTRY_COUNT = 16;
 
+    /** The results of {@link #findFirstEntry} that are no index. */
+    static final int ABSENT = -2;
+
+    static final int UNKNOWN_INDEX = -1;
+
     private static final int WORD_COUNT = 7;
 
     private final long[] words = new long[WORD_COUNT];
+    private final byte[] storedBlock = new byte[LENGTH];
 
     void clear() {
         Arrays.fill(words, 0);
@@ -35,33 +44,40 @@ final class FilterBlock {
     }
 
     /** Appends this block to {@code target}, which is little-endian. */
-    void writeTo(ByteBuffer target, int blockIndex) {
+    void writeTo(ByteBuffer target, int blockIndex, int firstEntryIndex) {
         long checkWord = ~blockIndex;
         for (long word : words) {
             target.putLong(word);
             checkWord = updateCheckWord(checkWord, word);
         }
-        target.putLong(checkWord);
+        target.putLong(checkWord ^ encodeEntryIndex(firstEntryIndex));
     }
 
-    /** Verifies block {@code blockIndex} of {@code filter}, and returns whether it has every bit of this block. */
-    boolean isContainedIn(DirectBuffer filter, int blockIndex, String fileName) {
-        return isContainedAt(filter, blockIndex * LENGTH, blockIndex, fileName);
-    }
-
-    /** As {@link #isContainedIn}, for a part of a filter that holds the block at {@code offset}. */
-    boolean isContainedAt(DirectBuffer filter, int offset, int blockIndex, String fileName) {
+    /**
+     * Verifies the block at {@code offset}, and returns the index of its first entry or {@link #UNKNOWN_INDEX}. Returns
+     * {@link #ABSENT} if it lacks a bit of this block.
+     */
+    int findFirstEntry(DirectBuffer filter, int offset, int blockIndex, String fileName) {
+        filter.getBytes(offset, storedBlock);
         long checkWord = ~blockIndex;
         long missingBits = 0;
         for (int i = 0; i < WORD_COUNT; i++) {
-            long word = filter.getLong(offset + i * Long.BYTES, ByteOrder.LITTLE_ENDIAN);
+            long word = LittleEndian.getLong(storedBlock, i * Long.BYTES);
             missingBits |= words[i] & ~word;
             checkWord = updateCheckWord(checkWord, word);
         }
-        if (checkWord != filter.getLong(offset + WORD_COUNT * Long.BYTES, ByteOrder.LITTLE_ENDIAN)) {
+        long encodedIndex = checkWord ^ LittleEndian.getLong(storedBlock, WORD_COUNT * Long.BYTES);
+        int entryIndex = (int) encodedIndex - 1;
+        if (encodedIndex != encodeEntryIndex(entryIndex)) {
             throw new EventStoreCorruptedException(fileName, offset, "filter check word mismatch");
         }
-        return missingBits == 0;
+        return missingBits == 0 ? entryIndex : ABSENT;
+    }
+
+    /** Returns 0 for {@link #UNKNOWN_INDEX}. */
+    private static long encodeEntryIndex(int entryIndex) {
+        long entryNumber = Integer.toUnsignedLong(entryIndex + 1);
+        return (IdHash.mixBits(entryNumber) << Integer.SIZE) | entryNumber;
     }
 
     /** A bijection in each argument, so any change within one word changes the final check word. */

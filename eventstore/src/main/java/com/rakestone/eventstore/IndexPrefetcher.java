@@ -5,7 +5,7 @@ import java.util.List;
 
 /**
  * Loads the summary words and memtable slots of several IDs into the processor's cache, with the misses overlapped.
- * Engine thread only. See journal/order-id-index.md.
+ * Event stage only. See journal/order-id-index.md.
  */
 final class IndexPrefetcher {
     static final int MAX_RECORD_COUNT = 128;

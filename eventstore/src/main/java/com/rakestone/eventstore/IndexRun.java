@@ -9,9 +9,6 @@ import org.agrona.collections.LongArrayList;
 
 /** An immutable sorted file of the secondary index, with its filter mapped. Any thread may search it. */
 final class IndexRun implements AutoCloseable {
-    /** Above every page number of the log, and odd, so that the first pages of two runs use different cache slots. */
-    private static final long CACHE_KEY_STRIDE = (1L << 40) + 1009;
-
     final RunLayout layout;
     final PageFile file;
 
@@ -33,18 +30,14 @@ final class IndexRun implements AutoCloseable {
         filter = mapping.buffer();
     }
 
-    long getCacheKey(int pageIndex) {
-        return ((layout.runNumber() + 1) * CACHE_KEY_STRIDE + pageIndex) & Long.MAX_VALUE;
-    }
-
     /** Loads one byte of the filter block of {@code hash}. Java has no prefetch instruction. */
     int prefetchFilterBlock(long hash) {
         return filter.getByte(IdHash.toBucket(hash, filterBlockCount) * FilterBlock.LENGTH);
     }
 
-    /** Tests the filter. {@code probe} holds the bits of {@code hash}. */
-    boolean mayContain(long hash, FilterBlock probe) {
-        return probe.isContainedIn(filter, IdHash.toBucket(hash, filterBlockCount), file.name());
+    /** Returns {@link FilterBlock#findFirstEntry} of the block of {@code hash}, whose bits {@code probe} holds. */
+    int probeFilter(long hash, FilterBlock probe) {
+        return probeBlock(IdHash.toBucket(hash, filterBlockCount), probe);
     }
 
     boolean isFilterLoaded() {
@@ -67,48 +60,47 @@ final class IndexRun implements AutoCloseable {
         }
         FilterBlock emptyProbe = new FilterBlock();
         for (int i = 0; i < blockCount; i++) {
-            emptyProbe.isContainedIn(filter, unloadedBlockCount + i, file.name());
+            probeBlock(unloadedBlockCount + i, emptyProbe);
         }
     }
 
-    /** Adds the sequence of each entry with {@code hash}. Returns false if {@code loader} does. */
-    boolean collectSequences(long hash, PageLoader loader, Page page, LongArrayList sequences) {
-        int firstPageIndex = findFirstPage(hash, loader, page);
-        if (firstPageIndex < 0) {
-            return false;
-        }
+    /** Adds the sequence of each entry with {@code hash}. {@code entryIndex} is the result of {@link #probeFilter}. */
+    void collectSequences(long hash, int entryIndex, PageLoader loader, Page page, LongArrayList sequences) {
+        int firstPageIndex = findFirstPage(hash, entryIndex, loader, page);
         for (int pageIndex = firstPageIndex; pageIndex < layout.getPageCount(); pageIndex++) {
-            if (!loader.loadRunPage(this, pageIndex, page)) {
-                return false;
+            if (page.getInt(Page.PAGE_INDEX_OFFSET) != pageIndex) {
+                loader.readRunPage(this, pageIndex, page);
             }
             for (int offset = Page.BODY_OFFSET; offset < page.getUsedLength(); offset += RunLayout.ENTRY_LENGTH) {
                 long entryHash = RunLayout.getHash(page, offset);
                 if (entryHash > hash) {
-                    return true;
+                    return;
                 }
                 if (entryHash == hash) {
                     sequences.addLong(RunLayout.getSequence(page, offset));
                 }
             }
         }
-        return true;
+    }
+
+    private int probeBlock(int blockIndex, FilterBlock probe) {
+        return probe.findFirstEntry(filter, blockIndex * FilterBlock.LENGTH, blockIndex, file.name());
     }
 
     /**
-     * Returns the index of the first page that can hold {@code hash}, or -1 if {@code loader} fails. Hashes are uniform,
-     * so an interpolation search needs about two reads and no page index in memory.
+     * Returns the index of the first page that can hold {@code hash}, and leaves some page of this run in {@code page}.
+     * Hashes are uniform, so without {@code entryIndex} an interpolation search needs about two reads.
      */
-    private int findFirstPage(long hash, PageLoader loader, Page page) {
+    private int findFirstPage(long hash, int entryIndex, PageLoader loader, Page page) {
         int low = layout.getFilterPageCount();
         int high = layout.getPageCount() - 1;
         long lowHash = 0;
         long highHash = IdHash.MAX_VALUE;
-        while (low <= high) {
+        for (boolean isIndexUsed = entryIndex >= 0; low <= high; isIndexUsed = false) {
             double fraction = (double) (hash - lowHash) / (double) (highHash - lowHash + 1);
-            int pageIndex = Math.min(high, low + (int) (fraction * (high - low + 1)));
-            if (!loader.loadRunPage(this, pageIndex, page)) {
-                return -1;
-            }
+            int distance = isIndexUsed ? entryIndex / layout.getEntriesPerPage() : (int) (fraction * (high - low + 1));
+            int pageIndex = Math.min(high, low + distance);
+            loader.readRunPage(this, pageIndex, page);
             long firstHash = RunLayout.getHash(page, Page.BODY_OFFSET);
             long lastHash = RunLayout.getHash(page, page.getUsedLength() - RunLayout.ENTRY_LENGTH);
             if (lastHash < hash) {

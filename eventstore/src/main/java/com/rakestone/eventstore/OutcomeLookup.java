@@ -8,7 +8,7 @@ import org.agrona.collections.LongArrayList;
 
 /**
  * Finds the outcome of a request of the current trading day. An instance belongs to one thread and sees every append
- * that happened before the call. Off the engine thread, a found outcome is final but an absent one may be in flight.
+ * that happened before the call. Off the event stage, a found outcome is final but an absent one may be in flight.
  */
 public final class OutcomeLookup {
     private final Supplier<DayHistory> currentDay;
@@ -72,12 +72,11 @@ public final class OutcomeLookup {
         if (history == null || day.tradingDay != tradingDay || !mayBeUsed(history, clientOrderId)) {
             return SearchResult.ABSENT;
         }
-        loader.setMode(mayReadDisk ? PageLoader.Mode.READ_AND_CACHE : PageLoader.Mode.MEMORY_ONLY);
         int epoch = readers.enterSection();
         try {
             // The files of a day that ended before the section began may be closed already.
             return day.equals(currentDay.get()) && !readers.isClosed()
-                    ? searchBothIndexes(history, clientOrderId)
+                    ? searchBothIndexes(history, clientOrderId, mayReadDisk)
                     : SearchResult.ABSENT;
         } finally {
             readers.exitSection(epoch);
@@ -90,8 +89,9 @@ public final class OutcomeLookup {
                         || !secondaryIndex.isRuledOutBySummary(IdHash.compute(history.strategyId, clientOrderId)));
     }
 
-    private SearchResult searchBothIndexes(StrategyHistory history, long clientOrderId) {
-        if (!collectCandidates(IdHash.compute(history.strategyId, clientOrderId))) {
+    private SearchResult searchBothIndexes(StrategyHistory history, long clientOrderId, boolean mayReadDisk) {
+        loader.setMode(mayReadDisk ? PageLoader.Mode.READ_ONCE : PageLoader.Mode.MEMORY_ONLY);
+        if (!collectCandidates(IdHash.compute(history.strategyId, clientOrderId), mayReadDisk)) {
             return SearchResult.NOT_IN_MEMORY;
         }
         for (int i = 0; i < candidateSequences.size(); i++) {
@@ -101,13 +101,14 @@ public final class OutcomeLookup {
                 return result;
             }
         }
+        loader.setMode(mayReadDisk ? PageLoader.Mode.READ_AND_CACHE : PageLoader.Mode.MEMORY_ONLY);
         // An ID that raised the high-water mark is in the last page that began with the mark below it.
         return history.isInTreeRange(clientOrderId)
                 ? searchTree(history.tree, TreeKey.HIGH_WATER_MARK, clientOrderId - 1, clientOrderId)
                 : SearchResult.ABSENT;
     }
 
-    private boolean collectCandidates(long hash) {
+    private boolean collectCandidates(long hash, boolean mayReadDisk) {
         candidateSequences.clear();
         boolean isInSummary = secondaryIndex.summary.mayContain(hash);
         List<Memtable> memtables = secondaryIndex.getMemtables();
@@ -124,8 +125,12 @@ public final class OutcomeLookup {
         filterProbe.addHash(hash);
         for (int i = 0; i < runs.size(); i++) {
             IndexRun run = runs.get(i);
-            if (run.mayContain(hash, filterProbe) && !run.collectSequences(hash, loader, page, candidateSequences)) {
-                return false;
+            int entryIndex = run.probeFilter(hash, filterProbe);
+            if (entryIndex != FilterBlock.ABSENT) {
+                if (!mayReadDisk) {
+                    return false;
+                }
+                run.collectSequences(hash, entryIndex, loader, page, candidateSequences);
             }
         }
         return true;

@@ -18,7 +18,7 @@ final class Page {
     static final int PAGE_INDEX_OFFSET = 4;
     static final int VERSION_OFFSET = 12;
     static final int BODY_OFFSET = 16;
-    private static final int USED_LENGTH_OFFSET = 8;
+    static final int USED_LENGTH_OFFSET = 8;
     private static final int LEVEL_OFFSET = 13;
 
     final byte[] bytes;

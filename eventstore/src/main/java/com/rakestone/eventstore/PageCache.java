@@ -6,6 +6,8 @@ import java.util.concurrent.atomic.AtomicLongArray;
 
 /** A direct-mapped cache of immutable pages. Each slot has a sequence lock, so no thread waits for another. */
 final class PageCache {
+    static final long MISS = -1;
+
     private final int pageLength;
     private final byte[] pages;
     private final long[] keys;
@@ -31,6 +33,18 @@ final class PageCache {
             System.arraycopy(page.bytes, 0, pages, slot * pageLength, pageLength);
             versions.setRelease(slot, version + 2);
         }
+    }
+
+    /** Searches an inner page without copying it. Returns {@link TreeKey#findChild} or {@link #MISS}. */
+    long findChild(long key, TreeKey treeKey, long maxKey) {
+        int slot = (int) (key % keys.length);
+        long version = versions.getAcquire(slot) & ~1L;
+        if (keys[slot] != key) {
+            return MISS;
+        }
+        long childNumber = treeKey.findChild(pages, slot * pageLength, pageLength, maxKey);
+        VarHandle.acquireFence();
+        return versions.get(slot) == version ? childNumber : MISS;
     }
 
     /** Copies a page into {@code target}. Returns false on a miss, which leaves {@code target} undefined. */

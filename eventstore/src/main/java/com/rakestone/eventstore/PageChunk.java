@@ -9,7 +9,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Consecutive pages on their way to or from a file. Seals and verifies their checksums. Not thread-safe. */
 final class PageChunk {
-    private static final byte FORMAT_VERSION = 1;
+    private static final byte FORMAT_VERSION = 2;
+    private static final byte MIN_FORMAT_VERSION = 1;
 
     private final int pageLength;
     private final int maxPageCount;
@@ -82,7 +83,7 @@ final class PageChunk {
         }
         int storedIndex = page.getInt(Page.PAGE_INDEX_OFFSET, ByteOrder.LITTLE_ENDIAN);
         byte version = page.getByte(Page.VERSION_OFFSET);
-        if (storedIndex != pageIndex || version != FORMAT_VERSION) {
+        if (storedIndex != pageIndex || version < MIN_FORMAT_VERSION || version > FORMAT_VERSION) {
             throw new EventStoreCorruptedException(
                     fileName,
                     fileOffset,

@@ -13,7 +13,7 @@ final class PageLoader {
     enum Mode {
         MEMORY_ONLY,
         READ_AND_CACHE,
-        /** Event pages are not cached, so that a replay does not evict the pages that lookups need. */
+        /** Event pages are not cached, so that replays and random IDs do not evict the inner pages. */
         READ_ONCE
     }
 
@@ -49,18 +49,15 @@ final class PageLoader {
         return true;
     }
 
-    /** Copies a page of {@code run} into {@code target}. Returns false if the mode forbids the necessary read. */
-    boolean loadRunPage(IndexRun run, int pageIndex, Page target) {
-        long key = run.getCacheKey(pageIndex);
-        if (cache.copyPage(key, target)) {
-            return true;
-        }
-        if (mode == Mode.MEMORY_ONLY) {
-            return false;
-        }
+    /** Returns {@link TreeKey#findChild} of an inner page that is in memory; otherwise {@link PageCache#MISS}. */
+    long findChildInMemory(long pageNumber, TreeKey key, long maxKey) {
+        long childNumber = cache.findChild(pageNumber, key, maxKey);
+        return childNumber == PageCache.MISS ? log.findChild(pageNumber, key, maxKey) : childNumber;
+    }
+
+    /** Hashes have no locality, so a run's pages are left to the operating system's cache. */
+    void readRunPage(IndexRun run, int pageIndex, Page target) {
         diskReadCount++;
         readChunk.readPage(run.cachedFile, pageIndex, target);
-        cache.putPage(key, target);
-        return true;
     }
 }

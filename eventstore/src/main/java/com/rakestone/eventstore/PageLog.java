@@ -6,7 +6,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * The in-memory end of the append-only log that holds every strategy's sealed pages. The engine thread appends,
+ * The in-memory end of the append-only log that holds every strategy's sealed pages. The event stage appends,
  * {@link PageLogFiles} writes, and any thread reads. Page numbers continue across trading days.
  */
 final class PageLog {
@@ -52,6 +52,11 @@ final class PageLog {
             target.copyFrom(overflowPage, 0);
         }
         return overflowPage != null;
+    }
+
+    /** Does {@link PageCache#findChild} on the buffered pages. */
+    long findChild(long pageNumber, TreeKey key, long maxKey) {
+        return buffer.findChild(pageNumber, key, maxKey);
     }
 
     /** Records that every page below {@code endPageNumber} can be read from its file. */

@@ -17,6 +17,7 @@ final class RunWriter implements AutoCloseable {
     private final FilterBlock filterBlock = new FilterBlock();
     private final int filterBlockCount;
     private int filterBlockIndex;
+    private int firstEntryOfBlock;
     private int remainingEntryCount;
     private @Nullable IndexRun run;
 
@@ -85,16 +86,17 @@ final class RunWriter implements AutoCloseable {
             throw new IllegalStateException(
                     "Input of " + file.name() + " ended with remainingEntryCount=" + remainingEntryCount);
         }
-        remainingEntryCount--;
         RunLayout.appendEntry(entryPage, source.hash, source.sequence);
         writeFilterBlocks(IdHash.toBucket(source.hash, filterBlockCount));
         filterBlock.addHash(source.hash);
+        remainingEntryCount--;
     }
 
     /** Completes every block below {@code endBlockIndex}. Blocks follow the order of hashes, so none is revisited. */
     private void writeFilterBlocks(int endBlockIndex) {
         while (filterBlockIndex < endBlockIndex) {
-            filterBlock.writeTo(filterChunk, filterBlockIndex++);
+            filterBlock.writeTo(filterChunk, filterBlockIndex++, firstEntryOfBlock);
+            firstEntryOfBlock = layout.entryCount() - remainingEntryCount;
             filterBlock.clear();
             if (!filterChunk.hasRemaining() || filterBlockIndex == filterBlockCount) {
                 long fileOffset = (long) filterBlockIndex * FilterBlock.LENGTH - filterChunk.position();

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A log-structured merge tree from {@link IdHash} to the sequence of the outcome, for IDs that are not increasing.
  *
- * <p>The engine thread adds entries and queues tasks. The background agent runs the tasks in order, so a task sees
+ * <p>The event stage adds entries and queues tasks. The background agent runs the tasks in order, so a task sees
  * runs that hold exactly the entries added before it was queued. A flush publishes its run before it removes its
  * memtable, so a reader that takes the memtables first and the runs second misses no entry.
  */

@@ -3,7 +3,7 @@ package com.rakestone.eventstore;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** The current trading day and at most one earlier day. The engine thread changes them; any thread may find one. */
+/** The current trading day and at most one earlier day. The event stage changes them; any thread may find one. */
 final class StoredDays {
     private final PageLog log;
     private final int pageLength;

@@ -5,7 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 
 /**
- * One strategy's events of the day, and the choice of index for each outcome. The engine thread appends; any thread
+ * One strategy's events of the day, and the choice of index for each outcome. The event stage appends; any thread
  * may query.
  *
  * <p>The tree can find every ID that raised the high-water mark. It is relied on only for an ID that follows a streak of

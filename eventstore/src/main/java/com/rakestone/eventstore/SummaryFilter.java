@@ -5,7 +5,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
 /**
  * A fixed-size Bloom filter of every hash added to the secondary index since the store was opened or the day began. It
  * rules out a new ID with one cache miss instead of one for each run. As it fills, more lookups go on to the runs. The
- * engine thread writes; any thread may read. See journal/order-id-index.md.
+ * event stage writes; any thread may read. See journal/order-id-index.md.
  */
 final class SummaryFilter {
     /** All in one word. With six hashes per word, about 1.4% of new IDs are false positives. */

@@ -1,5 +1,7 @@
 package com.rakestone.eventstore;
 
+import com.rakestone.protocol.LittleEndian;
+
 /**
  * The two keys of a strategy's tree. Neither decreases from one page to the next, so one tree serves both.
  *
@@ -26,18 +28,23 @@ enum TreeKey {
         return page.getLong(Page.BODY_OFFSET + offset);
     }
 
-    /** Returns the page number of the last child of {@code innerPage} whose key is at most {@code maxKey}. */
-    long findChild(Page innerPage, long maxKey) {
+    /**
+     * Returns the page number of an inner page's last child whose key is at most {@code maxKey}. If another thread
+     * overwrites the page meanwhile, the result is undefined, but no byte outside the page is read.
+     */
+    long findChild(byte[] bytes, int pageOffset, int pageLength, long maxKey) {
+        int usedLength = Math.min(LittleEndian.getInt(bytes, pageOffset + Page.USED_LENGTH_OFFSET), pageLength);
+        int bodyOffset = pageOffset + Page.BODY_OFFSET;
         int low = 0;
-        int high = (innerPage.getUsedLength() - Page.BODY_OFFSET) / ENTRY_LENGTH - 1;
+        int high = (usedLength - Page.BODY_OFFSET) / ENTRY_LENGTH - 1;
         while (low < high) {
             int middle = (low + high + 1) >>> 1;
-            if (innerPage.getLong(Page.BODY_OFFSET + middle * ENTRY_LENGTH + offset) <= maxKey) {
+            if (LittleEndian.getLong(bytes, bodyOffset + middle * ENTRY_LENGTH + offset) <= maxKey) {
                 low = middle;
             } else {
                 high = middle - 1;
             }
         }
-        return innerPage.getLong(Page.BODY_OFFSET + low * ENTRY_LENGTH + KEYS_LENGTH);
+        return LittleEndian.getLong(bytes, bodyOffset + low * ENTRY_LENGTH + KEYS_LENGTH);
     }
 }

@@ -7,7 +7,8 @@ import java.util.Objects;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.agrona.collections.LongArrayList;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IndexRunTest {
     private static final long MAX_SEQUENCE = (1L << 40) - 1;
@@ -18,15 +19,16 @@ class IndexRunTest {
 
     private final StoreResources resources = new StoreResources(new StoreFixture(1).createContext());
 
-    @Test
-    void equalHashesAreFoundAcrossPagesWithTheLargestSequences() {
+    @ParameterizedTest
+    @ValueSource(ints = {FilterBlock.UNKNOWN_INDEX, 0, 100, 200})
+    void equalHashesAreFoundAcrossPagesWithTheLargestSequences(int firstEntryIndex) {
         IndexRun run = writeRun();
         PageLog log = new PageLog(resources.options);
         PageLoader loader =
                 new PageLoader(resources, log, new PageLogFiles(resources, log), PageLoader.Mode.READ_AND_CACHE);
         LongArrayList sequences = new LongArrayList();
 
-        HASHES.forEach(hash -> run.collectSequences(hash, loader, resources.createPage(), sequences));
+        HASHES.forEach(hash -> run.collectSequences(hash, firstEntryIndex, loader, resources.createPage(), sequences));
 
         assertThat(sequences.toLongArray())
                 .isEqualTo(LongStream.range(0, run.layout.entryCount())
