@@ -44,7 +44,11 @@ final class MemberRegistry {
     }
 
     void onReport(Peer peer, MemberReportDecoder report) {
-        peer.members = MemberTable.create(report::values);
+        MemberTable reported = MemberTable.create(report::values);
+        if (!checkPlacement(peer, getTable().mergeWith(reported))) {
+            return;
+        }
+        peer.members = reported;
         highestReportedGeneration = Math.max(highestReportedGeneration, peer.members.getGeneration(core.replicaId));
         if (isSuperseded() && core.roles.getCurrent() instanceof VotingRole) {
             core.roles.excludeReplica(Exclusion.REPLACED, "replica " + peer.id + " knows a later generation");
@@ -104,9 +108,14 @@ final class MemberRegistry {
                         .formatted(core.replicaId, peer.id, address.getHostString(), address.getPort()));
     }
 
-    /** Refuses the peer's connection and returns false if the replica has moved away from the peer's address. */
+    /** A recovering replica's disk may predate a move, so it checks the address only when it has the peer's table. */
     boolean checkPlacement(Peer peer) {
-        long placement = getTable().getPlacement(peer.id);
+        return !(core.roles.getCurrent() instanceof VotingRole) || checkPlacement(peer, getTable());
+    }
+
+    /** Refuses the peer's connection and returns false if the replica has moved away from the peer's address. */
+    private boolean checkPlacement(Peer peer, MemberTable table) {
+        long placement = table.getPlacement(peer.id);
         if (placement == 0 || (placement & SUFFIX_MASK) == peer.addressHash) {
             return true;
         }
@@ -124,7 +133,7 @@ final class MemberRegistry {
         core.durableState.updateMembers(table);
         for (Peer peer : core.peers) {
             if (peer.isConnected()) {
-                checkPlacement(peer);
+                checkPlacement(peer, table);
             }
         }
     }
