@@ -13,6 +13,8 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [Measuring a replica's lag](lag.md)
 - [Venue reconciliation](reconciliation.md)
 - [Venue breaks and dead venues](venue-breaks.md)
+- [Loading positions, and correcting a day](position-load.md)
+- [Moving accounts between groups](account-moves.md)
 - [Orders that must not be sent any more](withheld-orders.md)
 - [Failover time](failover-time.md)
 - [Replication transport: TCP or Aeron UDP](replication-transport.md)
@@ -56,6 +58,7 @@ Each entry gives the problem, the options with their measurements, and what fail
 
 - [The history checker](checker.md)
 - [Whole-cluster simulation](simulation.md)
+- [The simulator's random operator](simulated-operator.md)
 - [An independent check of the promises](promise-check.md)
 - [Fuzzing through the simulator](fuzzing.md)
 - [The simulated venue as a measuring instrument](simulated-venue.md)

@@ -1,0 +1,38 @@
+# The simulator's random operator
+
+## Problem
+
+Operator commands lost orders and broke limits on real clusters while 150,000 seeds passed. A seed gave only six kinds of command, and
+rolled the day only at a settled state.
+
+## Checking what a history cannot express
+
+A history has one day, one opening position and complete ledgers. The alternatives were rejected by reasoning.
+
+| Case | Chosen | Rejected, and why |
+|---|---|---|
+| A day roll at any time | Keep a log per day, and check every day after the faults. | Settling before each roll: it hides undelivered events. Two of the bugs below need them. |
+| A load during the day | The opposite change of the position limits, which the checker already handles. | Skipping the limit checks: the fault was an exceeded limit. |
+| A lost ledger or detached venue | Omit that venue from the history. Separate models check its fills and the positions. | Filtering violations: only 20 are listed for each check. |
+| A halt | Journal indexes in every group, from a query where the command did not go. | Times: they leave the whole command's duration unchecked. |
+
+## Bugs found
+
+| Found by | Bug | Fix |
+|---|---|---|
+| `per-account`, within 200 seeds | A strategy that had moved to another group could not read its last fills. | Its former group replays the previous day. |
+| 2 of 1,000 `shared` seeds | A connection's entry after the removal of its session raised `MALFORMED_ENTRY`. | It is ignored. A report still raises the alarm. |
+| 5 of 2,000 `shared` seeds | A removed session kept its break, which no command could end. | The removal needs a resync first. |
+| 1 of 2,000 `per-venue` seeds | Removing the session that a cold start awaited left the group serving no strategy. | The removal is refused. |
+| Writing the venue exchange | A day could reopen after two venues had exchanged groups, so a retry would trade again. | The reopening is refused. |
+| 2 of 9,000 seeds | A direct cancel did not block a session that had never logged on. | The command names every configured session. Blocking all later sessions would kill one added months afterwards. |
+| 1 of 9,000 seeds | Both clients dropped an abandoned logon's events, but obeyed its end-of-day logout. | Only the current logon ends the day. |
+| `shared`, seed 188 of one build | A disk that predated the latest moves of both peers refused both forever. | A recovering replica reads a peer's table before it checks the address. |
+
+The checker also skipped any limit below zero, because -1 meant undefined.
+
+## Wrong guesses
+
+- The order model assumed that a denied replace's ID names no order. It does, so kills seemed to leave orders open.
+- An ack at the index of a resume seemed to ignore the halt. That entry also admits the orders that waited for allocation.
+- Six mutations seemed to be detected at seed 188, which failed without them too. `tools/mutations/run` now checks that.
