@@ -52,6 +52,8 @@
     <field name="snapshotIndex" id="7" type="int64"/>
     <field name="journalTimeNs" id="11" type="int64" description="The journal time of a batch that the sender sealed now"/>
     <field name="lagNs" id="12" type="int64"/>
+    <field name="meanLagNs" id="170" type="int64"/>
+    <field name="syncedIndex" id="171" type="int64"/>
     <field name="venueCount" id="8" type="uint16"/>
     <field name="role" id="9" type="ReplicaRole"/>
     <field name="flags" id="10" type="ReplicaFlags"/>
@@ -73,6 +75,7 @@
   <!-- Repeated until it is granted. A refusal has no reply. -->
   <sbe:message name="PreVoteRequest" id="5">
     <field name="requestId" id="1" type="int64"/>
+    <field name="meanLagNs" id="170" type="int64" description="At the time when the sender lost its primary"/>
     <field name="lastEpoch" id="2" type="int64"/>
     <field name="lastIndex" id="3" type="int64"/>
     <field name="flags" id="4" type="ReplicaFlags"/>

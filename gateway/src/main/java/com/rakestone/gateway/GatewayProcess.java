@@ -103,6 +103,11 @@ public final class GatewayProcess implements AutoCloseable {
         }
     }
 
+    /** Returns whether this replica is the primary and has a strategy connected. Any thread may call it. */
+    public boolean isServingStrategies() {
+        return gateway.getPipeline().servingEpoch != 0 && gateway.getPipeline().areStrategiesReachable();
+    }
+
     /** Hands over if this replica is the primary, syncs the journal, and stops. */
     @Override
     public synchronized void close() {

@@ -124,10 +124,16 @@ final class Handover {
                 && !peer.heartbeat.flags().lagging();
     }
 
+    /** Ranks by reachability, a significantly lower mean lag, and the acknowledged index, in that order. */
     private boolean isBetter(Peer peer, Peer other) {
-        return peer.reachability.isStrictlyMoreThan(other.reachability)
-                || (!other.reachability.isStrictlyMoreThan(peer.reachability)
-                        && peer.journalSender.getAcknowledgedIndex(epoch)
-                                > other.journalSender.getAcknowledgedIndex(epoch));
+        boolean reachesMore = peer.reachability.isStrictlyMoreThan(other.reachability);
+        if (reachesMore || other.reachability.isStrictlyMoreThan(peer.reachability)) {
+            return reachesMore;
+        }
+        boolean isFaster = LagMeter.isSignificantlyLower(peer.heartbeat.meanLagNs(), other.heartbeat.meanLagNs());
+        if (isFaster || LagMeter.isSignificantlyLower(other.heartbeat.meanLagNs(), peer.heartbeat.meanLagNs())) {
+            return isFaster;
+        }
+        return peer.journalSender.getAcknowledgedIndex(epoch) > other.journalSender.getAcknowledgedIndex(epoch);
     }
 }

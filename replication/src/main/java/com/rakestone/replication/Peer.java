@@ -40,7 +40,7 @@ final class Peer {
 
     private final ReplicaCore core;
     private final UnsafeBuffer heartbeatBuffer = new UnsafeBuffer(new byte[PeerHeartbeatDecoder.BLOCK_LENGTH]);
-    private final Deadline failureDeadline;
+    private final FailureDetector failureDetector;
     private final Deadline connectionDeadline;
     private @Nullable Connection connection;
 
@@ -58,7 +58,7 @@ final class Peer {
         journalSender = new JournalSender(core, this, writer);
         snapshotUpload = new SnapshotUpload(core, this, writer);
         nextHeartbeat = new Deadline(core.clock, core.options.heartbeatIntervalNs());
-        failureDeadline = new Deadline(core.clock, core.options.failureTimeoutNs());
+        failureDetector = new FailureDetector(core.clock, core.options.failureTimeoutNs());
         connectionDeadline = new Deadline(core.clock, core.options.connectionTimeoutNs());
         heartbeat.wrap(heartbeatBuffer, 0, PeerHeartbeatDecoder.BLOCK_LENGTH, PeerHeartbeatDecoder.SCHEMA_VERSION);
     }
@@ -75,7 +75,7 @@ final class Peer {
 
     /** Returns whether the peer was heard within the failure timeout. */
     boolean isResponsive() {
-        return isConnected() && !failureDeadline.isExpired();
+        return isConnected() && !failureDetector.hasTimedOut();
     }
 
     /** Returns whether the peer's last heartbeat shows that it has completed recovery. */
@@ -114,7 +114,7 @@ final class Peer {
 
     void recordContact() {
         lastContactNs = core.clock.getCycleStartNs();
-        failureDeadline.restart();
+        failureDetector.recordContact();
         connectionDeadline.restart();
     }
 
@@ -143,6 +143,7 @@ final class Peer {
         connection.close(reason);
         connectionFailure = Objects.requireNonNull(connection.getCloseReason());
         connection = null;
+        failureDetector.recordDisconnect();
         if (isConnected()) {
             LOG.info("Replica {} disconnected from replica {}: {}", core.replicaId, id, connectionFailure);
             incarnation = 0;

@@ -126,6 +126,8 @@ final class PeerWriter {
                 .snapshotIndex(core.snapshots.getLatestIndex())
                 .journalTimeNs(core.journalEditor.computeJournalTimeNs(core.clock.readMonotonicNs()))
                 .lagNs(core.lag.getLagNs())
+                .meanLagNs(core.lag.getMeanLagNs())
+                .syncedIndex(core.journal.getSyncedIndex())
                 .venueCount(core.health.reachability.getVenueCount())
                 .role(role.getRole());
         encodeFlags(peerHeartbeat.flags());
@@ -148,9 +150,10 @@ final class PeerWriter {
         sendControlFrame(positionReply);
     }
 
-    void sendPreVoteRequest(long requestId) {
+    void sendPreVoteRequest(long requestId, long meanLagNs) {
         preVoteRequest
                 .wrap(body, 0)
+                .meanLagNs(meanLagNs)
                 .requestId(requestId)
                 .lastEpoch(core.journal.getLastEpoch())
                 .lastIndex(core.journal.getLastIndex());

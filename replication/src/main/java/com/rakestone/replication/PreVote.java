@@ -20,12 +20,16 @@ final class PreVote {
     /** After a grant, the standby supports no other campaign for a while, so that one candidate emerges. */
     private final Deadline grantDeadline;
 
+    /** Constant during the pre-vote, so that both standbys compare the same two values. */
+    private final long meanLagNs;
+
     private int granteeId = Replica.NO_REPLICA;
     private long requestId;
 
     PreVote(ReplicaCore core, Detection detection) {
         this.core = core;
         this.detection = detection;
+        meanLagNs = core.lag.getMeanLagNs();
         nextRequest = new Deadline(core.clock, REQUEST_INTERVAL_NS);
         grantDeadline = new Deadline(core.clock, core.options.failureTimeoutNs() / 2);
         requestId = core.createRequestId();
@@ -36,7 +40,7 @@ final class PreVote {
             for (Peer peer : core.peers) {
                 // A grant that cannot be heard would only keep that peer from campaigning.
                 if (peer.isResponsive() && peer.isVoter()) {
-                    peer.writer.sendPreVoteRequest(requestId);
+                    peer.writer.sendPreVoteRequest(requestId, meanLagNs);
                 }
             }
         }
@@ -70,14 +74,16 @@ final class PreVote {
                         problem == null ? "" : "; this replica does not campaign because " + problem);
     }
 
-    /** Equal positions go to a replica that is able to lead, then to one that is not lagging, then to the lower ID. */
+    /** Ranks by position, health, not lagging, a significantly lower mean lag, and the lower ID, in that order. */
     private boolean isBetterCandidateThan(Peer peer, PreVoteRequestDecoder request) {
         int order = core.journal.getLastPosition().compareTo(new Position(request.lastEpoch(), request.lastIndex()));
         if (order != 0) {
             return order > 0;
         }
+        boolean isPreferred = core.replicaId < peer.id
+                ? !LagMeter.isSignificantlyLower(request.meanLagNs(), meanLagNs)
+                : LagMeter.isSignificantlyLower(meanLagNs, request.meanLagNs());
         boolean isPeerLagging = request.flags().lagging();
-        return core.health.isHealthy()
-                && (core.lag.isLagging() == isPeerLagging ? core.replicaId < peer.id : isPeerLagging);
+        return core.health.isHealthy() && (core.lag.isLagging() == isPeerLagging ? isPreferred : isPeerLagging);
     }
 }

@@ -52,7 +52,7 @@ public final class ReplicaOptions {
         return heartbeatIntervalNs;
     }
 
-    /** The silence after which a standby starts a pre-vote. */
+    /** The shortest silence after which a standby starts a pre-vote. A peer's recent stalls lengthen it. */
     public ReplicaOptions failureTimeoutNs(long value) {
         requirePositive("failureTimeoutNs", value);
         failureTimeoutNs = value;

@@ -3,6 +3,7 @@ package com.rakestone.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class LagTest extends GroupFixture {
@@ -65,6 +66,35 @@ class LagTest extends GroupFixture {
         group.commitEntry();
 
         assertThat(group.runUntil(() -> !primary.isActivePrimary())).isBetween(500, 800);
+    }
+
+    @Test
+    void electionPrefersStandbyWithLowerMeanLag() {
+        stallPeriodically(standbyA.application::setStalled);
+        primary.kill();
+        group.commitEntry();
+
+        assertThat(group.getPrimary()).isSameAs(standbyB);
+        assertThat(getTakeoverCount()).isEqualTo(1);
+    }
+
+    @Test
+    void handoverPrefersStandbyWhoseHostDoesNotStall() {
+        stallPeriodically(isStalled -> standbyA.isPaused = isStalled);
+
+        assertThat(primary.replica.transferPrimary(Replica.NO_REPLICA, "test").message())
+                .isEqualTo("handing over to replica " + standbyB.id);
+    }
+
+    /** Stalls for 60% of a second under load, and then lets both standbys reach the same position. */
+    private void stallPeriodically(Consumer<Boolean> setStalled) {
+        for (int cycle = 0; cycle < 20; cycle++) {
+            setStalled.accept(true);
+            group.runWithLoad(30);
+            setStalled.accept(false);
+            group.runWithLoad(20);
+        }
+        group.runFor(50);
     }
 
     private static long getLagMs(TestNode node) {

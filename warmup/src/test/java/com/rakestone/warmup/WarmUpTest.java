@@ -3,7 +3,12 @@ package com.rakestone.warmup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.config.Layout;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -11,6 +16,16 @@ import org.junit.jupiter.params.provider.EnumSource;
 class WarmUpTest {
     private long acceptedAtLastFault;
     private long acceptedSinceLastFault;
+
+    @Test
+    void suspendedTimeDoesNotCountTowardsDuration() {
+        AtomicBoolean isSuspended = new AtomicBoolean(true);
+        CompletableFuture<Void> warmUp = WarmUp.start(Duration.ofMillis(1), Layout.SHARED, isSuspended::get);
+
+        assertThat(warmUp).failsWithin(Duration.ofMillis(400)).withThrowableOfType(TimeoutException.class);
+        isSuspended.set(false);
+        assertThat(warmUp).succeedsWithin(Duration.ofMinutes(1));
+    }
 
     @ParameterizedTest
     @EnumSource(Layout.class)

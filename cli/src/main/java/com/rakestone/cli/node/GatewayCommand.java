@@ -30,6 +30,7 @@ public final class GatewayCommand extends NodeCommand {
         int groupId = groupOption.selectGroup(configuration.get()).id();
         GatewayProcess gateway =
                 GatewayProcess.start(configuration.get(), groupId, GroupConfiguration.checkReplicaId(replicaId));
-        return new RunningNode(gateway::awaitCatchUp, gateway::awaitTermination, gateway::close);
+        return new RunningNode(
+                gateway::awaitCatchUp, gateway::isServingStrategies, gateway::awaitTermination, gateway::close);
     }
 }

@@ -12,6 +12,7 @@ import com.rakestone.warmup.WarmUp;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Mixin;
@@ -23,7 +24,8 @@ abstract class NodeCommand extends BaseCommand {
     private static final Duration STARTUP_WARM_UP_DURATION = Duration.ofSeconds(1);
 
     /** A started node. {@code awaitTermination} throws if the node fails. */
-    record RunningNode(Runnable awaitCatchUp, Runnable awaitTermination, Runnable close) {}
+    record RunningNode(
+            Runnable awaitCatchUp, BooleanSupplier isServingStrategies, Runnable awaitTermination, Runnable close) {}
 
     @Mixin
     final ConfigurationOption configuration = new ConfigurationOption();
@@ -58,17 +60,17 @@ abstract class NodeCommand extends BaseCommand {
         Duration warmUpDuration =
                 NodeTuning.of(configuration.get(), getNodeAddress()).getWarmUpDuration();
         if (isWarmUpFirst) {
-            startWarmUp(warmUpDuration).join();
+            startWarmUp(warmUpDuration, () -> false).join();
             // The order path allocates nothing, so an empty young generation then postpones the next pause.
             System.gc();
         } else if (!warmUpDuration.isZero()) {
-            var unused = startWarmUp(STARTUP_WARM_UP_DURATION);
+            var unused = startWarmUp(STARTUP_WARM_UP_DURATION, () -> false);
         }
         RunningNode node = startNode();
         if (!isWarmUpFirst) {
             // The full warm-up and its compilations would slow the replay. See journal/restart-time.md.
             var unused = CompletableFuture.runAsync(node.awaitCatchUp())
-                    .thenCompose(caughtUp -> startWarmUp(warmUpDuration));
+                    .thenCompose(caughtUp -> startWarmUp(warmUpDuration, node.isServingStrategies()));
         }
         Runtime.getRuntime().addShutdownHook(new Thread(() -> closeNode(node), "shutdown"));
         try {
@@ -82,14 +84,15 @@ abstract class NodeCommand extends BaseCommand {
         return ExitCodes.DONE;
     }
 
-    private CompletableFuture<@Nullable Void> startWarmUp(Duration duration) {
-        return WarmUp.start(duration, configuration.get().deriveLayout()).handleAsync((result, failure) -> {
-            if (failure != null) {
-                LoggerFactory.getLogger(NodeCommand.class)
-                        .warn("The warm-up failed, so the first orders will be slow", failure);
-            }
-            return null;
-        });
+    private CompletableFuture<@Nullable Void> startWarmUp(Duration duration, BooleanSupplier isSuspended) {
+        return WarmUp.start(duration, configuration.get().deriveLayout(), isSuspended)
+                .handleAsync((result, failure) -> {
+                    if (failure != null) {
+                        LoggerFactory.getLogger(NodeCommand.class)
+                                .warn("The warm-up failed, so the first orders will be slow", failure);
+                    }
+                    return null;
+                });
     }
 
     private static void closeNode(RunningNode node) {

@@ -27,7 +27,7 @@ public final class VenueCommand extends NodeCommand {
     @Override
     RunningNode startNode() {
         VenueProcess venue = VenueProcess.start(configuration.get(), requireVenueName());
-        return new RunningNode(() -> {}, venue::awaitTermination, venue::close);
+        return new RunningNode(() -> {}, () -> false, venue::awaitTermination, venue::close);
     }
 
     private String requireVenueName() {
