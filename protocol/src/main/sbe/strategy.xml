@@ -39,6 +39,7 @@
     <field name="venueId" id="7" type="uint16"/>
     <field name="side" id="8" type="Side"/>
     <field name="timeInForce" id="9" type="TimeInForce"/>
+    <field name="creationTimeNs" id="10" type="int64" description="On the clock of StrategyHeartbeat; absent or 0 if unknown"/>
   </sbe:message>
 
   <!-- Strategy to primary. -->
@@ -53,6 +54,7 @@
     <field name="origClientOrderId" id="2" type="int64"/>
     <field name="quantity" id="3" type="int64" description="The new total, including what has filled"/>
     <field name="price" id="4" type="int64"/>
+    <field name="creationTimeNs" id="5" type="int64" description="As in NewOrder"/>
   </sbe:message>
 
   <!-- Strategy to primary. Cancels the strategy's open orders in this group. -->
@@ -60,8 +62,9 @@
     <field name="clientOrderId" id="1" type="int64"/>
   </sbe:message>
 
-  <!-- Strategy to every replica, after 100 ms without another frame. -->
+  <!-- Strategy to every replica, after the handshake and then at least every 100 ms. -->
   <sbe:message name="StrategyHeartbeat" id="6">
+    <field name="sendTimeNs" id="1" type="int64" description="The strategy's monotonic clock, with any origin; absent or 0 if unknown"/>
   </sbe:message>
 
   <!-- Replica to strategy: after the handshake, at each role change, and after 100 ms without another frame. A change of primaryEpoch ends the logon on this connection. -->

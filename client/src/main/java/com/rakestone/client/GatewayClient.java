@@ -1,5 +1,7 @@
 package com.rakestone.client;
 
+import static com.rakestone.protocol.LittleEndian.putLong;
+
 import com.rakestone.protocol.sbe.CancelAllEncoder;
 import com.rakestone.protocol.sbe.CancelOrderEncoder;
 import com.rakestone.protocol.sbe.NewOrderEncoder;
@@ -14,7 +16,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.agrona.CloseHelper;
-import org.agrona.sbe.MessageEncoderFlyweight;
 
 /**
  * One instance of a strategy. It hides failover: a queued request is sent to each primary until it is answered, and
@@ -26,14 +27,11 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 public final class GatewayClient implements AutoCloseable {
     private static final long MAX_BLOCK_MS = 20;
     private static final long UNSENT_REQUEST_BLOCK_MS = 1;
+    private static final long MAX_CREATION_TIME_LEAD_NS = TimeUnit.SECONDS.toNanos(1);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
 
     private record VenueRoute(int venueId, PendingRequests requests) {}
 
-    private final NewOrderEncoder newOrderEncoder = new NewOrderEncoder();
-    private final CancelOrderEncoder cancelEncoder = new CancelOrderEncoder();
-    private final ReplaceOrderEncoder replaceEncoder = new ReplaceOrderEncoder();
-    private final CancelAllEncoder cancelAllEncoder = new CancelAllEncoder();
     private final Map<String, VenueRoute> venueRoutes = new HashMap<>();
     private final GroupSession[] sessions;
     private final DayEnd dayEnd;
@@ -71,15 +69,23 @@ public final class GatewayClient implements AutoCloseable {
     /**
      * Queues a new order. Like every request, it leaves in a {@link #flush} or a {@link #poll}.
      *
-     * @throws IllegalArgumentException if the venue has no route, or a field cannot be encoded
+     * @throws IllegalArgumentException if the venue has no route, a field cannot be encoded, or the creation time is in
+     *     the future
      */
     public SendResult submitOrder(NewOrder order) {
         order.requireEncodable();
         VenueRoute route = getRoute(order.getVenue());
+        long creationTimeNs = resolveCreationTime(order.getCreationTimeNs());
         SendResult result = checkCapacity(route.requests());
         if (result == SendResult.QUEUED) {
-            addRequest(route.requests(), order.getClientOrderId(), newOrderEncoder);
-            order.encodeFields(newOrderEncoder.venueId(route.venueId()));
+            int offset = addRequest(
+                    route.requests(),
+                    order.getClientOrderId(),
+                    NewOrderEncoder.TEMPLATE_ID,
+                    NewOrderEncoder.BLOCK_LENGTH);
+            byte[] bytes = route.requests().getFrameBytes();
+            order.encodeFields(bytes, offset, route.venueId());
+            putLong(bytes, offset + NewOrderEncoder.creationTimeNsEncodingOffset(), creationTimeNs);
         }
         return result;
     }
@@ -89,8 +95,12 @@ public final class GatewayClient implements AutoCloseable {
         PendingRequests requests = getRoute(venue).requests();
         SendResult result = checkCapacity(requests);
         if (result == SendResult.QUEUED) {
-            addRequest(requests, clientOrderId, cancelEncoder);
-            cancelEncoder.clientOrderId(clientOrderId).origClientOrderId(origClientOrderId);
+            int offset = addRequest(
+                    requests, clientOrderId, CancelOrderEncoder.TEMPLATE_ID, CancelOrderEncoder.BLOCK_LENGTH);
+            putLong(
+                    requests.getFrameBytes(),
+                    offset + CancelOrderEncoder.origClientOrderIdEncodingOffset(),
+                    origClientOrderId);
         }
         return result;
     }
@@ -98,15 +108,23 @@ public final class GatewayClient implements AutoCloseable {
     /** Queues a replace. {@code quantity} is the new total, including what has already filled. */
     public SendResult replaceOrder(
             String venue, long clientOrderId, long origClientOrderId, long quantity, long price) {
+        return replaceOrder(venue, clientOrderId, origClientOrderId, quantity, price, 0);
+    }
+
+    /** Queues a replace with a creation time, which has the meaning of {@link NewOrder#setCreationTimeNs}. */
+    public SendResult replaceOrder(
+            String venue, long clientOrderId, long origClientOrderId, long quantity, long price, long creationTimeNs) {
+        long resolvedTimeNs = resolveCreationTime(creationTimeNs);
         PendingRequests requests = getRoute(venue).requests();
         SendResult result = checkCapacity(requests);
         if (result == SendResult.QUEUED) {
-            addRequest(requests, clientOrderId, replaceEncoder);
-            replaceEncoder
-                    .clientOrderId(clientOrderId)
-                    .origClientOrderId(origClientOrderId)
-                    .quantity(quantity)
-                    .price(price);
+            int offset = addRequest(
+                    requests, clientOrderId, ReplaceOrderEncoder.TEMPLATE_ID, ReplaceOrderEncoder.BLOCK_LENGTH);
+            byte[] bytes = requests.getFrameBytes();
+            putLong(bytes, offset + ReplaceOrderEncoder.origClientOrderIdEncodingOffset(), origClientOrderId);
+            putLong(bytes, offset + ReplaceOrderEncoder.quantityEncodingOffset(), quantity);
+            putLong(bytes, offset + ReplaceOrderEncoder.priceEncodingOffset(), price);
+            putLong(bytes, offset + ReplaceOrderEncoder.creationTimeNsEncodingOffset(), resolvedTimeNs);
         }
         return result;
     }
@@ -120,8 +138,11 @@ public final class GatewayClient implements AutoCloseable {
             }
         }
         for (GroupSession session : sessions) {
-            addRequest(session.getPendingRequests(), clientOrderId, cancelAllEncoder);
-            cancelAllEncoder.clientOrderId(clientOrderId);
+            addRequest(
+                    session.getPendingRequests(),
+                    clientOrderId,
+                    CancelAllEncoder.TEMPLATE_ID,
+                    CancelAllEncoder.BLOCK_LENGTH);
         }
         return SendResult.QUEUED;
     }
@@ -166,19 +187,23 @@ public final class GatewayClient implements AutoCloseable {
         long deadlineNs = context.clock().nanoTime() + timeout.toNanos();
         int workCount = poll();
         while (workCount == 0 && awaitReadiness(deadlineNs)) {
-            workCount = poll();
+            workCount = pollSessions(context.clock().nanoTime(), false);
         }
         return workCount;
     }
 
     /** As {@link #poll()}, for a caller that polls many clients with one reading of the context's clock. */
     public int pollAt(long nowNs) {
+        return pollSessions(nowNs, ownsPoller);
+    }
+
+    private int pollSessions(long nowNs, boolean updatesReadiness) {
         if (isClosed) {
             return 0;
         }
         // Requests leave before events are delivered. Those that the listener queues leave afterwards.
         int workCount = hasSendableRequest() ? flushPaced(nowNs) : 0;
-        if (ownsPoller) {
+        if (updatesReadiness) {
             context.poller().poll();
         }
         for (GroupSession session : sessions) {
@@ -356,8 +381,18 @@ public final class GatewayClient implements AutoCloseable {
         return requests.isFull() ? SendResult.BACK_PRESSURED : SendResult.QUEUED;
     }
 
-    private void addRequest(PendingRequests requests, long clientOrderId, MessageEncoderFlyweight encoder) {
+    private long resolveCreationTime(long creationTimeNs) {
+        long nowNs = context.clock().nanoTime();
+        long ageNs = creationTimeNs == 0 ? 0 : nowNs - creationTimeNs;
+        if (ageNs < -MAX_CREATION_TIME_LEAD_NS) {
+            throw new IllegalArgumentException("creationTimeNs " + creationTimeNs
+                    + " is in the future; expected a value of System.nanoTime(), which is now " + nowNs);
+        }
+        return nowNs - Math.max(0, ageNs);
+    }
+
+    private int addRequest(PendingRequests requests, long clientOrderId, int type, int bodyLength) {
         highestClientOrderId = Math.max(highestClientOrderId, clientOrderId);
-        requests.addRequest(clientOrderId, encoder);
+        return requests.addRequest(clientOrderId, type, bodyLength);
     }
 }

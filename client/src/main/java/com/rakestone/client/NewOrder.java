@@ -1,5 +1,8 @@
 package com.rakestone.client;
 
+import static com.rakestone.protocol.LittleEndian.putLong;
+import static com.rakestone.protocol.LittleEndian.putShort;
+
 import com.rakestone.protocol.Names;
 import com.rakestone.protocol.sbe.NewOrderEncoder;
 import com.rakestone.protocol.sbe.Side;
@@ -16,6 +19,7 @@ public final class NewOrder {
     private long price;
     private TimeInForce timeInForce = TimeInForce.DAY;
     private long sendDeadlineNs;
+    private long creationTimeNs;
 
     public NewOrder setClientOrderId(long clientOrderId) {
         this.clientOrderId = clientOrderId;
@@ -68,6 +72,19 @@ public final class NewOrder {
         return this;
     }
 
+    /**
+     * Sets the {@link System#nanoTime} from which the gateway measures the order's age; 0, the default, for the time of
+     * {@link GatewayClient#submitOrder}. Like every field, it stays set for the next order.
+     */
+    public NewOrder setCreationTimeNs(long creationTimeNs) {
+        this.creationTimeNs = creationTimeNs;
+        return this;
+    }
+
+    long getCreationTimeNs() {
+        return creationTimeNs;
+    }
+
     long getClientOrderId() {
         return clientOrderId;
     }
@@ -88,14 +105,15 @@ public final class NewOrder {
         }
     }
 
-    void encodeFields(NewOrderEncoder encoder) {
-        encoder.clientOrderId(clientOrderId)
-                .quantity(quantity)
-                .price(price)
-                .sendDeadlineNs(sendDeadlineNs)
-                .account(account)
-                .symbol(symbol)
-                .side(side)
-                .timeInForce(timeInForce);
+    /** Writes the fields between the client order ID and the creation time into the body at {@code offset}. */
+    void encodeFields(byte[] bytes, int offset, int venueId) {
+        putLong(bytes, offset + NewOrderEncoder.quantityEncodingOffset(), quantity);
+        putLong(bytes, offset + NewOrderEncoder.priceEncodingOffset(), price);
+        putLong(bytes, offset + NewOrderEncoder.sendDeadlineNsEncodingOffset(), sendDeadlineNs);
+        Names.putName(bytes, offset + NewOrderEncoder.accountEncodingOffset(), account);
+        Names.putName(bytes, offset + NewOrderEncoder.symbolEncodingOffset(), symbol);
+        putShort(bytes, offset + NewOrderEncoder.venueIdEncodingOffset(), venueId);
+        bytes[offset + NewOrderEncoder.sideEncodingOffset()] = (byte) side.value();
+        bytes[offset + NewOrderEncoder.timeInForceEncodingOffset()] = (byte) timeInForce.value();
     }
 }

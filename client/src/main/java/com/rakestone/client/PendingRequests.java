@@ -1,13 +1,13 @@
 package com.rakestone.client;
 
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.LittleEndian;
 import com.rakestone.protocol.sbe.NewOrderEncoder;
 import com.rakestone.transport.Connection;
 import java.util.Arrays;
 import org.agrona.BitUtil;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.agrona.sbe.MessageEncoderFlyweight;
 
 /**
  * The unanswered requests of one group, as encoded frames in submission order. A position counts every request ever
@@ -16,6 +16,8 @@ import org.agrona.sbe.MessageEncoderFlyweight;
  * <p>An answer names only a client order ID, and several pending requests can have the same one. It completes the oldest
  * of them. That is exact, because the gateway processes requests in order: after n answers for an ID, the first n
  * requests with that ID have been processed.
+ *
+ * <p>Most answers arrive in submission order. Only a request that an answer has overtaken enters the index by ID.
  */
 final class PendingRequests {
     private static final int SLOT_LENGTH = Frame.HEADER_LENGTH + NewOrderEncoder.BLOCK_LENGTH;
@@ -30,6 +32,7 @@ final class PendingRequests {
     private long[] nextPositionWithSameId;
 
     private long oldestPosition;
+    private long firstUnindexedPosition;
     private long sendPosition;
     private long firstNeverSentPosition;
     private long endPosition;
@@ -50,41 +53,44 @@ final class PendingRequests {
         return endPosition - oldestPosition == maxRequestCount;
     }
 
-    /** Adds a request and points {@code encoder} at its body, which the caller then writes. The ring must not be full. */
-    void addRequest(long clientOrderId, MessageEncoderFlyweight encoder) {
+    /**
+     * Adds a request and returns the offset of its body in {@link #getFrameBytes}. The caller writes the fields after the
+     * client order ID. The ring must not be full.
+     */
+    int addRequest(long clientOrderId, int type, int bodyLength) {
         if (endPosition - oldestPosition == nextPositionWithSameId.length) {
             doubleSlotCount();
         }
-        long position = endPosition++;
-        long previous = newestPositionById.put(clientOrderId, position);
-        if (previous == NO_POSITION) {
-            nextPositionWithSameId[getSlot(position)] = position;
-        } else {
-            nextPositionWithSameId[getSlot(position)] = nextPositionWithSameId[getSlot(previous)];
-            nextPositionWithSameId[getSlot(previous)] = position;
-        }
+        int slot = getSlot(endPosition);
+        nextPositionWithSameId[slot] = endPosition++;
         size++;
-        int frameOffset = getSlot(position) * SLOT_LENGTH;
-        encoder.wrap(frames, Frame.putHeader(frames, frameOffset, encoder.sbeTemplateId(), encoder.sbeBlockLength()));
+        int offset = Frame.putHeader(getFrameBytes(), slot * SLOT_LENGTH, type, bodyLength);
+        LittleEndian.putLong(getFrameBytes(), offset, clientOrderId);
+        return offset;
+    }
+
+    /** The result is valid until the next {@link #addRequest}. */
+    byte[] getFrameBytes() {
+        return frames.byteArray();
     }
 
     /** Removes the oldest request with this ID, if it has ever been sent. A replayed outcome answers no unsent request. */
     void completeRequest(long clientOrderId) {
-        long newest = newestPositionById.get(clientOrderId);
-        if (newest == NO_POSITION) {
-            return;
+        long position = newestPositionById.isEmpty() ? NO_POSITION : removeFromIndex(clientOrderId);
+        for (; position == NO_POSITION && firstUnindexedPosition < firstNeverSentPosition; firstUnindexedPosition++) {
+            long candidateId = LittleEndian.getLong(
+                    getFrameBytes(), getSlot(firstUnindexedPosition) * SLOT_LENGTH + Frame.HEADER_LENGTH);
+            if (candidateId == clientOrderId) {
+                position = firstUnindexedPosition;
+            } else {
+                addToIndex(candidateId, firstUnindexedPosition);
+            }
         }
-        long oldest = nextPositionWithSameId[getSlot(newest)];
-        if (oldest >= firstNeverSentPosition) {
-            return;
+        if (position != NO_POSITION) {
+            nextPositionWithSameId[getSlot(position)] = NO_POSITION;
+            size--;
+            oldestPosition = skipAnswered(oldestPosition);
         }
-        if (oldest == newest) {
-            newestPositionById.remove(clientOrderId);
-        }
-        nextPositionWithSameId[getSlot(newest)] = nextPositionWithSameId[getSlot(oldest)];
-        nextPositionWithSameId[getSlot(oldest)] = NO_POSITION;
-        size--;
-        oldestPosition = skipAnswered(oldestPosition);
     }
 
     /** Makes every pending request unsent, for a new logon. */
@@ -110,6 +116,28 @@ final class PendingRequests {
             requestCount++;
         }
         return requestCount;
+    }
+
+    private void addToIndex(long clientOrderId, long position) {
+        long previous = newestPositionById.put(clientOrderId, position);
+        if (previous != NO_POSITION) {
+            nextPositionWithSameId[getSlot(position)] = nextPositionWithSameId[getSlot(previous)];
+            nextPositionWithSameId[getSlot(previous)] = position;
+        }
+    }
+
+    /** Returns the position of the oldest indexed request with this ID, or NO_POSITION. */
+    private long removeFromIndex(long clientOrderId) {
+        long newest = newestPositionById.get(clientOrderId);
+        if (newest == NO_POSITION) {
+            return NO_POSITION;
+        }
+        long oldest = nextPositionWithSameId[getSlot(newest)];
+        if (oldest == newest) {
+            newestPositionById.remove(clientOrderId);
+        }
+        nextPositionWithSameId[getSlot(newest)] = nextPositionWithSameId[getSlot(oldest)];
+        return oldest;
     }
 
     private long skipAnswered(long startPosition) {

@@ -27,11 +27,12 @@ final class ReplicaLink implements AutoCloseable {
 
     private final InetSocketAddress address;
     private final Dialer dialer;
+    private final StrategyHeartbeatEncoder heartbeat = new StrategyHeartbeatEncoder();
     private @Nullable Connection connection;
     private long primaryEpoch;
     private long lastPollTimeNs;
     private long receiveSilenceNs;
-    private long sendSilenceNs;
+    private long timeSinceHeartbeatNs;
 
     ReplicaLink(TransportContext context, InetSocketAddress address, ClientOptions options) {
         this.address = address;
@@ -49,16 +50,25 @@ final class ReplicaLink implements AutoCloseable {
         if (connection == null) {
             primaryEpoch = 0;
             receiveSilenceNs = 0;
+            timeSinceHeartbeatNs = HEARTBEAT_INTERVAL_NS;
             return;
         }
         receiveSilenceNs += elapsedNs;
-        sendSilenceNs += elapsedNs;
+        timeSinceHeartbeatNs += elapsedNs;
         if (receiveSilenceNs > SILENCE_TIMEOUT_NS) {
             connection.close("no frame received for " + TimeUnit.NANOSECONDS.toMillis(SILENCE_TIMEOUT_NS) + " ms");
-        } else if (sendSilenceNs >= HEARTBEAT_INTERVAL_NS) {
-            connection.claim(StrategyHeartbeatEncoder.TEMPLATE_ID, StrategyHeartbeatEncoder.BLOCK_LENGTH);
-            sendSilenceNs = 0;
+        } else if (timeSinceHeartbeatNs >= HEARTBEAT_INTERVAL_NS) {
+            offerHeartbeat(connection, nowNs);
         }
+    }
+
+    /** Requests do not replace a heartbeat, because the replica takes the offset between the two clocks from it. */
+    private void offerHeartbeat(Connection openConnection, long nowNs) {
+        int offset = openConnection.claim(StrategyHeartbeatEncoder.TEMPLATE_ID, StrategyHeartbeatEncoder.BLOCK_LENGTH);
+        if (offset != Connection.BACK_PRESSURED) {
+            heartbeat.wrap(openConnection.getSendBuffer(), offset).sendTimeNs(nowNs);
+        }
+        timeSinceHeartbeatNs = 0;
     }
 
     /** Passes at most one frame to {@code handler}, and returns whether it did. */
@@ -75,7 +85,6 @@ final class ReplicaLink implements AutoCloseable {
         if (connection == null || receiveSilenceNs > SEND_SUSPENSION_TIMEOUT_NS || connection.flush() == 0) {
             return false;
         }
-        sendSilenceNs = 0;
         return true;
     }
 

@@ -128,7 +128,9 @@ class FailoverTest {
             fixture.advanceTime(1, HEARTBEAT_INTERVAL);
         }
 
-        assertThat(oldPrimary.heartbeatCount).isEqualTo(12);
+        assertThat(oldPrimary.heartbeatCount)
+                .as("one after the handshake, and one per interval")
+                .isEqualTo(13);
         assertThat(fixture.replicas)
                 .extracting(replica -> replica.connectionCount)
                 .containsExactly(1, 2, 2);
@@ -138,7 +140,7 @@ class FailoverTest {
     void r10SilentPrimaryReceivesNothingUntilItIsHeardAgain() {
         fixture.advanceTime(5, HEARTBEAT_INTERVAL);
         fixture.sendCancels(1);
-        assertThat(oldPrimary.heartbeatCount).isEqualTo(1);
+        assertThat(oldPrimary.heartbeatCount).isEqualTo(2);
         assertThat(oldPrimary.takeRequests()).isEmpty();
 
         oldPrimary.announceEpoch(3);

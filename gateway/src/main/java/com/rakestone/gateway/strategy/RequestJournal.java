@@ -1,10 +1,15 @@
 package com.rakestone.gateway.strategy;
 
+import static com.rakestone.protocol.LittleEndian.getInt;
+import static com.rakestone.protocol.LittleEndian.putInt;
+import static com.rakestone.protocol.LittleEndian.putLong;
+import static com.rakestone.protocol.LittleEndian.putShort;
+
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.gateway.pipeline.ChunkQueue;
 import com.rakestone.gateway.pipeline.Pipeline;
+import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.Names;
-import com.rakestone.protocol.sbe.CancelAllDecoder;
 import com.rakestone.protocol.sbe.CancelAllEntryEncoder;
 import com.rakestone.protocol.sbe.CancelEntryEncoder;
 import com.rakestone.protocol.sbe.CancelOrderDecoder;
@@ -19,7 +24,6 @@ import com.rakestone.protocol.sbe.ReplaceOrderDecoder;
 import com.rakestone.protocol.sbe.RetryCountsEntryEncoder;
 import com.rakestone.protocol.sbe.UnknownNameOrderEntryEncoder;
 import com.rakestone.transport.Principal;
-import org.agrona.DirectBuffer;
 
 /**
  * Turns strategy messages into journal entries. The strategy ID comes from the connection's key, never from a message.
@@ -28,16 +32,7 @@ import org.agrona.DirectBuffer;
 final class RequestJournal {
     private final Pipeline pipeline;
     private final ChunkQueue entries;
-    private final NewOrderDecoder newOrder = new NewOrderDecoder();
-    private final CancelOrderDecoder cancel = new CancelOrderDecoder();
-    private final ReplaceOrderDecoder replace = new ReplaceOrderDecoder();
-    private final NewOrderEntryEncoder newOrderEntry = new NewOrderEntryEncoder();
-    private final DeadlineOrderEntryEncoder deadlineEntry = new DeadlineOrderEntryEncoder();
-    private final UnknownNameOrderEntryEncoder unknownNameEntry = new UnknownNameOrderEntryEncoder();
     private final RetryCountsEntryEncoder retryCountsEntry = new RetryCountsEntryEncoder();
-    private final CancelEntryEncoder cancelEntry = new CancelEntryEncoder();
-    private final ReplaceEntryEncoder replaceEntry = new ReplaceEntryEncoder();
-    private final CancelAllEntryEncoder cancelAllEntry = new CancelAllEntryEncoder();
     private final LogonEntryEncoder logonEntry = new LogonEntryEncoder();
     private final DisconnectEntryEncoder disconnectEntry = new DisconnectEntryEncoder();
 
@@ -46,36 +41,13 @@ final class RequestJournal {
         this.entries = entries;
     }
 
-    /** Returns whether a frame is a request with a complete body. */
-    static boolean isRequest(int type, int bodyLength) {
-        return switch (type) {
-            case NewOrderDecoder.TEMPLATE_ID -> bodyLength >= NewOrderDecoder.BLOCK_LENGTH;
-            case CancelOrderDecoder.TEMPLATE_ID -> bodyLength >= CancelOrderDecoder.BLOCK_LENGTH;
-            case ReplaceOrderDecoder.TEMPLATE_ID -> bodyLength >= ReplaceOrderDecoder.BLOCK_LENGTH;
-            case CancelAllDecoder.TEMPLATE_ID -> bodyLength >= CancelAllDecoder.BLOCK_LENGTH;
-            default -> false;
-        };
-    }
-
-    /** Every request starts with its client order ID. */
-    static long getClientOrderId(DirectBuffer buffer, int offset) {
-        return buffer.getLong(offset, NewOrderDecoder.BYTE_ORDER);
-    }
-
-    void appendRequest(LogonScope scope, int type, DirectBuffer buffer, int offset) {
-        switch (type) {
-            case NewOrderDecoder.TEMPLATE_ID ->
-                appendNewOrder(scope, newOrder.wrap(buffer, offset, NewOrderDecoder.BLOCK_LENGTH, 0));
-            case CancelOrderDecoder.TEMPLATE_ID ->
-                appendCancel(scope, cancel.wrap(buffer, offset, CancelOrderDecoder.BLOCK_LENGTH, 0));
-            case ReplaceOrderDecoder.TEMPLATE_ID ->
-                appendReplace(scope, replace.wrap(buffer, offset, ReplaceOrderDecoder.BLOCK_LENGTH, 0));
-            case CancelAllDecoder.TEMPLATE_ID ->
-                entries.claimMessage(cancelAllEntry)
-                        .clientOrderId(getClientOrderId(buffer, offset))
-                        .strategyId(scope.strategyId())
-                        .logonNumber(scope.logonNumber());
-            default -> throw new IllegalArgumentException("frame type " + type + " is not a request");
+    void appendRequest(LogonScope scope, Request request) {
+        switch (request.type) {
+            case NewOrderDecoder.TEMPLATE_ID -> appendNewOrder(scope, request);
+            case CancelOrderDecoder.TEMPLATE_ID -> appendCancel(scope, request);
+            case ReplaceOrderDecoder.TEMPLATE_ID -> appendReplace(scope, request);
+            default ->
+                claimEntry(scope, request, CancelAllEntryEncoder.TEMPLATE_ID, CancelAllEntryEncoder.BLOCK_LENGTH);
         }
     }
 
@@ -101,52 +73,87 @@ final class RequestJournal {
                 .lastConflictId(lastConflictId);
     }
 
-    private void appendNewOrder(LogonScope scope, NewOrderDecoder request) {
+    private void appendNewOrder(LogonScope scope, Request request) {
         ReferenceSnapshot names = pipeline.referenceData;
-        int accountOffset = request.offset() + NewOrderDecoder.accountEncodingOffset();
-        int accountId = names.accounts().findId(request.buffer(), accountOffset);
-        int symbolId =
-                names.symbols().findId(request.buffer(), request.offset() + NewOrderDecoder.symbolEncodingOffset());
-        // The two longer entries start with the fields of a NewOrderEntry.
-        if (accountId < 0 || symbolId < 0) {
-            entries.claimMessage(unknownNameEntry).sendDeadlineNs(request.sendDeadlineNs());
-            newOrderEntry.wrap(unknownNameEntry.buffer(), unknownNameEntry.offset());
-            int namesOffset = unknownNameEntry.offset() + UnknownNameOrderEntryEncoder.accountNameEncodingOffset();
-            entries.getBuffer().putBytes(namesOffset, request.buffer(), accountOffset, 2 * Names.LENGTH);
-        } else if (request.sendDeadlineNs() != 0) {
-            entries.claimMessage(deadlineEntry).sendDeadlineNs(request.sendDeadlineNs());
-            newOrderEntry.wrap(deadlineEntry.buffer(), deadlineEntry.offset());
+        int accountId = names.accounts().findId(request.bytes, NewOrderDecoder.accountEncodingOffset());
+        int symbolId = names.symbols().findId(request.bytes, NewOrderDecoder.symbolEncodingOffset());
+        int offset = claimOrderEntry(scope, request, accountId < 0 || symbolId < 0);
+        byte[] bytes = entries.getBytes();
+        putInt(bytes, offset + NewOrderEntryEncoder.accountIdEncodingOffset(), accountId);
+        putInt(bytes, offset + NewOrderEntryEncoder.symbolIdEncodingOffset(), symbolId);
+        copyLong(
+                request,
+                NewOrderDecoder.quantityEncodingOffset(),
+                offset + NewOrderEntryEncoder.quantityEncodingOffset());
+        copyLong(request, NewOrderDecoder.priceEncodingOffset(), offset + NewOrderEntryEncoder.priceEncodingOffset());
+        // The attributes from the venue ID on have the same layout in both messages.
+        putInt(
+                bytes,
+                offset + NewOrderEntryEncoder.venueIdEncodingOffset(),
+                getInt(request.bytes, NewOrderDecoder.venueIdEncodingOffset()));
+    }
+
+    /** Claims the shortest entry that holds the order, and writes the fields that follow those of a NewOrderEntry. */
+    private int claimOrderEntry(LogonScope scope, Request request, boolean hasUnknownName) {
+        long sendDeadlineNs = request.getLong(NewOrderDecoder.sendDeadlineNsEncodingOffset());
+        int offset;
+        if (hasUnknownName) {
+            offset = claimEntry(
+                    scope,
+                    request,
+                    UnknownNameOrderEntryEncoder.TEMPLATE_ID,
+                    UnknownNameOrderEntryEncoder.BLOCK_LENGTH);
+            int namesOffset = offset + UnknownNameOrderEntryEncoder.accountNameEncodingOffset();
+            System.arraycopy(
+                    request.bytes,
+                    NewOrderDecoder.accountEncodingOffset(),
+                    entries.getBytes(),
+                    namesOffset,
+                    2 * Names.LENGTH);
+        } else if (sendDeadlineNs != 0) {
+            offset = claimEntry(
+                    scope, request, DeadlineOrderEntryEncoder.TEMPLATE_ID, DeadlineOrderEntryEncoder.BLOCK_LENGTH);
         } else {
-            entries.claimMessage(newOrderEntry);
+            return claimEntry(scope, request, NewOrderEntryEncoder.TEMPLATE_ID, NewOrderEntryEncoder.BLOCK_LENGTH);
         }
-        newOrderEntry
-                .clientOrderId(request.clientOrderId())
-                .strategyId(scope.strategyId())
-                .logonNumber(scope.logonNumber())
-                .accountId(accountId)
-                .symbolId(symbolId)
-                .quantity(request.quantity())
-                .price(request.price())
-                .venueId(request.venueId())
-                .side(request.side())
-                .timeInForce(request.timeInForce());
+        putLong(entries.getBytes(), offset + DeadlineOrderEntryEncoder.sendDeadlineNsEncodingOffset(), sendDeadlineNs);
+        return offset;
     }
 
-    private void appendCancel(LogonScope scope, CancelOrderDecoder request) {
-        entries.claimMessage(cancelEntry)
-                .clientOrderId(request.clientOrderId())
-                .strategyId(scope.strategyId())
-                .logonNumber(scope.logonNumber())
-                .origClientOrderId(request.origClientOrderId());
+    private void appendCancel(LogonScope scope, Request request) {
+        int offset = claimEntry(scope, request, CancelEntryEncoder.TEMPLATE_ID, CancelEntryEncoder.BLOCK_LENGTH);
+        copyLong(
+                request,
+                CancelOrderDecoder.origClientOrderIdEncodingOffset(),
+                offset + CancelEntryEncoder.origClientOrderIdEncodingOffset());
     }
 
-    private void appendReplace(LogonScope scope, ReplaceOrderDecoder request) {
-        entries.claimMessage(replaceEntry)
-                .clientOrderId(request.clientOrderId())
-                .strategyId(scope.strategyId())
-                .logonNumber(scope.logonNumber())
-                .origClientOrderId(request.origClientOrderId())
-                .quantity(request.quantity())
-                .price(request.price());
+    private void appendReplace(LogonScope scope, Request request) {
+        int offset = claimEntry(scope, request, ReplaceEntryEncoder.TEMPLATE_ID, ReplaceEntryEncoder.BLOCK_LENGTH);
+        copyLong(
+                request,
+                ReplaceOrderDecoder.origClientOrderIdEncodingOffset(),
+                offset + ReplaceEntryEncoder.origClientOrderIdEncodingOffset());
+        copyLong(
+                request,
+                ReplaceOrderDecoder.quantityEncodingOffset(),
+                offset + ReplaceEntryEncoder.quantityEncodingOffset());
+        copyLong(
+                request, ReplaceOrderDecoder.priceEncodingOffset(), offset + ReplaceEntryEncoder.priceEncodingOffset());
+    }
+
+    /** Writes the fields that every request entry starts with, and returns the offset of the body. */
+    private int claimEntry(LogonScope scope, Request request, int entryType, int bodyLength) {
+        int frameOffset = entries.claim(Frame.HEADER_LENGTH + bodyLength);
+        byte[] bytes = entries.getBytes();
+        int offset = Frame.putHeader(bytes, frameOffset, entryType, bodyLength);
+        putLong(bytes, offset + CancelAllEntryEncoder.clientOrderIdEncodingOffset(), request.getClientOrderId());
+        putShort(bytes, offset + CancelAllEntryEncoder.strategyIdEncodingOffset(), scope.strategyId());
+        putShort(bytes, offset + CancelAllEntryEncoder.logonNumberEncodingOffset(), scope.logonNumber());
+        return offset;
+    }
+
+    private void copyLong(Request request, int fieldOffset, int destinationOffset) {
+        putLong(entries.getBytes(), destinationOffset, request.getLong(fieldOffset));
     }
 }

@@ -6,7 +6,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
 import java.util.Queue;
-import org.agrona.DirectBuffer;
 
 /**
  * Separates one logon's new requests, which it journals in their order of arrival, from those with a used ID, which it
@@ -24,7 +23,7 @@ final class RetryFilter {
     interface Journal {
         boolean hasCapacity();
 
-        void appendRequest(int type, DirectBuffer buffer, int offset);
+        void appendRequest(Request request);
     }
 
     private final LogonScope scope;
@@ -65,21 +64,21 @@ final class RetryFilter {
     }
 
     /** Returns false if the request must wait in the socket. */
-    boolean offerRequest(int type, DirectBuffer buffer, int offset, int length) {
+    boolean offerRequest(Request request) {
         if (isFull() || !journal.hasCapacity()) {
             return false;
         }
-        long clientOrderId = RequestJournal.getClientOrderId(buffer, offset);
+        long clientOrderId = request.getClientOrderId();
         if (!pendingIds.tryAcquireId(clientOrderId)) {
-            pendingIds.addDuplicate(copyRequest(type, buffer, offset, length));
+            pendingIds.addDuplicate(copyRequest(request));
             return true;
         }
         boolean needsLookup = clientOrderId <= highestId && outcomes.mayBeUsed(scope.strategyId(), clientOrderId);
         highestId = Math.max(highestId, clientOrderId);
         if (!needsLookup && orderedRequests.isEmpty()) {
-            journal.appendRequest(type, buffer, offset);
+            journal.appendRequest(request);
         } else {
-            enqueueRequest(copyRequest(type, buffer, offset, length), needsLookup);
+            enqueueRequest(copyRequest(request), needsLookup);
         }
         return true;
     }
@@ -120,7 +119,7 @@ final class RetryFilter {
         if (!journal.hasCapacity()) {
             return false;
         }
-        journal.appendRequest(request.type, request.body, 0);
+        journal.appendRequest(request);
         freeRequest(request);
         return true;
     }
@@ -142,12 +141,12 @@ final class RetryFilter {
         orderedRequests.add(request);
     }
 
-    private QueuedRequest copyRequest(int type, DirectBuffer buffer, int offset, int length) {
+    private QueuedRequest copyRequest(Request source) {
         queuedCount++;
         QueuedRequest request = freeRequests.isEmpty()
                 ? new QueuedRequest(lookups.createLookup(scope.tradingDay(), scope.strategyId()))
                 : freeRequests.pop();
-        request.copyFrom(type, buffer, offset, length);
+        request.copyFrom(source);
         return request;
     }
 

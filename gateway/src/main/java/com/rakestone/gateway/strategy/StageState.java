@@ -17,6 +17,9 @@ final class StageState {
     final InFlightLimit inFlightLimit;
     final RoleAnnouncementEncoder announcementEncoder = new RoleAnnouncementEncoder();
 
+    /** The request that a session is handling. */
+    final Request request = new Request();
+
     final ObserverPermits observerPermits = new ObserverPermits();
 
     /** The epoch in which logons are accepted, or 0. */

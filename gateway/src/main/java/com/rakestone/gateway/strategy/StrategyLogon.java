@@ -62,8 +62,8 @@ final class StrategyLogon implements RetryFilter.Journal {
     }
 
     /** Returns false if this strategy must wait. Its later requests stay in the socket, in order. */
-    boolean offerRequest(int type, DirectBuffer buffer, int offset, int length) {
-        return retryFilter.offerRequest(type, buffer, offset, length);
+    boolean offerRequest(Request request) {
+        return retryFilter.offerRequest(request);
     }
 
     /** Returns the number of queued requests that it journaled or answered. */
@@ -86,8 +86,8 @@ final class StrategyLogon implements RetryFilter.Journal {
     }
 
     @Override
-    public void appendRequest(int type, DirectBuffer buffer, int offset) {
-        stage.journal.appendRequest(scope, type, buffer, offset);
+    public void appendRequest(Request request) {
+        stage.journal.appendRequest(scope, request);
         writePacer.onRequests(1);
     }
 

@@ -128,7 +128,7 @@ final class StrategySession implements FrameHandler, AutoCloseable {
             return true;
         }
         boolean isConsumed = true;
-        if (RequestJournal.isRequest(type, length)) {
+        if (Request.isRequest(type, length)) {
             isConsumed = offerRequest(type, buffer, offset, length);
         } else if (type == LogonDecoder.TEMPLATE_ID && length >= LogonDecoder.BLOCK_LENGTH) {
             handleLogon(new LogonDecoder().wrap(buffer, offset, length, 0));
@@ -226,7 +226,8 @@ final class StrategySession implements FrameHandler, AutoCloseable {
             logOut(LogoutReason.PROTOCOL_ERROR, "an observer cannot send requests");
             return true;
         }
-        return logon.offerRequest(type, buffer, offset, length);
+        stage.request.copyFrom(type, buffer, offset, length);
+        return logon.offerRequest(stage.request);
     }
 
     private void handleLogon(LogonDecoder request) {

@@ -188,7 +188,7 @@ final class StrategyFixture {
     List<Long> listJournaledIds() {
         return entries.stream()
                 .filter(entry -> entry.type() <= CancelAllEntryDecoder.TEMPLATE_ID)
-                .map(entry -> RequestJournal.getClientOrderId(entry.body(), 0))
+                .map(entry -> entry.decodeWith(new CancelAllEntryDecoder()).clientOrderId())
                 .toList();
     }
 
@@ -238,7 +238,7 @@ final class StrategyFixture {
                 entries.addAll(PipelineFixture.drainEntries(channel.entries));
             }
             if (!isClientFrozen) {
-                client.claim(StrategyHeartbeatEncoder.TEMPLATE_ID, StrategyHeartbeatEncoder.BLOCK_LENGTH);
+                client.claim(StrategyHeartbeatEncoder.TEMPLATE_ID, 0);
                 client.flush();
                 if (isClientReading) {
                     client.poll(this::onClientFrame);

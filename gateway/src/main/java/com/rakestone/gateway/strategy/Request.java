@@ -1,0 +1,48 @@
+package com.rakestone.gateway.strategy;
+
+import com.rakestone.protocol.LittleEndian;
+import com.rakestone.protocol.sbe.CancelAllDecoder;
+import com.rakestone.protocol.sbe.CancelOrderDecoder;
+import com.rakestone.protocol.sbe.NewOrderDecoder;
+import com.rakestone.protocol.sbe.ReplaceOrderDecoder;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** A reusable copy of a strategy's request. One copy costs less than reading each field from the receive buffer. */
+class Request {
+    /** A new order is the longest request. */
+    final byte[] bytes = new byte[NewOrderDecoder.BLOCK_LENGTH];
+
+    final DirectBuffer body = new UnsafeBuffer(bytes);
+    int type;
+
+    /** Returns whether a frame is a request with all of its required fields. */
+    static boolean isRequest(int type, int bodyLength) {
+        return switch (type) {
+            case NewOrderDecoder.TEMPLATE_ID -> bodyLength >= NewOrderDecoder.creationTimeNsEncodingOffset();
+            case CancelOrderDecoder.TEMPLATE_ID -> bodyLength >= CancelOrderDecoder.BLOCK_LENGTH;
+            case ReplaceOrderDecoder.TEMPLATE_ID -> bodyLength >= ReplaceOrderDecoder.creationTimeNsEncodingOffset();
+            case CancelAllDecoder.TEMPLATE_ID -> bodyLength >= CancelAllDecoder.BLOCK_LENGTH;
+            default -> false;
+        };
+    }
+
+    final void copyFrom(int frameType, DirectBuffer buffer, int offset, int length) {
+        type = frameType;
+        buffer.getBytes(offset, bytes, 0, Math.min(length, bytes.length));
+    }
+
+    final void copyFrom(Request source) {
+        type = source.type;
+        System.arraycopy(source.bytes, 0, bytes, 0, NewOrderDecoder.BLOCK_LENGTH);
+    }
+
+    /** Every request starts with its client order ID. */
+    final long getClientOrderId() {
+        return getLong(0);
+    }
+
+    final long getLong(int fieldOffset) {
+        return LittleEndian.getLong(bytes, fieldOffset);
+    }
+}
