@@ -159,6 +159,9 @@ class AvailabilityScenarioTest extends ClusterScenario {
     void adminCommandCompletesAfterPrimaryHostRestarts() {
         startCluster();
         executeCommand(new Command.QueryOpenOrders(HaltTarget.FIRM));
+        // The standbys must hear each other to recover, so the old primary recovers first and wins the election.
+        cluster.getLink(standbyA, standbyB).setDelayNs(5_000_000);
+        cluster.getLink(standbyB, standbyA).setDelayNs(5_000_000);
         group.replicas().forEach(replica -> replica.getDisk().crashAtOperation(1, true));
         long startTimeNs = cluster.getTimeNs();
 
