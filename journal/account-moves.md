@@ -10,4 +10,4 @@ two former holders. `AccountMoveScenarioTest` stops the change after each step, 
 - The interim topology keeps the planned sharing, because a home group's first share marks the account as shared in a member, which then refuses a topology without it.
 - An added group used to journal its accounts and open a day by itself. It cannot ask the others whether the cluster is new, since `per-account` groups need no
   network between them, and an option would be unsafe by default. The secret's file is written once and reaches every gateway, so it lists the initial groups.
-- Limits are copied by reading and replacing a group's whole table, so a concurrent `limits set` in that group can be overwritten.
+- Limits are copied by reading and replacing a group's whole table. The first version could undo a concurrent `limits set`; the replacement now names the revision that it read.

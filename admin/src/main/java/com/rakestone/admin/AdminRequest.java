@@ -34,6 +34,7 @@ public sealed interface AdminRequest {
                 Command.Resume.class,
                 Command.SetLimits.class,
                 Command.ApplyLimits.class,
+                Command.EditLimits.class,
                 Command.ApplySymbols.class,
                 Command.LoadPositions.class,
                 Command.LoadClosingPositions.class,

@@ -8,6 +8,7 @@ import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.KeyIdentity;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.protocol.Names;
+import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.sbe.CommandEntryEncoder;
 import com.rakestone.protocol.sbe.CommandType;
@@ -36,7 +37,7 @@ public final class CommandEncoder {
             .role(Role.NULL_VAL);
 
     private int rowCount;
-    private int positionsDay;
+    private int precondition;
 
     private CommandEncoder() {}
 
@@ -58,7 +59,7 @@ public final class CommandEncoder {
         return FILE_TYPES.contains(type)
                 ? new Command.PackedFile(
                         type,
-                        encoder.positionsDay,
+                        encoder.precondition,
                         encoder.rows.getRowCount(),
                         PackedFrames.packFrames(encoder.rows.listFrames(type)))
                 : command;
@@ -89,7 +90,7 @@ public final class CommandEncoder {
         if (!FILE_TYPES.contains(file.type())) {
             throw new IllegalArgumentException("type " + file.type() + " is not one of " + FILE_TYPES);
         }
-        entry.type(file.type()).targetId(file.tradingDay());
+        entry.type(file.type()).targetId(file.precondition());
         rowCount = file.rowCount();
         return PackedFrames.unpackFrames(file.frames());
     }
@@ -115,9 +116,12 @@ public final class CommandEncoder {
             rows.stageLimits(set.limits());
             return CommandType.SET_LIMITS;
         } else if (command instanceof Command.ApplyLimits apply) {
-            apply.limits().accounts().forEach(row -> rows.stageLimits(LimitValues.ofAccount(row)));
-            apply.limits().overrides().forEach(row -> rows.stageLimits(LimitValues.ofSymbol(row)));
+            stageLimits(apply.limits());
             return apply.isDryRun() ? CommandType.QUERY_LIMIT_CHANGES : CommandType.APPLY_LIMITS;
+        } else if (command instanceof Command.EditLimits edit) {
+            stageLimits(edit.limits());
+            precondition = edit.revision();
+            return encodeId(CommandType.APPLY_LIMITS, precondition);
         } else if (command instanceof Command.LoadPositions load) {
             return encodePositions(CommandType.LOAD_POSITIONS, load.positions(), load.tradingDay());
         } else if (command instanceof Command.LoadClosingPositions load) {
@@ -129,9 +133,14 @@ public final class CommandEncoder {
         return encodeDayChange(command);
     }
 
+    private void stageLimits(LimitTable limits) {
+        limits.accounts().forEach(row -> rows.stageLimits(LimitValues.ofAccount(row)));
+        limits.overrides().forEach(row -> rows.stageLimits(LimitValues.ofSymbol(row)));
+    }
+
     private CommandType encodePositions(CommandType type, List<OpeningPosition> positions, int tradingDay) {
         positions.forEach(rows::stagePosition);
-        positionsDay = tradingDay;
+        precondition = tradingDay;
         return encodeId(type, tradingDay);
     }
 

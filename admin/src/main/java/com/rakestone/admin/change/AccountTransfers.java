@@ -70,12 +70,13 @@ final class AccountTransfers {
 
     /** 'limits apply' with the edited file has already moved the limits of an account for which the holder has none. */
     private void copyLimits(int holderId, int targetId, Set<String> accounts) {
+        // Read first, so that a change of both groups after the holder's read fails the replacement.
+        GroupLimits target = GroupLimits.read(requests, targetId);
         List<LimitValues> rows = GroupLimits.read(requests, holderId).selectRows(accounts);
         if (!rows.isEmpty()) {
             Set<String> limitedAccounts =
                     rows.stream().map(LimitValues::account).collect(Collectors.toSet());
-            requests.executeStep(
-                    targetId, GroupLimits.read(requests, targetId).buildReplacement(limitedAccounts, rows));
+            requests.executeStep(targetId, target.buildReplacement(limitedAccounts, rows));
         }
     }
 

@@ -14,9 +14,13 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /** The limits that one group has journaled. */
-record GroupLimits(List<LimitValues> rows) {
+record GroupLimits(int revision, List<LimitValues> rows) {
     static GroupLimits read(GroupRequests requests, int groupId) {
+        int revision = requests.executeStep(groupId, new Command.QueryGroupState())
+                .getData(ResultData.GroupState.class)
+                .limitRevision();
         return new GroupLimits(
+                revision,
                 requests
                         .executeStep(groupId, new Command.QueryLimits(""))
                         .getData(ResultData.LimitRows.class)
@@ -50,6 +54,6 @@ record GroupLimits(List<LimitValues> rows) {
                                 row.account(), row.symbol(), row.maxLongPosition(), row.maxShortPosition()));
                     }
                 });
-        return new Command.ApplyLimits(new LimitTable(accountRows, overrides), false);
+        return new Command.EditLimits(new LimitTable(accountRows, overrides), revision);
     }
 }

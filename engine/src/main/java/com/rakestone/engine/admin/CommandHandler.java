@@ -172,7 +172,8 @@ public final class CommandHandler {
                 CommandEffect.ofCount(
                         staging.requirePreparedRows(commandId, symbols).applySymbols());
             case SET_LIMITS -> staging.requireValidRows(commandId, limits).setLimits(attribution);
-            case APPLY_LIMITS -> staging.requirePreparedRows(commandId, limits).applyLimits(attribution);
+            case APPLY_LIMITS ->
+                staging.requirePreparedRows(commandId, limits).applyLimits(attribution, entry.targetId());
             case LOAD_POSITIONS, LOAD_CLOSING_POSITIONS ->
                 CommandEffect.ofCount(
                         staging.requirePreparedRows(commandId, positions).loadPositions(entry));

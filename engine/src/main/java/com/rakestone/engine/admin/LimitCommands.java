@@ -95,8 +95,11 @@ final class LimitCommands implements RowHandler {
         return createEffect(diff.completeDiff(attribution));
     }
 
-    /** Makes the prepared rows the only limits. */
-    CommandEffect applyLimits(Attribution attribution) {
+    /** Makes the prepared rows the only limits. {@code revision} is 0, or the one on which the rows are based. */
+    CommandEffect applyLimits(Attribution attribution, int revision) {
+        if (revision != 0 && revision != state.limitHistory.getRevision()) {
+            throw new CommandRefusal("another command has changed the limits since revision " + revision);
+        }
         List<LimitChange> changes = diff.completeDiff(attribution);
         state.limitHistory.appendChanges(changes);
         limits.switchOverrides();

@@ -110,7 +110,8 @@ public final class Queries {
                                 accounts.isSet(accountId, AccountTable.IS_RELEASED),
                                 accounts.isSet(accountId, AccountTable.IS_EXPORTED)))
                         .toList(),
-                state.registeredGroups.listIds());
+                state.registeredGroups.listIds(),
+                state.limitHistory.getRevision());
     }
 
     ResultData.BookedPositions getBookedPositions(AccountPage page) {

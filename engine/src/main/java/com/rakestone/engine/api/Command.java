@@ -33,6 +33,9 @@ public sealed interface Command {
     /** Replaces every limit of the group. Returns {@link ResultData.LimitChanges}. */
     record ApplyLimits(LimitTable limits, boolean isDryRun) implements Command {}
 
+    /** As {@link ApplyLimits}, but refused unless {@link ResultData.GroupState#limitRevision} is still {@code revision}. */
+    record EditLimits(LimitTable limits, int revision) implements Command {}
+
     /**
      * Sets this group's part of these opening positions and keeps the others. The day's fills stay booked on top of
      * them. Refused unless {@code tradingDay} is open; 0 stands for the current day.
@@ -50,10 +53,10 @@ public sealed interface Command {
      * A command with symbols, limits or positions, whose entries the client has encoded. A gateway journals them as it
      * reads them, without holding an object for each row.
      *
-     * @param tradingDay the day of positions; 0 for other files
+     * @param precondition the trading day of positions, or the revision of edited limits; otherwise 0
      * @param frames the frames of the rows and of their preparation, compressed with zlib, in Base64
      */
-    record PackedFile(CommandType type, int tradingDay, int rowCount, String frames) implements Command {}
+    record PackedFile(CommandType type, int precondition, int rowCount, String frames) implements Command {}
 
     /** Denies new orders and replaces. */
     record Halt(HaltTarget target) implements Command {}

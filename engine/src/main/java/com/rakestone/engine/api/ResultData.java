@@ -43,7 +43,8 @@ public sealed interface ResultData {
             List<ActiveHalt> halts,
             List<Command.RevokeKeys> revocations,
             List<UnroutedAccount> unroutedAccounts,
-            List<Integer> registeredGroupIds)
+            List<Integer> registeredGroupIds,
+            int limitRevision)
             implements ResultData {
         public boolean isDayOpen() {
             return dayState == EngineSummary.DayState.OPEN;

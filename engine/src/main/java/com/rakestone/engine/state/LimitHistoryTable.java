@@ -25,6 +25,15 @@ public final class LimitHistoryTable extends RingTable {
         super(LAYOUT, CAPACITY);
     }
 
+    /** Returns a non-zero number that every change of a limit changes. */
+    public int getRevision() {
+        long journalIndex = streamRows()
+                .mapToLong(row -> get(row, ATTRIBUTION.journalIndex()))
+                .max()
+                .orElse(0);
+        return (int) (journalIndex % Integer.MAX_VALUE) + 1;
+    }
+
     public void appendChanges(List<ResultData.LimitChange> changes) {
         for (ResultData.LimitChange change : changes) {
             int row = appendRow();

@@ -16,6 +16,7 @@ import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.ResultData.GroupState;
+import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.SymbolLimits;
 import com.rakestone.protocol.sbe.Role;
 import com.rakestone.simulation.cluster.ClusterOptions;
@@ -64,6 +65,24 @@ class AccountMoveScenarioTest extends GroupChangeScenario {
             assertThat(queryPosition(3 - holderId)).isZero();
             assertThat(queryState(3 - holderId).halts()).isEmpty();
         }
+    }
+
+    @Test
+    void editOfOutdatedLimitsDoesNotUndoCut() {
+        startCluster();
+        closeDay();
+        Command cut = new Command.SetLimits(OVERRIDE);
+        int revision = queryState(1).limitRevision();
+        executeCommand(cut);
+
+        Command edit = new Command.EditLimits(new LimitTable(List.of(), List.of()), revision);
+
+        assertThatThrownBy(() -> createRequests().executeStep(1, edit)).hasMessageContaining("has changed the limits");
+        assertThat(createRequests()
+                        .executeStep(1, new Command.QueryLimits(""))
+                        .getData(ResultData.LimitRows.class)
+                        .rows())
+                .contains(OVERRIDE);
     }
 
     @Test
