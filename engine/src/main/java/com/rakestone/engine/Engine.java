@@ -188,7 +188,7 @@ public final class Engine {
 
     /** Allocates a view; the caller keeps it. */
     public VenueQueue getVenueQueue(int sessionId) {
-        return new SessionQueue(state, sessionId);
+        return new SessionQueue(components, sessionId);
     }
 
     public EngineSummary getSummary() {

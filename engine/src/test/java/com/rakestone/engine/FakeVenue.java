@@ -39,9 +39,7 @@ final class FakeVenue {
     }
 
     UnsafeBuffer encodeRequest(long number) {
-        UnsafeBuffer frame = new UnsafeBuffer(new byte[VenueQueue.MAX_FRAME_LENGTH]);
-        queue.encodeRequest(number, frame.byteArray());
-        return frame;
+        return new UnsafeBuffer(RequestFrames.encodeRequest(queue, number, fixture.output.referenceData));
     }
 
     List<Request> listRequests() {

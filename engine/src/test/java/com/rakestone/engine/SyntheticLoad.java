@@ -8,6 +8,7 @@ import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.OrderTerms;
+import com.rakestone.protocol.RequestRecord;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.sbe.CancelEntryEncoder;
 import com.rakestone.protocol.sbe.EventType;
@@ -18,8 +19,6 @@ import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.ReplaceEntryEncoder;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
-import com.rakestone.protocol.sbe.VenueCancelOrderEncoder;
-import com.rakestone.protocol.sbe.VenueNewOrderEncoder;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -53,7 +52,7 @@ final class SyntheticLoad extends DiscardingOutput {
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final UnsafeBuffer batch = new UnsafeBuffer(new byte[16_384]);
-    private final UnsafeBuffer venueFrame = new UnsafeBuffer(new byte[VenueQueue.MAX_FRAME_LENGTH]);
+    private final long[] request = new long[RequestRecord.WORD_COUNT];
     private final NewOrderEntryEncoder newOrder = new NewOrderEntryEncoder();
     private final CancelEntryEncoder cancel = new CancelEntryEncoder();
     private final ReplaceEntryEncoder replace = new ReplaceEntryEncoder();
@@ -228,15 +227,13 @@ final class SyntheticLoad extends DiscardingOutput {
         for (long number = queue.findNextRequestNumber(0);
                 number != VenueQueue.NO_REQUEST;
                 number = queue.findNextRequestNumber(number)) {
-            queue.encodeRequest(number, venueFrame.byteArray());
-            EventType type = switch (Frame.getType(venueFrame, 0)) {
-                case VenueNewOrderEncoder.TEMPLATE_ID -> EventType.ACCEPTED;
-                case VenueCancelOrderEncoder.TEMPLATE_ID -> EventType.CANCELED;
+            queue.copyRequest(number, request, 0);
+            EventType type = switch (RequestRecord.getKind(request, 0)) {
+                case RequestRecord.NEW -> EventType.ACCEPTED;
+                case RequestRecord.CANCEL -> EventType.CANCELED;
                 default -> EventType.REPLACED;
             };
-            long orderId = type == EventType.ACCEPTED
-                    ? queue.getClientOrderId(number)
-                    : venueFrame.getLong(Frame.HEADER_LENGTH + VenueCancelOrderEncoder.orderIdEncodingOffset());
+            long orderId = RequestRecord.getOrderId(request, 0);
             appendEntry(report)
                     .sessionId(sessionId)
                     .sequence(++lastReportSequences[sessionId])

@@ -75,10 +75,11 @@ final class Transcript extends RecordingOutput {
 
     private void addVenueRequests(Engine engine, int sessionId) {
         VenueQueue queue = engine.getVenueQueue(sessionId);
-        byte[] frame = new byte[VenueQueue.MAX_FRAME_LENGTH];
+
         long number = lastRequestNumbers[sessionId];
         while ((number = queue.findNextRequestNumber(number)) != VenueQueue.NO_REQUEST) {
-            addBytes("request " + sessionId, frame, queue.encodeRequest(number, frame));
+            byte[] frame = RequestFrames.encodeRequest(queue, number, referenceData);
+            addBytes("request " + sessionId, frame, frame.length);
         }
         lastRequestNumbers[sessionId] = queue.getLastRequestNumber();
     }

@@ -3,6 +3,7 @@ package com.rakestone.gateway;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.ReplicaConfiguration;
 import com.rakestone.engine.Engine;
+import com.rakestone.gateway.adapters.simulated.SimulatedAdapter;
 import com.rakestone.gateway.admin.AdminAgent;
 import com.rakestone.gateway.admin.AdminAuthorizer;
 import com.rakestone.gateway.admin.AdminOptions;
@@ -16,7 +17,8 @@ import com.rakestone.gateway.pipeline.Stage;
 import com.rakestone.gateway.sequencer.CommitPublisher;
 import com.rakestone.gateway.sequencer.SequencerAgent;
 import com.rakestone.gateway.session.SessionContext;
-import com.rakestone.gateway.session.VenueSessions;
+import com.rakestone.gateway.session.VenueFeed;
+import com.rakestone.gateway.session.VenueStage;
 import com.rakestone.gateway.state.EngineAgent;
 import com.rakestone.gateway.state.HeapBudget;
 import com.rakestone.gateway.state.HistoryAgent;
@@ -65,7 +67,7 @@ public final class Gateway implements AutoCloseable {
     private final NanoClock clock;
     private final Pipeline pipeline;
     private final Storage storage;
-    private final VenueSessions venueSessions;
+    private final VenueStage venueStage;
     private final Engine engine;
     private final Replica replica;
     private final CommitLatencyRecorder commitLatency;
@@ -91,7 +93,7 @@ public final class Gateway implements AutoCloseable {
                 options.storage().getMaxBatchLength(),
                 environment.threads());
         storage = createStorageStages();
-        venueSessions = createVenueSessions();
+        venueStage = createVenueStage();
         commitLatency = new CommitLatencyRecorder(environment.wallClock());
         engine = createEngineStage();
         replica = createSequencerStage();
@@ -99,7 +101,7 @@ public final class Gateway implements AutoCloseable {
                 pipeline,
                 replica,
                 engine,
-                venueSessions,
+                venueStage,
                 storage,
                 options.replica().versions(),
                 options.state().heap());
@@ -191,15 +193,18 @@ public final class Gateway implements AutoCloseable {
         return opened;
     }
 
-    private VenueSessions createVenueSessions() {
+    private VenueStage createVenueStage() {
         SessionContext context = new SessionContext(
-                getTransport(Stage.ENGINE),
+                getTransport(Stage.VENUE),
                 environment.wallClock(),
                 options.venueBuffers(),
-                pipeline.engineEntries,
+                pipeline.venueEntries,
+                options.replica().maxUnappliedEntries(),
                 options.replica().failureTimeoutNs(),
                 this::onVenueRefusal);
-        return addResource(new VenueSessions(context, identity.createSessionEndpoints(), pipeline));
+        VenueStage stage = addResource(new VenueStage(context, SimulatedAdapter.PROTOCOL, pipeline));
+        addAgent(Stage.VENUE, stage);
+        return stage;
     }
 
     private Engine createEngineStage() {
@@ -213,7 +218,8 @@ public final class Gateway implements AutoCloseable {
                 clock,
                 options.replica().versions().max(),
                 this::onDigest);
-        EngineAgent agent = addResource(new EngineAgent(context, options.state(), venueSessions, commitLatency));
+        VenueFeed venueFeed = new VenueFeed(venueStage, identity.createSessionEndpoints(), pipeline);
+        EngineAgent agent = addResource(new EngineAgent(context, options.state(), venueFeed, commitLatency));
         addAgent(Stage.ENGINE, agent);
         addAgent(Stage.HISTORY, new HistoryAgent(pipeline));
         return agent.getEngine();

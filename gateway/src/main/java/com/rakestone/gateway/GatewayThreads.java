@@ -127,7 +127,7 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
 
     private Duration getSpinDuration(Stage stage) {
         return switch (stage) {
-            case STRATEGY, SEQUENCER, ENGINE, EVENTS, JOURNAL -> tuning.getSpinDuration();
+            case STRATEGY, SEQUENCER, ENGINE, VENUE, EVENTS, JOURNAL -> tuning.getSpinDuration();
             default -> Duration.ZERO;
         };
     }
@@ -137,7 +137,7 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
         String stageName = stage.name().toLowerCase(Locale.ROOT);
         return switch (stage) {
             case STRATEGY -> layout == ThreadLayout.SINGLE ? "order-path" : stageName + "-" + instanceIndex;
-            case SEQUENCER, ENGINE, EVENTS -> layout == ThreadLayout.PIPELINED ? stageName : "order-path";
+            case SEQUENCER, ENGINE, VENUE, EVENTS -> layout == ThreadLayout.PIPELINED ? stageName : "order-path";
             case LOOKUP, DISK_LOOKUP -> stageName + "-" + instanceIndex;
             default -> stageName;
         };

@@ -14,7 +14,7 @@ import com.rakestone.engine.api.ExposureReport;
 import com.rakestone.gateway.monitoring.CommitLatencyRecorder;
 import com.rakestone.gateway.monitoring.Sample;
 import com.rakestone.gateway.pipeline.Pipeline;
-import com.rakestone.gateway.session.VenueSessions;
+import com.rakestone.gateway.session.VenueStage;
 import com.rakestone.gateway.state.HeapBudget;
 import com.rakestone.protocol.VersionRange;
 import com.rakestone.protocol.sbe.ReplicaRole;
@@ -34,21 +34,21 @@ record StatusCollector(
         Pipeline pipeline,
         Replica replica,
         Engine engine,
-        VenueSessions venueSessions,
+        VenueStage venueStage,
         Storage storage,
         VersionRange supportedVersions,
         HeapBudget heap) {
 
-    private record EngineStatus(
-            EngineSummary summary,
-            int activeVersion,
-            List<SessionStatus> sessions,
-            List<TakeoverReport> takeovers,
-            Capacities capacities) {}
+    private record EngineStatus(EngineSummary summary, int activeVersion, Capacities capacities) {}
+
+    private record VenueStatus(List<SessionStatus> sessions, List<TakeoverReport> takeovers) {}
 
     CompletableFuture<ReplicaStatus> collectStatus() {
         return CompletableFuture.supplyAsync(this::readEngineStatus, pipeline.engineTasks)
-                .thenApplyAsync(this::addReplicationStatus, pipeline.sequencerTasks);
+                .thenCombineAsync(
+                        CompletableFuture.supplyAsync(this::readVenueStatus, pipeline.venueTasks),
+                        this::addReplicationStatus,
+                        pipeline.sequencerTasks);
     }
 
     /** A stage runs one task per duty cycle, so orders are processed between the parts of a sample. */
@@ -85,15 +85,14 @@ record StatusCollector(
     }
 
     private EngineStatus readEngineStatus() {
-        return new EngineStatus(
-                engine.getSummary(),
-                engine.getActiveVersion(),
-                venueSessions.getStatuses(),
-                venueSessions.getRecentTakeovers(),
-                engine.getCapacities());
+        return new EngineStatus(engine.getSummary(), engine.getActiveVersion(), engine.getCapacities());
     }
 
-    private ReplicaStatus addReplicationStatus(EngineStatus engineStatus) {
+    private VenueStatus readVenueStatus() {
+        return new VenueStatus(venueStage.getStatuses(), venueStage.getRecentTakeovers());
+    }
+
+    private ReplicaStatus addReplicationStatus(EngineStatus engineStatus, VenueStatus venueStatus) {
         var status = replica.getStatus();
         JournalStatus journal = new JournalStatus(
                 status.lastPosition().index(),
@@ -107,7 +106,7 @@ record StatusCollector(
                 status.peers().stream()
                         .map(peer -> convertPeer(peer, hasPrimary))
                         .toList(),
-                engineStatus.takeovers(),
+                venueStatus.takeovers(),
                 Optional.of(new VersionStatus(engineStatus.activeVersion(), supportedVersions)));
         return new ReplicaStatus(
                 status.replicaId(),
@@ -116,14 +115,16 @@ record StatusCollector(
                 status.detail(),
                 journal,
                 Optional.of(engineStatus.summary()),
-                engineStatus.sessions(),
+                venueStatus.sessions(),
                 listAlarms(status.peers(), engineStatus),
                 replication);
     }
 
     private List<String> listAlarms(List<PeerStatus> peers, EngineStatus engineStatus) {
         List<String> alarms = new ArrayList<>();
-        heap.findShortage(engineStatus.capacities(), engineStatus.sessions().size())
+        heap.findShortage(
+                        engineStatus.capacities(),
+                        engineStatus.summary().sessions().size())
                 .ifPresent(alarms::add);
         if (storage.isDiskSpaceLow()) {
             alarms.add("disk space is low: " + storage.getFreeDiskBytes() + " bytes are free");

@@ -1,61 +1,49 @@
 package com.rakestone.audit.reconcile;
 
-import com.rakestone.audit.replay.Replay;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.engine.api.VenueQueue;
-import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.Prices;
+import com.rakestone.protocol.RequestRecord;
 import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.Side;
-import com.rakestone.protocol.sbe.VenueCancelOrderDecoder;
-import com.rakestone.protocol.sbe.VenueEndOfDayDecoder;
-import com.rakestone.protocol.sbe.VenueNewOrderDecoder;
-import com.rakestone.protocol.sbe.VenueReplaceOrderDecoder;
 import com.rakestone.venue.ledger.LedgerNames;
 import com.rakestone.venue.ledger.LedgerRow;
 import com.rakestone.venue.ledger.LedgerRowType;
 import java.util.ArrayList;
 import java.util.List;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /** Compares a ledger row with the journal's version of it. Each method returns the differences; empty if there is none. */
 final class RowComparator {
     private final LedgerNames names;
     private final List<String> differences = new ArrayList<>();
-    private final UnsafeBuffer frame = new UnsafeBuffer(new byte[VenueQueue.MAX_FRAME_LENGTH]);
-    private final VenueNewOrderDecoder newOrder = Replay.decodeEntry(new VenueNewOrderDecoder(), frame, 0);
-    private final VenueCancelOrderDecoder cancel = Replay.decodeEntry(new VenueCancelOrderDecoder(), frame, 0);
-    private final VenueReplaceOrderDecoder replace = Replay.decodeEntry(new VenueReplaceOrderDecoder(), frame, 0);
-    private final VenueEndOfDayDecoder endOfDay = Replay.decodeEntry(new VenueEndOfDayDecoder(), frame, 0);
+    private final long[] request = new long[RequestRecord.WORD_COUNT];
 
     RowComparator(LedgerNames names) {
         this.names = names;
     }
 
-    String compareRequest(VenueQueue queue, LedgerRow row) {
-        queue.encodeRequest(row.getRequestNumber(), frame.byteArray());
-        switch (Frame.getType(frame, 0)) {
-            case VenueNewOrderDecoder.TEMPLATE_ID -> {
-                compareValue("type", LedgerRowType.NEW, row.getType());
-                compareOrderKey(newOrder.tradingDay(), newOrder.strategyId(), newOrder.clientOrderId(), row);
-                compareInstrument(newOrder.account(), newOrder.symbol(), newOrder.side(), row);
-                compareAmounts(newOrder.quantity(), newOrder.price(), row);
-            }
-            case VenueCancelOrderDecoder.TEMPLATE_ID -> {
-                compareValue("type", LedgerRowType.CANCEL, row.getType());
-                compareOrderKey(cancel.tradingDay(), cancel.strategyId(), cancel.orderId(), row);
-                compareNumber("client_order_id", cancel.clientOrderId(), row.getClientOrderId());
-            }
-            case VenueReplaceOrderDecoder.TEMPLATE_ID -> {
-                compareValue("type", LedgerRowType.REPLACE, row.getType());
-                compareOrderKey(replace.tradingDay(), replace.strategyId(), replace.orderId(), row);
-                compareNumber("client_order_id", replace.clientOrderId(), row.getClientOrderId());
-                compareAmounts(replace.quantity(), replace.price(), row);
-            }
-            default -> {
-                compareValue("type", LedgerRowType.END_OF_DAY, row.getType());
-                compareNumber("trading_day", endOfDay.tradingDay(), row.getTradingDay());
-            }
+    String compareRequest(VenueQueue queue, ReferenceSnapshot referenceData, LedgerRow row) {
+        queue.copyRequest(row.getRequestNumber(), request, 0);
+        int kind = RequestRecord.getKind(request, 0);
+        compareValue("type", getRowType(kind), row.getType());
+        compareOrderKey(
+                RequestRecord.getTradingDay(request, 0),
+                RequestRecord.getStrategyId(request, 0),
+                RequestRecord.getOrderId(request, 0),
+                row);
+        if (kind == RequestRecord.NEW) {
+            long attributes = RequestRecord.getAttributes(request, 0);
+            compareInstrument(
+                    referenceData.accounts().getName(RequestRecord.getAccountId(request, 0)),
+                    referenceData.symbols().getName(OrderTerms.getSymbolId(attributes)),
+                    OrderTerms.getSide(attributes),
+                    row);
+        } else {
+            compareNumber("client_order_id", RequestRecord.getClientOrderId(request, 0), row.getClientOrderId());
+        }
+        if (kind == RequestRecord.NEW || kind == RequestRecord.REPLACE) {
+            compareAmounts(RequestRecord.getQuantity(request, 0), RequestRecord.getPrice(request, 0), row);
         }
         return takeDifferences();
     }
@@ -80,6 +68,15 @@ final class RowComparator {
                 row);
         compareAmounts(report.quantity, report.price, row);
         return takeDifferences();
+    }
+
+    private static LedgerRowType getRowType(int kind) {
+        return switch (kind) {
+            case RequestRecord.NEW -> LedgerRowType.NEW;
+            case RequestRecord.CANCEL -> LedgerRowType.CANCEL;
+            case RequestRecord.REPLACE -> LedgerRowType.REPLACE;
+            default -> LedgerRowType.END_OF_DAY;
+        };
     }
 
     private void compareOrderKey(int tradingDay, int strategyId, long orderId, LedgerRow row) {

@@ -145,7 +145,7 @@ final class SessionReconciler implements AutoCloseable {
         reportMissingArrivals(number);
         lastArrivalNumber = number;
         requestCount++;
-        String differences = comparator.compareRequest(queue, row);
+        String differences = comparator.compareRequest(queue, replay.getReferenceData(), row);
         if (!differences.isEmpty()) {
             addRowBreak(Kind.REQUEST_MISMATCH, row, differences);
         }

@@ -1,7 +1,6 @@
 package com.rakestone.engine.api;
 
-import com.rakestone.protocol.Frame;
-import com.rakestone.protocol.sbe.VenueNewOrderEncoder;
+import com.rakestone.protocol.RequestRecord;
 
 /**
  * A read-only view of one session's unanswered venue requests, for the engine thread between entries. The caller keeps
@@ -11,13 +10,11 @@ public interface VenueQueue {
     /** The result of {@link #findNextRequestNumber} at the end of the queue. */
     long NO_REQUEST = 0;
 
-    int MAX_FRAME_LENGTH = Frame.HEADER_LENGTH + VenueNewOrderEncoder.BLOCK_LENGTH;
-
     /** Returns the lowest number above {@code requestNumber} of an unanswered request, or {@link #NO_REQUEST}. */
     long findNextRequestNumber(long requestNumber);
 
-    /** Writes an unanswered request at the start of {@code frame}, header included, and returns the frame length. */
-    int encodeRequest(long requestNumber, byte[] frame);
+    /** Writes an unanswered request as a {@link RequestRecord}, marked if it is withheld at any time. */
+    void copyRequest(long requestNumber, long[] words, int offset);
 
     /** Returns the ID of an unanswered request; 0 for one that the gateway made itself. */
     long getClientOrderId(long requestNumber);
@@ -26,14 +23,15 @@ public interface VenueQueue {
     int getStrategyId(long requestNumber);
 
     /**
-     * Returns whether an unanswered request must not be sent at this Unix time: a new order that is past its send
+     * Returns whether a request must not be sent at this Unix time: one that is no longer unanswered;
+     * a new order that is past its send
      * deadline, killed, or canceled behind a throttle; a request of an order that ended unsent; or, during a break, any
      * new order or replace.
      */
     boolean isWithheld(long requestNumber, long wallClockNs);
 
-    /** Returns a value that only the unanswered requests of one order share; 0 for any other request. */
-    int getOrderHandle(long requestNumber);
+    /** Returns a value that changes whenever a cancel may have made {@link #isWithheld} true for a new order. */
+    long getWithholdingVersion();
 
     int getUnansweredCount();
 
@@ -45,6 +43,8 @@ public interface VenueQueue {
 
     /** Returns whether a SessionDownEntry was applied after the last SessionReconciledEntry. */
     boolean isDown();
+
+    boolean hasBreak();
 
     /** Returns whether the state machine waits for a SessionResetEntry. */
     boolean isResetDue();

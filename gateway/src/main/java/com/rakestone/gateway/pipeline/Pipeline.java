@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * strategy stages --entries--+
  * engine stage ----entries---+--&gt; sequencer --committed batches--&gt; engine stage --&gt; event stage --&gt; strategy stages
+ * venue stage -----entries---+
  * admin stage -----entries---+
  * </pre>
  */
@@ -33,8 +34,11 @@ public final class Pipeline {
 
     public final List<StrategyChannel> strategyChannels;
 
-    /** Venue reports, session changes and timer ticks, from the engine stage to the sequencer. */
+    /** Timer ticks and other local inputs, from the engine stage to the sequencer. */
     public final ChunkQueue engineEntries;
+
+    /** Venue reports and session changes, from the venue stage to the sequencer. */
+    public final ChunkQueue venueEntries;
 
     public final ChunkQueue adminEntries;
     public final FrameQueue committedBatches;
@@ -44,12 +48,16 @@ public final class Pipeline {
 
     public final Queue<CommandResult> commandResults = new ConcurrentLinkedQueue<>();
     public final Runnable adminWakeup;
+    public final Runnable engineWakeup;
+    public final Runnable venueWakeup;
     public final TaskQueue sequencerTasks;
     public final TaskQueue engineTasks;
+    public final TaskQueue venueTasks;
     public final TaskQueue historyTasks;
     public final DiskLookups diskLookups;
     public final AppliedPosition appliedPosition = new AppliedPosition();
     public final ProgressFlag engineProgress = new ProgressFlag();
+    public final ProgressFlag venueProgress = new ProgressFlag();
     public final ProgressFlag eventProgress = new ProgressFlag();
     public final ProgressFlag historyProgress = new ProgressFlag();
     public final ProgressFlag adminProgress = new ProgressFlag();
@@ -82,7 +90,8 @@ public final class Pipeline {
 
     public Pipeline(int strategyStageCount, int queueCapacity, int maxBatchLength, StageWakeups wakeups) {
         Runnable sequencerWakeup = wakeups.getWakeup(Stage.SEQUENCER, 0);
-        Runnable engineWakeup = wakeups.getWakeup(Stage.ENGINE, 0);
+        engineWakeup = wakeups.getWakeup(Stage.ENGINE, 0);
+        venueWakeup = wakeups.getWakeup(Stage.VENUE, 0);
         int batchQueueCapacity = BitUtil.findNextPositivePowerOfTwo(BATCHES_PER_QUEUE * maxBatchLength);
         strategyChannels = IntStream.range(0, strategyStageCount)
                 .mapToObj(index -> new StrategyChannel(
@@ -93,12 +102,14 @@ public final class Pipeline {
                         wakeups.getWakeup(Stage.LOOKUP, index)))
                 .toList();
         engineEntries = new ChunkQueue(queueCapacity, sequencerWakeup);
+        venueEntries = new ChunkQueue(queueCapacity, sequencerWakeup);
         adminEntries = new ChunkQueue(batchQueueCapacity, sequencerWakeup);
         uncommittedEntries = new FrameQueue(Math.max(queueCapacity, batchQueueCapacity), engineWakeup);
         committedBatches = new FrameQueue(batchQueueCapacity, engineWakeup);
         adminWakeup = wakeups.getWakeup(Stage.ADMIN, 0);
         sequencerTasks = new TaskQueue(sequencerWakeup);
         engineTasks = new TaskQueue(engineWakeup);
+        venueTasks = new TaskQueue(venueWakeup);
         diskLookups = new DiskLookups(() -> eventStore);
         historyTasks = new TaskQueue(wakeups.getWakeup(Stage.HISTORY, 0));
     }
@@ -130,7 +141,7 @@ public final class Pipeline {
     public boolean areOrdersExpected(Stage stage) {
         boolean isOnOrderPath = switch (stage) {
             case SEQUENCER, JOURNAL -> true;
-            case STRATEGY, ENGINE, EVENTS -> servingEpoch != 0;
+            case STRATEGY, ENGINE, VENUE, EVENTS -> servingEpoch != 0;
             default -> false;
         };
         return isOnOrderPath && hasResponsiveStrategy();

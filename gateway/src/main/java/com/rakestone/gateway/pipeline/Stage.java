@@ -6,8 +6,10 @@ public enum Stage {
     STRATEGY,
     /** The sequencer and replication. */
     SEQUENCER,
-    /** The state machine and the venue sessions. */
+    /** The state machine. */
     ENGINE,
+    /** The venue adapters and their sockets. */
+    VENUE,
     /** Stores the events and encodes them for the strategy stages. */
     EVENTS,
     /** Synced journal writes. Blocks on the disk. */

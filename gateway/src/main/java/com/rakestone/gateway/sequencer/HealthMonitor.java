@@ -37,7 +37,7 @@ final class HealthMonitor {
         this.clock = clock;
         timer = new IntervalTimer(options.heartbeatIntervalNs(), clock.nanoTime());
         progressFlags = Stream.concat(
-                        Stream.of(pipeline.engineProgress, pipeline.eventProgress),
+                        Stream.of(pipeline.engineProgress, pipeline.venueProgress, pipeline.eventProgress),
                         pipeline.strategyChannels.stream().map(channel -> channel.progress))
                 .toArray(ProgressFlag[]::new);
         idleTickCounts = new long[progressFlags.length];

@@ -53,6 +53,7 @@ public final class SequencerAgent implements Agent {
         if (tryAppendVersionEntry()) {
             workCount += pipeline.adminEntries.poll(urgentAppender, CHUNK_LIMIT);
             workCount += pipeline.engineEntries.poll(urgentAppender, CHUNK_LIMIT);
+            workCount += pipeline.venueEntries.poll(urgentAppender, CHUNK_LIMIT);
             workCount += pollStrategyStages();
         }
         workCount += replica.sealBatch();

@@ -10,6 +10,7 @@ import org.agrona.concurrent.EpochNanoClock;
  * What all venue sessions of a gateway share.
  *
  * @param entries the queue to the sequencer
+ * @param maxUnappliedReports for each session; the replication window counts a whole run as one entry
  * @param silenceTimeoutNs the silence after which a venue counts as unreachable
  * @param refusalHandler receives the venue's epoch when it refuses or fences this primary
  */
@@ -18,5 +19,6 @@ public record SessionContext(
         EpochNanoClock wallClock,
         BufferSizes bufferSizes,
         ChunkQueue entries,
+        long maxUnappliedReports,
         long silenceTimeoutNs,
         LongConsumer refusalHandler) {}

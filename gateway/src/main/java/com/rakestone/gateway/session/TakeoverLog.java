@@ -30,14 +30,11 @@ final class TakeoverLog {
         this.wallClock = wallClock;
     }
 
-    void setTakeover(@Nullable Takeover takeover, long nowNs) {
+    void setTakeover(@Nullable Takeover takeover, long unansweredCount, long nowNs) {
         pendingTakeover = takeover;
         servingTimeNs = nowNs;
         servingWallClockTimeNs = wallClock.nanoTime();
-        inDoubtCount = 0;
-        for (VenueSession session : sessions.get()) {
-            inDoubtCount += session.getUnansweredCount();
-        }
+        inDoubtCount = unansweredCount;
     }
 
     void poll(long nowNs) {
@@ -49,7 +46,7 @@ final class TakeoverLog {
             if (!session.isSendingOrDown()) {
                 return;
             }
-            resentCount += session.getNotReceivedCount();
+            resentCount += session.adapter.getNotReceivedCount();
         }
         addReport(createReport(pendingTakeover, nowNs, resentCount));
         pendingTakeover = null;

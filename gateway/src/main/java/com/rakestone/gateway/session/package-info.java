@@ -1,2 +1,2 @@
-/** Venue sessions: probing on every replica, and fence, replay, query, record and send on the primary. */
+/** The venue stage: what all venue protocols share, and the interface that each of them implements. */
 package com.rakestone.gateway.session;

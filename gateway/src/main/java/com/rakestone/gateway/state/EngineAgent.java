@@ -6,20 +6,20 @@ import com.rakestone.gateway.events.OutputMessage;
 import com.rakestone.gateway.events.OutputQueue;
 import com.rakestone.gateway.monitoring.CommitLatencyRecorder;
 import com.rakestone.gateway.pipeline.Pipeline;
-import com.rakestone.gateway.session.VenueSessions;
+import com.rakestone.gateway.session.VenueFeed;
 import com.rakestone.replication.Takeover;
 import com.rakestone.storage.journal.Batch;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
 
-/** Applies committed batches and, on the primary, sends what they produce to the venues and the strategy stages. */
+/** Applies committed batches and, on the primary, passes what they produce to the venue and event stages. */
 public final class EngineAgent implements Agent, AutoCloseable {
     private final Pipeline pipeline;
     private final ReplicatedState state;
     private final OutputRouter outputRouter;
     private final EventAgent eventStage;
     private final OutputQueue outputQueue;
-    private final VenueSessions venueSessions;
+    private final VenueFeed venueFeed;
     private final LocalInputs localInputs;
     private final CommitLatencyRecorder commitLatency;
     private final NanoClock clock;
@@ -32,11 +32,8 @@ public final class EngineAgent implements Agent, AutoCloseable {
 
     /** Loads the latest snapshot, if there is one. */
     public EngineAgent(
-            StateContext context,
-            StateOptions options,
-            VenueSessions venueSessions,
-            CommitLatencyRecorder commitLatency) {
-        this.venueSessions = venueSessions;
+            StateContext context, StateOptions options, VenueFeed venueFeed, CommitLatencyRecorder commitLatency) {
+        this.venueFeed = venueFeed;
         this.commitLatency = commitLatency;
         pipeline = context.pipeline();
         clock = context.clock();
@@ -44,7 +41,7 @@ public final class EngineAgent implements Agent, AutoCloseable {
         budget = new CycleBudget(pipeline, clock);
         eventStage = context.eventStage();
         outputQueue = eventStage.getQueue();
-        outputRouter = new OutputRouter(outputQueue, venueSessions);
+        outputRouter = new OutputRouter(outputQueue, venueFeed);
         state = new ReplicatedState(context, options, outputRouter);
         earlyPrefetch =
                 new EarlyPrefetch(pipeline.uncommittedEntries, state.getEngine().getPrefetcher());
@@ -67,8 +64,8 @@ public final class EngineAgent implements Agent, AutoCloseable {
         int workCount = applyCommittedBatches();
         coldStartGate.publishState();
         outputQueue.publishRecords();
+        workCount += venueFeed.poll(state.getEngine());
         long nowNs = clock.nanoTime();
-        workCount += venueSessions.poll(state.getEngine(), nowNs);
         if (servingEpoch != 0) {
             localInputs.poll(nowNs);
             workCount += imageProducer.pollRequests();
@@ -102,6 +99,7 @@ public final class EngineAgent implements Agent, AutoCloseable {
             while (window.hasNextBatch()) {
                 applyBatch(window.takeNextBatch());
             }
+            venueFeed.poll(state.getEngine());
             outputQueue.publishRecords();
         }
         budget.publishBacklog(!eventStage.hasCapacity());
@@ -148,7 +146,7 @@ public final class EngineAgent implements Agent, AutoCloseable {
             outputQueue.appendMessage(
                     epoch == 0 ? new OutputMessage.SteppedDown() : new OutputMessage.BecamePrimary(epoch));
             pipeline.adminWakeup.run();
-            venueSessions.setTakeover(activeTakeover, clock.nanoTime());
+            venueFeed.setTakeover(activeTakeover);
         }
     }
 }

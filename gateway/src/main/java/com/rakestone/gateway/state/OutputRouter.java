@@ -7,7 +7,7 @@ import com.rakestone.engine.api.EngineOutput;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.gateway.events.OutputMessage;
 import com.rakestone.gateway.events.OutputQueue;
-import com.rakestone.gateway.session.VenueSessions;
+import com.rakestone.gateway.session.VenueFeed;
 import com.rakestone.protocol.RecordBuffer;
 import com.rakestone.protocol.sbe.LogoutReason;
 import org.agrona.DirectBuffer;
@@ -19,12 +19,12 @@ final class OutputRouter implements EngineOutput {
     private static final Logger LOG = LoggerFactory.getLogger(OutputRouter.class);
 
     private final OutputQueue queue;
-    private final VenueSessions venueSessions;
+    private final VenueFeed venueFeed;
     private boolean isSnapshotRequested;
 
-    OutputRouter(OutputQueue queue, VenueSessions venueSessions) {
+    OutputRouter(OutputQueue queue, VenueFeed venueFeed) {
         this.queue = queue;
-        this.venueSessions = venueSessions;
+        this.venueFeed = venueFeed;
     }
 
     @Override
@@ -49,11 +49,12 @@ final class OutputRouter implements EngineOutput {
 
     @Override
     public void onSessionReconciled(int sessionId, long epoch, long logonNumber, long lastRequestNumber) {
-        venueSessions.onSessionReconciled(sessionId, epoch, logonNumber, lastRequestNumber);
+        venueFeed.onSessionReconciled(sessionId, epoch, logonNumber, lastRequestNumber);
     }
 
     @Override
     public void onReferenceDataChanged(ReferenceSnapshot referenceData) {
+        venueFeed.onReferenceDataChanged(referenceData);
         queue.appendMessage(new OutputMessage.ReferenceDataChanged(referenceData));
     }
 

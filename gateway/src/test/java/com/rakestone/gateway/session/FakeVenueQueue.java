@@ -1,18 +1,21 @@
 package com.rakestone.gateway.session;
 
 import com.rakestone.engine.api.VenueQueue;
-import com.rakestone.protocol.Frame;
-import com.rakestone.protocol.sbe.VenueNewOrderEncoder;
+import com.rakestone.protocol.RequestRecord;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
-import org.agrona.concurrent.UnsafeBuffer;
+import java.util.Set;
 
-/** Unanswered requests numbered from 1 to {@link #lastRequestNumber}. A request's body is its number. */
+/** Unanswered requests numbered from 1 to {@link #lastRequestNumber}. Each is a new order unless it is in {@link #kindsByNumber}. */
 final class FakeVenueQueue implements VenueQueue {
-    static final int REQUEST_TYPE = VenueNewOrderEncoder.TEMPLATE_ID;
 
     final Map<Long, Long> sendDeadlinesByNumber = new HashMap<>();
+    final Map<Long, Integer> kindsByNumber = new HashMap<>();
+    final Map<Long, Integer> orderHandlesByNumber = new HashMap<>();
+    final Set<Long> withheldNumbers = new HashSet<>();
     long lastRequestNumber;
+    long lastReportSequence;
 
     @Override
     public long findNextRequestNumber(long requestNumber) {
@@ -20,10 +23,18 @@ final class FakeVenueQueue implements VenueQueue {
     }
 
     @Override
-    public int encodeRequest(long requestNumber, byte[] frame) {
-        UnsafeBuffer buffer = new UnsafeBuffer(frame);
-        buffer.putLong(Frame.putHeader(buffer, 0, REQUEST_TYPE, Long.BYTES), requestNumber);
-        return Frame.HEADER_LENGTH + Long.BYTES;
+    public void copyRequest(long number, long[] words, int offset) {
+        RequestRecord.putHeader(
+                words,
+                offset,
+                number,
+                kindsByNumber.getOrDefault(number, RequestRecord.NEW),
+                1,
+                orderHandlesByNumber.getOrDefault(number, (int) number));
+        RequestRecord.putIds(words, offset, number, sendDeadlinesByNumber.getOrDefault(number, 0L), 0, 1);
+        if (withheldNumbers.contains(number)) {
+            RequestRecord.markWithheld(words, offset);
+        }
     }
 
     @Override
@@ -48,17 +59,23 @@ final class FakeVenueQueue implements VenueQueue {
 
     @Override
     public long getLastReportSequence() {
-        return 0;
+        return lastReportSequence;
     }
 
     @Override
     public boolean isWithheld(long requestNumber, long wallClockNs) {
-        return wallClockNs > sendDeadlinesByNumber.getOrDefault(requestNumber, Long.MAX_VALUE);
+        return withheldNumbers.contains(requestNumber)
+                || wallClockNs > sendDeadlinesByNumber.getOrDefault(requestNumber, Long.MAX_VALUE);
     }
 
     @Override
-    public int getOrderHandle(long requestNumber) {
-        return (int) requestNumber;
+    public long getWithholdingVersion() {
+        return withheldNumbers.size();
+    }
+
+    @Override
+    public boolean hasBreak() {
+        return false;
     }
 
     @Override

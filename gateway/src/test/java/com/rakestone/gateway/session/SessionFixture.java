@@ -5,17 +5,23 @@ import static com.rakestone.gateway.pipeline.PipelineFixture.BUFFER_SIZES;
 import static com.rakestone.gateway.pipeline.PipelineFixture.SECRET;
 import static com.rakestone.gateway.pipeline.PipelineFixture.filterByType;
 
+import com.rakestone.gateway.adapters.simulated.SimulatedAdapter;
 import com.rakestone.gateway.pipeline.PipelineFixture;
 import com.rakestone.gateway.pipeline.PipelineFixture.Message;
+import com.rakestone.protocol.ReportRunReader;
 import com.rakestone.protocol.sbe.BreakCause;
+import com.rakestone.protocol.sbe.ReportRunEntryDecoder;
 import com.rakestone.protocol.sbe.RequestStatus;
 import com.rakestone.protocol.sbe.Role;
 import com.rakestone.protocol.sbe.SessionBreakEntryDecoder;
+import com.rakestone.protocol.sbe.VenueCancelOrderDecoder;
 import com.rakestone.protocol.sbe.VenueHeartbeatDecoder;
 import com.rakestone.protocol.sbe.VenueLogonAcceptedEncoder;
 import com.rakestone.protocol.sbe.VenueLogonDecoder;
 import com.rakestone.protocol.sbe.VenueLogonRefusedEncoder;
+import com.rakestone.protocol.sbe.VenueNewOrderDecoder;
 import com.rakestone.protocol.sbe.VenueOrderReportEncoder;
+import com.rakestone.protocol.sbe.VenueReplaceOrderDecoder;
 import com.rakestone.protocol.sbe.VenueStatusQueryDecoder;
 import com.rakestone.protocol.sbe.VenueStatusReplyEncoder;
 import com.rakestone.transport.Acceptor;
@@ -32,6 +38,7 @@ import org.agrona.ExpandableArrayBuffer;
 /** A primary's session and a scripted venue, which answers only heartbeats and status queries by itself. */
 final class SessionFixture {
     static final long EPOCH = 3;
+    static final int MAX_UNAPPLIED_REPORTS = 8;
 
     final FakeVenueQueue queue = new FakeVenueQueue();
     final List<Long> refusingEpochs = new ArrayList<>();
@@ -49,6 +56,7 @@ final class SessionFixture {
     private final List<Message> entries = new ArrayList<>();
     private final Acceptor acceptor =
             new Acceptor(environment.transport, ADDRESS, SECRET.getClusterId(), SECRET::deriveCredential, BUFFER_SIZES);
+    private final SessionFeed feed = new SessionFeed(queue, state -> {}, () -> {});
     private Connection venue;
 
     /** Runs until the venue has the first logon. */
@@ -57,15 +65,16 @@ final class SessionFixture {
                 environment.transport,
                 environment::getTimeNs,
                 BUFFER_SIZES,
-                environment.pipeline.engineEntries,
+                environment.pipeline.venueEntries,
+                MAX_UNAPPLIED_REPORTS,
                 TimeUnit.MILLISECONDS.toNanos(100),
                 refusingEpochs::add);
         Credential credential = SECRET.deriveCredential(new Principal(Role.GROUP, 1, 1));
-        session = new VenueSession(
-                context,
-                new SessionEndpoint(1, "VENUE", ADDRESS, credential),
-                queue,
-                new AtomicLong()::incrementAndGet);
+        SessionEndpoint endpoint = new SessionEndpoint(1, "VENUE", ADDRESS, credential);
+        SessionJournal journal = new SessionJournal(
+                1, context, SimulatedAdapter.PROTOCOL, () -> {}, feed.channel, new AtomicLong()::incrementAndGet);
+        VenueAdapter adapter = SimulatedAdapter.PROTOCOL.adapterFactory().createAdapter(context, endpoint, journal);
+        session = new VenueSession(endpoint, journal, adapter, getTimeNs());
         queue.lastRequestNumber = inDoubtCount;
         session.setServingEpoch(EPOCH);
         runUntilIdle();
@@ -101,12 +110,29 @@ final class SessionFixture {
 
     /** Does what the state machine does when it applies the latest logon's SessionReconciled entry. */
     void applyReconciliation(long lastRequestNumber) {
-        session.onSessionReconciled(EPOCH, logonNumber, lastRequestNumber);
+        session.adapter.onSessionReconciled(EPOCH, logonNumber, lastRequestNumber);
         runUntilIdle();
     }
 
     List<Message> getEntries(int type) {
         return filterByType(entries, type);
+    }
+
+    long getTimeNs() {
+        return environment.getTimeNs();
+    }
+
+    List<Long> getJournaledSequences() {
+        List<Long> sequences = new ArrayList<>();
+        ReportRunReader reader = new ReportRunReader();
+        for (Message entry : getEntries(ReportRunEntryDecoder.TEMPLATE_ID)) {
+            byte[] body = entry.decodeWith(new ReportRunEntryDecoder()).buffer().byteArray();
+            reader.startRun(body, 0, body.length);
+            while (reader.readReport(body)) {
+                sequences.add(reader.report.sequence);
+            }
+        }
+        return sequences;
     }
 
     List<BreakCause> getBreakCauses() {
@@ -122,9 +148,12 @@ final class SessionFixture {
 
     void runCycles(int durationMs) {
         environment.runCycles(durationMs, () -> {
-            session.send(environment.getTimeNs());
-            session.receive(environment.getTimeNs());
-            entries.addAll(PipelineFixture.drainEntries(environment.pipeline.engineEntries));
+            feed.poll();
+            session.pollConnection(getTimeNs());
+            session.adapter.sendRequests(getTimeNs());
+            session.adapter.receiveReports(Integer.MAX_VALUE);
+            session.journal.flushReports();
+            entries.addAll(PipelineFixture.drainEntries(environment.pipeline.venueEntries));
             acceptor.poll((principal, connection) -> venue = connection);
             if (venue != null && isVenueReading) {
                 venue.poll(this::onVenueFrame);
@@ -141,7 +170,9 @@ final class SessionFixture {
                 logonNumber = message.decodeWith(new VenueLogonDecoder()).logonNumber();
             case VenueStatusQueryDecoder.TEMPLATE_ID ->
                 answerQuery(message.decodeWith(new VenueStatusQueryDecoder()).requests());
-            case FakeVenueQueue.REQUEST_TYPE -> sentNumbers.add(buffer.getLong(offset));
+            case VenueNewOrderDecoder.TEMPLATE_ID,
+                    VenueCancelOrderDecoder.TEMPLATE_ID,
+                    VenueReplaceOrderDecoder.TEMPLATE_ID -> sentNumbers.add(buffer.getLong(offset));
             default -> throw new AssertionError("unexpected frame type " + type);
         }
         return true;

@@ -3,9 +3,9 @@ package com.rakestone.gateway.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.gateway.pipeline.PipelineFixture;
-import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.RequestRecord;
+import com.rakestone.protocol.VenueRequestCodec;
 import com.rakestone.protocol.sbe.BreakCause;
-import com.rakestone.protocol.sbe.OrderReportEntryDecoder;
 import com.rakestone.protocol.sbe.OrderWithheldEntryDecoder;
 import com.rakestone.protocol.sbe.SessionDownEntryDecoder;
 import com.rakestone.protocol.sbe.SessionReconciledEntryDecoder;
@@ -15,6 +15,8 @@ import com.rakestone.protocol.sbe.VenueLogonRefusedDecoder;
 import com.rakestone.protocol.sbe.VenueOrderReportDecoder;
 import com.rakestone.protocol.sbe.VenueStatusReplyDecoder;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,7 +30,7 @@ class VenueSessionTest {
 
         fixture.acceptLogon(100, 0, 0);
         assertThat(fixture.queriedNumbers).isEqualTo(listNumbers(1, 300));
-        assertThat(fixture.session.getNotReceivedCount()).isEqualTo(200);
+        assertThat(fixture.session.adapter.getNotReceivedCount()).isEqualTo(200);
         assertThat(fixture.sentNumbers).isEmpty();
 
         fixture.applyReconciliation(100);
@@ -41,8 +43,8 @@ class VenueSessionTest {
         SessionFixture fixture = new SessionFixture(2);
         fixture.acceptLogon(0, 0, 0);
 
-        fixture.session.onSessionReconciled(SessionFixture.EPOCH, fixture.logonNumber - 1, 0);
-        fixture.session.onSessionReconciled(SessionFixture.EPOCH - 1, fixture.logonNumber, 0);
+        fixture.session.adapter.onSessionReconciled(SessionFixture.EPOCH, fixture.logonNumber - 1, 0);
+        fixture.session.adapter.onSessionReconciled(SessionFixture.EPOCH - 1, fixture.logonNumber, 0);
         fixture.runUntilIdle();
 
         assertThat(fixture.sentNumbers).isEmpty();
@@ -109,7 +111,7 @@ class VenueSessionTest {
         fixture.sendReports(1, 2, 1, 3);
 
         assertThat(fixture.logonNumber).isEqualTo(1);
-        assertThat(fixture.getEntries(OrderReportEntryDecoder.TEMPLATE_ID)).hasSize(4);
+        assertThat(fixture.getJournaledSequences()).containsExactly(1L, 2L, 1L, 3L);
     }
 
     @Test
@@ -189,20 +191,68 @@ class VenueSessionTest {
         fixture.acceptLogon(0, 0, 0);
         fixture.applyReconciliation(0);
         fixture.isVenueReading = false;
+        long deadlineNs = fixture.getTimeNs() + TimeUnit.MILLISECONDS.toNanos(40);
+        listNumbers(1, 1_999).forEach(number -> fixture.queue.sendDeadlinesByNumber.put(number, deadlineNs));
         fixture.queue.lastRequestNumber = 2_000;
         fixture.runUntilIdle();
-
-        listNumbers(1, 1_999).forEach(number -> fixture.queue.sendDeadlinesByNumber.put(number, 0L));
         fixture.isVenueReading = true;
-        fixture.runUntilIdle();
+        fixture.runCycles(200);
 
         int writtenCount = fixture.sentNumbers.size() - 1;
         assertThat(writtenCount)
-                .isBetween(1, PipelineFixture.BUFFER_SIZES.sendCapacity() / (Frame.HEADER_LENGTH + Long.BYTES) + 1);
+                .isBetween(1, PipelineFixture.BUFFER_SIZES.sendCapacity() / VenueRequestCodec.MAX_FRAME_LENGTH + 1);
         assertThat(fixture.sentNumbers)
                 .containsSequence(listNumbers(1, writtenCount))
                 .endsWith(2_000L);
         assertThat(fixture.getEntries(OrderWithheldEntryDecoder.TEMPLATE_ID)).hasSize(1_999 - writtenCount);
+    }
+
+    @Test
+    void orderThatIsKilledInTheRequestStreamIsWithheldWithItsCancel() {
+        SessionFixture fixture = startSending(10);
+        fixture.queue.lastRequestNumber = 2;
+        fixture.runCycles(2);
+
+        fixture.queue.withheldNumbers.add(2L);
+        fixture.queue.kindsByNumber.putAll(Map.of(3L, RequestRecord.CANCEL, 5L, RequestRecord.CANCEL));
+        // Request 4 is another order, which reuses the handle.
+        fixture.queue.orderHandlesByNumber.putAll(Map.of(3L, 2, 4L, 2, 5L, 2));
+        fixture.queue.lastRequestNumber = 5;
+        fixture.runCycles(500);
+
+        assertThat(fixture.sentNumbers).containsExactly(1L, 4L, 5L);
+    }
+
+    @Test
+    void cancelAfterAWithheldReplaceIsSent() {
+        SessionFixture fixture = startSending(0);
+        fixture.queue.kindsByNumber.putAll(Map.of(2L, RequestRecord.REPLACE, 3L, RequestRecord.CANCEL));
+        fixture.queue.orderHandlesByNumber.putAll(Map.of(2L, 1, 3L, 1));
+        fixture.queue.withheldNumbers.add(2L);
+        fixture.queue.lastRequestNumber = 3;
+
+        fixture.runUntilIdle();
+
+        assertThat(fixture.sentNumbers).containsExactly(1L, 3L);
+    }
+
+    @Test
+    void reportsStayUnreadWhileTooManyAreUnapplied() {
+        SessionFixture fixture = startSending(0);
+
+        fixture.sendReports(LongStream.rangeClosed(1, 12).toArray());
+        assertThat(fixture.getJournaledSequences()).hasSize(SessionFixture.MAX_UNAPPLIED_REPORTS);
+
+        fixture.queue.lastReportSequence = 4;
+        fixture.runUntilIdle();
+        assertThat(fixture.getJournaledSequences()).isEqualTo(listNumbers(1, 12));
+    }
+
+    private static SessionFixture startSending(int maxRequestsPerSecond) {
+        SessionFixture fixture = new SessionFixture(0);
+        fixture.acceptLogon(0, 0, maxRequestsPerSecond);
+        fixture.applyReconciliation(0);
+        return fixture;
     }
 
     private static List<Long> listNumbers(long first, long last) {

@@ -9,15 +9,11 @@ import com.rakestone.eventstore.EventStoreOptions;
 import com.rakestone.gateway.events.EventAgent;
 import com.rakestone.gateway.events.OutputMessage;
 import com.rakestone.gateway.pipeline.Pipeline;
-import com.rakestone.gateway.pipeline.PipelineFixture;
-import com.rakestone.gateway.session.SessionContext;
-import com.rakestone.gateway.session.SessionEndpoints;
-import com.rakestone.gateway.session.VenueSessions;
+import com.rakestone.protocol.RequestRecord;
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.disk.FileSystemDisk;
 import com.rakestone.storage.journal.Batch;
 import com.rakestone.storage.journal.OfflineJournalReader;
-import com.rakestone.transport.BufferSizes;
 import com.rakestone.transport.TransportContext;
 import com.sun.management.ThreadMXBean;
 import java.io.IOException;
@@ -26,7 +22,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.agrona.IoUtil;
@@ -57,18 +52,15 @@ final class EngineStageBenchmark {
     private final Engine engine;
     private final VenueQueue[] venueQueues;
     private final long[] lastSentNumbers = new long[SESSION_COUNT];
-    private final byte[] venueFrame = new byte[VenueQueue.MAX_FRAME_LENGTH];
+    private final long[] requestRecord = new long[RequestRecord.WORD_COUNT];
     private final Batch batch = new Batch();
     private final BatchWindow window = new BatchWindow(Batch.MAX_LENGTH);
     private int batchCount;
 
     private EngineStageBenchmark(EventStore eventStore, TransportContext transport) {
         this.eventStore = eventStore;
-        BufferSizes sizes = new BufferSizes(QUEUE_CAPACITY, QUEUE_CAPACITY);
-        SessionContext context = new SessionContext(transport, () -> 0, sizes, pipeline.engineEntries, 1, epoch -> {});
-        OutputRouter router = new OutputRouter(
-                eventStage.getQueue(),
-                new VenueSessions(context, new SessionEndpoints(List.of(), PipelineFixture.SECRET), pipeline));
+
+        OutputRouter router = new OutputRouter(eventStage.getQueue(), TestVenueFeeds.createFeed(transport, pipeline));
         eventStage.getQueue().appendMessage(new OutputMessage.SnapshotInstalled(eventStore));
         eventStage.getQueue().appendMessage(new OutputMessage.BecamePrimary(1));
         engine = new Engine(Capacities.DEFAULTS, eventStore, router);
@@ -189,7 +181,7 @@ final class EngineStageBenchmark {
         VenueQueue queue = venueQueues[sessionIndex];
         long number;
         while ((number = queue.findNextRequestNumber(lastSentNumbers[sessionIndex])) != VenueQueue.NO_REQUEST) {
-            queue.encodeRequest(number, venueFrame);
+            queue.copyRequest(number, requestRecord, 0);
             lastSentNumbers[sessionIndex] = number;
         }
     }

@@ -6,9 +6,6 @@ import com.rakestone.eventstore.EventStoreOptions;
 import com.rakestone.gateway.events.EventAgent;
 import com.rakestone.gateway.pipeline.Pipeline;
 import com.rakestone.gateway.pipeline.PipelineFixture;
-import com.rakestone.gateway.session.SessionContext;
-import com.rakestone.gateway.session.SessionEndpoints;
-import com.rakestone.gateway.session.VenueSessions;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.TickEntryEncoder;
 import com.rakestone.storage.ReplicaIdentity;
@@ -117,8 +114,7 @@ class ReplicatedStateTest {
     }
 
     private ReplicatedState createState() {
-        SessionContext sessionContext = new SessionContext(
-                environment.transport, () -> 0, PipelineFixture.BUFFER_SIZES, pipeline.engineEntries, 1, epoch -> {});
+
         return new ReplicatedState(
                 new StateContext(
                         pipeline,
@@ -129,9 +125,6 @@ class ReplicatedStateTest {
                         (index, digest) -> {}),
                 new StateOptions(
                         HeapBudget.UNCHECKED, EventStoreOptions.small(), Long.MAX_VALUE, SNAPSHOT_INTERVAL_ENTRIES, 0),
-                new OutputRouter(
-                        eventStage.getQueue(),
-                        new VenueSessions(
-                                sessionContext, new SessionEndpoints(List.of(), PipelineFixture.SECRET), pipeline)));
+                new OutputRouter(eventStage.getQueue(), TestVenueFeeds.createFeed(environment.transport, pipeline)));
     }
 }

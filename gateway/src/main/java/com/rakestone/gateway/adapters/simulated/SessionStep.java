@@ -1,10 +1,10 @@
-package com.rakestone.gateway.session;
+package com.rakestone.gateway.adapters.simulated;
 
-/** The progress of a venue session on its current connection. */
+import com.rakestone.gateway.session.VenueAdapter;
+
+/** The progress of a logon. */
 enum SessionStep {
-    DISCONNECTED,
-    /** Connected without a logon, as on a standby. */
-    PROBING,
+
     /** The logon is sent. Its acceptance stops every earlier connection. */
     FENCING,
     /** The venue is resending the reports that the journal lacks. */
@@ -17,7 +17,11 @@ enum SessionStep {
     /** Instead of QUERYING: the venue has canceled the session's orders, and the state machine is ending its own. */
     RESETTING;
 
-    boolean hasRecorded() {
-        return this == RECORDING || this == SENDING || this == RESETTING;
+    VenueAdapter.Phase getPhase() {
+        return switch (this) {
+            case FENCING, REPLAYING, QUERYING -> VenueAdapter.Phase.CONNECTING;
+            case RECORDING, RESETTING -> VenueAdapter.Phase.RECORDING;
+            case SENDING -> VenueAdapter.Phase.SENDING;
+        };
     }
 }

@@ -1,4 +1,4 @@
-package com.rakestone.gateway.session;
+package com.rakestone.gateway.adapters.simulated;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

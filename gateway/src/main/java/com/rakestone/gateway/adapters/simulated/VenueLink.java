@@ -1,5 +1,7 @@
-package com.rakestone.gateway.session;
+package com.rakestone.gateway.adapters.simulated;
 
+import com.rakestone.gateway.session.SessionContext;
+import com.rakestone.gateway.session.SessionEndpoint;
 import com.rakestone.protocol.sbe.VenueHeartbeatEncoder;
 import com.rakestone.transport.Connection;
 import com.rakestone.transport.Dialer;

@@ -1,19 +1,24 @@
-package com.rakestone.gateway.session;
+package com.rakestone.gateway.adapters.simulated;
 
 import com.rakestone.engine.api.VenueQueue;
+import com.rakestone.gateway.session.SessionContext;
+import com.rakestone.gateway.session.SessionJournal;
 import com.rakestone.protocol.Names;
 import com.rakestone.protocol.sbe.BreakCause;
 import com.rakestone.protocol.sbe.SessionReconciledEntryEncoder;
 import com.rakestone.protocol.sbe.SessionResetEntryEncoder;
+import com.rakestone.protocol.sbe.VenueExecutionReportDecoder;
 import com.rakestone.protocol.sbe.VenueLogonAcceptedDecoder;
 import com.rakestone.protocol.sbe.VenueLogonEncoder;
 import com.rakestone.protocol.sbe.VenueLogonRefusedDecoder;
+import com.rakestone.protocol.sbe.VenueOrderReportDecoder;
 import com.rakestone.protocol.sbe.VenueStatusReplyDecoder;
 import com.rakestone.replication.Membership;
 import com.rakestone.transport.Connection;
 import com.rakestone.transport.IntervalTimer;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** One logon on one connection, from the fence to the end of the connection. See {@link SessionStep}. */
 final class VenueLogon {
@@ -24,8 +29,8 @@ final class VenueLogon {
     private final Connection connection;
     private final ReportForwarder reports;
     private final StatusQuery statusQuery;
-    private final RequestSender sender;
-    private final VenueQueue queue;
+    private final SessionJournal journal;
+    private final VenueOrderReportDecoder replayedReport = new VenueOrderReportDecoder();
     private final String venueName;
 
     // From the state machine at the time of the logon.
@@ -35,27 +40,28 @@ final class VenueLogon {
     private final IntervalTimer resetTimer;
     private SessionStep step = SessionStep.FENCING;
 
+    /** Set in step SENDING. */
+    private @Nullable RequestSender sender;
+
     // From the venue's answer to the logon.
     private long lastRequestNumber;
     private long lastReportSequence;
     private int maxRequestsPerSecond;
     private long incarnation;
 
-    VenueLogon(SessionContext context, LogonId id, Connection connection, VenueQueue queue, String venueName) {
-        this.queue = queue;
+    VenueLogon(SessionContext context, LogonId id, Connection connection, SessionJournal journal, String venueName) {
+        this.journal = journal;
         this.venueName = venueName;
         this.context = context;
         this.id = id;
         this.connection = connection;
-        isReset = queue.isResetDue();
-        directCancelCount = queue.getDirectCancelCount();
-        incarnation = queue.getIncarnation();
+        isReset = journal.getState().isResetDue();
+        directCancelCount = journal.getState().directCancelCount();
+        incarnation = journal.getState().incarnation();
         resetTimer = new IntervalTimer(
                 RESET_STEP_INTERVAL_NS, context.transport().clock().nanoTime());
-        WithheldOrders withheldOrders = new WithheldOrders(context.entries(), id.sessionId(), queue);
-        reports = new ReportForwarder(context.entries(), id.sessionId(), queue.getLastReportSequence(), withheldOrders);
-        statusQuery = new StatusQuery(connection, queue);
-        sender = new RequestSender(connection, queue, context.wallClock(), withheldOrders);
+        reports = new ReportForwarder(journal);
+        statusQuery = new StatusQuery(connection, journal);
         sendLogon();
     }
 
@@ -65,16 +71,21 @@ final class VenueLogon {
 
     /** Only a new logon starts or follows a reset, or confirms a direct cancel to the venue. */
     boolean isOutdated() {
-        return isReset != queue.isResetDue() || directCancelCount != queue.getDirectCancelCount();
+        return isReset != journal.getState().isResetDue()
+                || directCancelCount != journal.getState().directCancelCount();
     }
 
     /** Until then, the state machine's report sequence is not one from which another logon can ask for a replay. */
     boolean isIncarnationApplied() {
-        return incarnation == queue.getIncarnation();
+        return incarnation == journal.getState().incarnation();
     }
 
     void skipGapAt(long sequence) {
         reports.skipGapAt(sequence);
+    }
+
+    long getLastReportSequence() {
+        return reports.getLastSequence();
     }
 
     long getFirstMissingSequence() {
@@ -85,25 +96,54 @@ final class VenueLogon {
         return statusQuery.getNotReceivedCount();
     }
 
-    /** Advances through the steps that are complete, and returns the number of requests sent. */
-    int send(long nowNs) {
+    /** Advances through the steps that are complete. */
+    void advanceStep(long nowNs) {
         if (step == SessionStep.REPLAYING && reports.getLastSequence() >= lastReportSequence) {
-            statusQuery.start(reports.getLastAnsweredRequestNumber(), lastRequestNumber);
+
             step = isReset ? SessionStep.RESETTING : SessionStep.QUERYING;
         }
-        if (step == SessionStep.RESETTING && context.entries().hasCapacity() && resetTimer.pollTick(nowNs)) {
+        if (step == SessionStep.RESETTING && journal.hasCapacity() && resetTimer.pollTick(nowNs)) {
             recordReset();
         }
         if (step == SessionStep.QUERYING && statusQuery.sendQueries()) {
             recordReconciliation();
         }
-        return step == SessionStep.SENDING ? sender.sendRequests(nowNs) : 0;
     }
 
-    void onFrame(int type, DirectBuffer buffer, int offset, int length) {
-        if (step != SessionStep.FENCING && reports.forwardReport(type, buffer, offset, length)) {
-            return;
+    int sendRequests(long nowNs) {
+        return sender == null ? 0 : sender.sendRequests(nowNs);
+    }
+
+    /** Returns false to leave the frame unread. */
+    boolean onFrame(int type, DirectBuffer buffer, int offset, int length) {
+        boolean isAccepted = step != SessionStep.FENCING;
+        if (isAccepted
+                && type == VenueOrderReportDecoder.TEMPLATE_ID
+                && length >= VenueOrderReportDecoder.BLOCK_LENGTH) {
+            return tryForwardOrderReport(buffer, offset, length);
         }
+        if (isAccepted
+                && type == VenueExecutionReportDecoder.TEMPLATE_ID
+                && length >= VenueExecutionReportDecoder.BLOCK_LENGTH) {
+            reports.forwardExecution(buffer, offset);
+        } else {
+            onSessionFrame(type, buffer, offset, length);
+        }
+        return true;
+    }
+
+    private boolean tryForwardOrderReport(DirectBuffer buffer, int offset, int length) {
+        boolean isReplayed = step == SessionStep.REPLAYING
+                && reports.getFirstMissingSequence() == 0
+                && replayedReport.wrap(buffer, offset, length, 0).sequence() == reports.getLastSequence() + 1;
+        if (isReplayed && !statusQuery.trySkipAnsweredRequests(replayedReport.requestNumber())) {
+            return false;
+        }
+        reports.forwardOrderReport(buffer, offset);
+        return true;
+    }
+
+    private void onSessionFrame(int type, DirectBuffer buffer, int offset, int length) {
         if (step == SessionStep.FENCING
                 && type == VenueLogonAcceptedDecoder.TEMPLATE_ID
                 && length >= VenueLogonAcceptedDecoder.BLOCK_LENGTH) {
@@ -123,10 +163,7 @@ final class VenueLogon {
     /** Only this logon's own entry permits sending: an earlier logon's entry may be committed late. */
     void onSessionReconciled(long epoch, long logonNumber, long lastReceivedNumber) {
         if (step == SessionStep.RECORDING && epoch == id.epoch() && logonNumber == id.logonNumber()) {
-            sender.start(
-                    lastReceivedNumber,
-                    maxRequestsPerSecond,
-                    context.transport().clock().nanoTime());
+            sender = new RequestSender(context, connection, journal, lastReceivedNumber, maxRequestsPerSecond);
             step = SessionStep.SENDING;
         }
     }
@@ -161,7 +198,7 @@ final class VenueLogon {
         lastRequestNumber = accepted.lastRequestNumber();
         lastReportSequence = accepted.lastReportSequence();
         maxRequestsPerSecond = accepted.maxRequestsPerSecond();
-        reports.startReplay(lastReportSequence);
+        statusQuery.setLastReceivedNumber(lastRequestNumber);
         step = SessionStep.REPLAYING;
         if (lastRequestNumber > statusQuery.getLastInDoubtNumber()) {
             recordBreak(BreakCause.UNKNOWN_REQUEST, lastRequestNumber);
@@ -199,15 +236,13 @@ final class VenueLogon {
     }
 
     private void recordReset() {
-        context.entries()
-                .claimMessage(new SessionResetEntryEncoder())
+        journal.claimEntry(new SessionResetEntryEncoder())
                 .sessionId(id.sessionId())
                 .lastRequestNumber(lastRequestNumber);
     }
 
     private void recordReconciliation() {
-        context.entries()
-                .claimMessage(new SessionReconciledEntryEncoder())
+        journal.claimEntry(new SessionReconciledEntryEncoder())
                 .sessionId(id.sessionId())
                 .epoch(id.epoch())
                 .logonNumber(id.logonNumber())

@@ -1,7 +1,10 @@
-package com.rakestone.gateway.session;
+package com.rakestone.gateway.adapters.simulated;
 
 import com.rakestone.engine.api.VenueQueue;
+import com.rakestone.gateway.session.RequestStream;
+import com.rakestone.gateway.session.SessionJournal;
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.RequestRecord;
 import com.rakestone.protocol.sbe.GroupSizeEncodingDecoder;
 import com.rakestone.protocol.sbe.RequestStatus;
 import com.rakestone.protocol.sbe.VenueStatusQueryEncoder;
@@ -16,20 +19,21 @@ final class StatusQuery {
     private static final int QUERY_ROW_LENGTH = VenueStatusQueryEncoder.RequestsEncoder.sbeBlockLength();
 
     private final Connection connection;
-    private final VenueQueue queue;
+    private final RequestStream stream;
+    private final WithheldOrders withheldOrders;
 
     /** Later requests were made after every earlier connection had ended, so they cannot have been sent. */
     private final long lastInDoubtNumber;
 
-    private long lastQueriedNumber;
     private long lastReceivedNumber;
     private int outstandingCount;
     private int notReceivedCount;
 
-    StatusQuery(Connection connection, VenueQueue queue) {
+    StatusQuery(Connection connection, SessionJournal journal) {
         this.connection = connection;
-        this.queue = queue;
-        lastInDoubtNumber = queue.getLastRequestNumber();
+        lastInDoubtNumber = journal.getLastRequestNumber();
+        stream = journal.openRequestStream(0, connection.getSendBuffer().capacity() / QUERY_ROW_LENGTH);
+        withheldOrders = new WithheldOrders(journal);
     }
 
     static boolean isWellFormedReply(DirectBuffer buffer, int offset, int length) {
@@ -40,22 +44,45 @@ final class StatusQuery {
                 && length == header.encodedLength() + header.numInGroup() * rowLength;
     }
 
-    void start(long lastAnsweredNumber, long lastReceivedNumber) {
-        lastQueriedNumber = lastAnsweredNumber;
-        this.lastReceivedNumber = lastReceivedNumber;
+    void setLastReceivedNumber(long number) {
+        lastReceivedNumber = number;
+    }
+
+    /**
+     * Excludes the requests up to a replayed answer from the query. The venue answers in request order, so it has not
+     * received those between two answers; their omission entries, which an earlier primary did not commit, are repeated.
+     * Returns false if it must be called again, because the stream lacks some of these requests.
+     */
+    boolean trySkipAnsweredRequests(long answeredNumber) {
+        long lastNumber = Math.min(answeredNumber, lastInDoubtNumber);
+        boolean isComplete = stream.isFilledThrough(lastNumber);
+        long[] words = stream.getWords();
+        long endPosition = stream.getHead() + countRequests(lastNumber, Integer.MAX_VALUE);
+        for (long position = stream.getHead(); position < endPosition; position++) {
+            int offset = stream.getOffset(position);
+            boolean isAnswered = RequestRecord.getNumber(words, offset) == answeredNumber;
+            if (!isAnswered && withheldOrders.isWithheld(words, offset, Long.MAX_VALUE)) {
+                withheldOrders.recordOmission(words, offset);
+            } else {
+                withheldOrders.recordSend(words, offset);
+            }
+        }
+        stream.setHead(endPosition);
+        return isComplete;
     }
 
     /** Sends as many queries as the connection takes. Returns whether every request in doubt has its answer. */
     boolean sendQueries() {
-        while (countUnqueriedRequests(1) > 0) {
+        boolean isComplete = stream.isFilledThrough(lastInDoubtNumber);
+        while (countRequests(lastInDoubtNumber, 1) > 0) {
             int rowCapacity =
                     (connection.getSendSpace() - Frame.HEADER_LENGTH - QUERY_HEADER_LENGTH) / QUERY_ROW_LENGTH;
             if (rowCapacity <= 0) {
                 return false;
             }
-            sendQuery(countUnqueriedRequests(Math.min(rowCapacity, MAX_REQUESTS_PER_QUERY)));
+            sendQuery(countRequests(lastInDoubtNumber, Math.min(rowCapacity, MAX_REQUESTS_PER_QUERY)));
         }
-        return outstandingCount == 0;
+        return isComplete && outstandingCount == 0;
     }
 
     /** Returns the number of a request whose status contradicts the logon, or {@link VenueQueue#NO_REQUEST}. */
@@ -81,15 +108,16 @@ final class StatusQuery {
         return notReceivedCount;
     }
 
-    private int countUnqueriedRequests(int maxCount) {
-        long number = lastQueriedNumber;
-        for (int count = 0; count < maxCount; count++) {
-            number = queue.findNextRequestNumber(number);
-            if (number == VenueQueue.NO_REQUEST || number > lastInDoubtNumber) {
-                return count;
-            }
+    /** Counts the stream's records up to {@code lastNumber}. */
+    private int countRequests(long lastNumber, int maxCount) {
+        long head = stream.getHead();
+        long availableCount = Math.min(maxCount, stream.getTail() - head);
+        int count = 0;
+        while (count < availableCount
+                && RequestRecord.getNumber(stream.getWords(), stream.getOffset(head + count)) <= lastNumber) {
+            count++;
         }
-        return maxCount;
+        return count;
     }
 
     private void sendQuery(int requestCount) {
@@ -98,13 +126,16 @@ final class StatusQuery {
         VenueStatusQueryEncoder.RequestsEncoder requests = new VenueStatusQueryEncoder()
                 .wrap(connection.getSendBuffer(), offset)
                 .requestsCount(requestCount);
+        long[] words = stream.getWords();
+        long head = stream.getHead();
         for (int index = 0; index < requestCount; index++) {
-            lastQueriedNumber = queue.findNextRequestNumber(lastQueriedNumber);
+            int record = stream.getOffset(head + index);
             requests.next()
-                    .requestNumber(lastQueriedNumber)
-                    .clientOrderId(queue.getClientOrderId(lastQueriedNumber))
-                    .strategyId(queue.getStrategyId(lastQueriedNumber));
+                    .requestNumber(RequestRecord.getNumber(words, record))
+                    .clientOrderId(RequestRecord.getClientOrderId(words, record))
+                    .strategyId(RequestRecord.getStrategyId(words, record));
         }
+        stream.setHead(head + requestCount);
         outstandingCount += requestCount;
     }
 }

@@ -1,0 +1,21 @@
+package com.rakestone.engine;
+
+import com.rakestone.engine.api.ReferenceSnapshot;
+import com.rakestone.engine.api.VenueQueue;
+import com.rakestone.protocol.RequestRecord;
+import com.rakestone.protocol.VenueRequestCodec;
+import java.util.Arrays;
+
+/** tools/golden has a class of this name for the released build. */
+final class RequestFrames {
+    private RequestFrames() {}
+
+    /** Returns an unanswered request as the simulated venue receives it. */
+    static byte[] encodeRequest(VenueQueue queue, long number, ReferenceSnapshot referenceData) {
+        long[] words = new long[RequestRecord.WORD_COUNT];
+        queue.copyRequest(number, words, 0);
+        byte[] frame = new byte[VenueRequestCodec.MAX_FRAME_LENGTH];
+        VenueRequestCodec codec = new VenueRequestCodec(referenceData.accounts(), referenceData.symbols());
+        return Arrays.copyOf(frame, codec.encodeFrame(words, 0, frame, 0));
+    }
+}

@@ -1,0 +1,46 @@
+package com.rakestone.gateway.adapters.simulated;
+
+import com.rakestone.gateway.session.SessionJournal;
+import com.rakestone.protocol.RequestRecord;
+import java.util.BitSet;
+
+/**
+ * Journals the requests of one {@link RequestStream} that are omitted. Later requests do not wait for those entries to
+ * commit. It must see the records in order.
+ */
+final class WithheldOrders {
+    private final SessionJournal journal;
+    private final BitSet omittedOrderHandles = new BitSet();
+
+    WithheldOrders(SessionJournal journal) {
+        this.journal = journal;
+    }
+
+    /** As {@link RequestRecord#isWithheld}, and includes the requests of an order whose omission is not applied yet. */
+    boolean isWithheld(long[] words, int offset, long wallClockNs) {
+        return RequestRecord.isWithheld(words, offset, wallClockNs)
+                || (!omittedOrderHandles.isEmpty() && followsOmission(words, offset));
+    }
+
+    void recordOmission(long[] words, int offset) {
+        if (isNewOrder(words, offset)) {
+            omittedOrderHandles.set(RequestRecord.getOrderHandle(words, offset));
+        }
+        journal.appendOmission(RequestRecord.getNumber(words, offset));
+    }
+
+    /** A new order may reuse the handle of an omitted one. */
+    void recordSend(long[] words, int offset) {
+        if (!omittedOrderHandles.isEmpty() && isNewOrder(words, offset)) {
+            omittedOrderHandles.clear(RequestRecord.getOrderHandle(words, offset));
+        }
+    }
+
+    private boolean followsOmission(long[] words, int offset) {
+        return !isNewOrder(words, offset) && omittedOrderHandles.get(RequestRecord.getOrderHandle(words, offset));
+    }
+
+    private static boolean isNewOrder(long[] words, int offset) {
+        return RequestRecord.getKind(words, offset) == RequestRecord.NEW;
+    }
+}

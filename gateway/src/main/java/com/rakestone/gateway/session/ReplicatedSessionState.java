@@ -1,0 +1,26 @@
+package com.rakestone.gateway.session;
+
+import com.rakestone.engine.api.VenueQueue;
+
+/** The part of a session's replicated state that rarely changes. {@link VenueQueue} describes the values. */
+public record ReplicatedSessionState(
+        boolean isDown, boolean hasBreak, boolean isResetDue, long incarnation, long directCancelCount) {
+    static final ReplicatedSessionState INITIAL = new ReplicatedSessionState(false, false, false, 0, 0);
+
+    /** Returns this instance if no value has changed. */
+    ReplicatedSessionState updateFrom(VenueQueue queue) {
+        boolean isCurrent = isDown == queue.isDown()
+                && hasBreak == queue.hasBreak()
+                && isResetDue == queue.isResetDue()
+                && incarnation == queue.getIncarnation()
+                && directCancelCount == queue.getDirectCancelCount();
+        return isCurrent
+                ? this
+                : new ReplicatedSessionState(
+                        queue.isDown(),
+                        queue.hasBreak(),
+                        queue.isResetDue(),
+                        queue.getIncarnation(),
+                        queue.getDirectCancelCount());
+    }
+}

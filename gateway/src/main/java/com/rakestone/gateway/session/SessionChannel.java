@@ -1,0 +1,19 @@
+package com.rakestone.gateway.session;
+
+import com.rakestone.engine.api.ReferenceSnapshot;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** What the engine stage and the venue stage exchange about one session in every duty cycle. */
+final class SessionChannel {
+    // Written by the engine stage, before the messages and the request records that depend on them.
+    final AtomicLong lastRequestNumber = new AtomicLong();
+    final AtomicLong lastReportSequence = new AtomicLong();
+    volatile ReferenceSnapshot referenceData = ReferenceSnapshot.EMPTY;
+
+    /** Set by the venue stage. The engine stage fills it. */
+    volatile @Nullable RequestStream stream;
+
+    /** Set by the venue stage while it needs a wakeup for each change of {@link #lastReportSequence}. */
+    volatile boolean isReportWindowFull;
+}

@@ -1,0 +1,51 @@
+package com.rakestone.gateway.session;
+
+/**
+ * One session's connection to a venue, in that venue's protocol. It reads requests from its {@link SessionJournal} and
+ * appends reports to it, and keeps nothing that the next primary needs anywhere else.
+ *
+ * <p>Only the venue stage's thread calls it. No method may block, or throw for anything that the venue does.
+ */
+public interface VenueAdapter extends AutoCloseable {
+    /** Ends the logon. With an {@code epoch} of 0, as on a standby, the adapter only probes the venue. */
+    void setServingEpoch(long epoch);
+
+    /** Reconnects to another address or with another key. */
+    void setEndpoint(SessionEndpoint endpoint);
+
+    /** The state machine has applied a SessionReconciledEntry, which may be that of an earlier logon. */
+    void onSessionReconciled(long epoch, long logonNumber, long lastReceivedNumber);
+
+    /** Connects, logs on and sends heartbeats. Called once in each duty cycle, before the next two methods. */
+    void pollConnection(long nowNs);
+
+    /** Returns the number of requests written or withheld. It is called between reads, so it must be cheap when idle. */
+    int sendRequests(long nowNs);
+
+    /** Makes at most one socket read. Returns the number of messages handled, heartbeats excluded. */
+    int receiveReports(int maxMessageCount);
+
+    boolean isReachable();
+
+    Phase getPhase();
+
+    /** Returns how many requests in doubt the venue lacked at this logon. */
+    int getNotReceivedCount();
+
+    String getLastFailure();
+
+    /** Drops the logon, so that the next {@link #pollConnection} starts another. */
+    void endLogon();
+
+    @Override
+    void close();
+
+    /** The progress of the current connection. */
+    enum Phase {
+        /** Disconnected, probing, or waiting for the venue during a logon. */
+        CONNECTING,
+        /** The logon is complete at the venue, and waits for the journal. */
+        RECORDING,
+        SENDING
+    }
+}

@@ -1,0 +1,103 @@
+package com.rakestone.gateway.session;
+
+import com.rakestone.engine.Engine;
+import com.rakestone.engine.api.ReferenceSnapshot;
+import com.rakestone.engine.api.Topology;
+import com.rakestone.gateway.pipeline.Pipeline;
+import com.rakestone.replication.Takeover;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The engine stage's end of the venue sessions. It sends the {@link VenueStage} ordered messages and request records. */
+public final class VenueFeed {
+    private final VenueStage stage;
+    private final SessionEndpoints endpoints;
+    private final Pipeline pipeline;
+    private final Map<Integer, SessionFeed> feedsBySession = new TreeMap<>();
+    private SessionFeed[] feeds = {};
+    private @Nullable ReferenceSnapshot pendingReferenceData;
+    private @Nullable Takeover pendingTakeover;
+    private boolean isServing;
+
+    public VenueFeed(VenueStage stage, SessionEndpoints endpoints, Pipeline pipeline) {
+        this.stage = stage;
+        this.endpoints = endpoints;
+        this.pipeline = pipeline;
+    }
+
+    /** Starts to serve the epoch of {@code takeover}, or stops serving if it is null. */
+    public void setTakeover(@Nullable Takeover takeover) {
+        if (isServing) {
+            isServing = false;
+            pipeline.venueTasks.execute(stage::onSteppedDown);
+        }
+        pendingTakeover = takeover;
+    }
+
+    public void onReferenceDataChanged(ReferenceSnapshot referenceData) {
+        pendingReferenceData = referenceData;
+    }
+
+    public void onSessionReconciled(int sessionId, long epoch, long logonNumber, long lastReceivedNumber) {
+        if (isServing) {
+            pipeline.venueTasks.execute(
+                    () -> stage.onSessionReconciled(sessionId, epoch, logonNumber, lastReceivedNumber));
+        }
+    }
+
+    /** Every entry that {@code engine} has applied must be committed. Returns the work count. */
+    public int poll(Engine engine) {
+        if (pendingReferenceData != null) {
+            updateSessions(pendingReferenceData, engine);
+            pendingReferenceData = null;
+        }
+        if (pendingTakeover != null) {
+            tryStartServing(pendingTakeover, engine);
+        }
+        int workCount = 0;
+        if (isServing) {
+            for (SessionFeed feed : feeds) {
+                workCount += feed.poll();
+            }
+        }
+        return workCount;
+    }
+
+    /** A ColdStartEntry must precede the entries of the logons, and reaches the sequencer through another queue. */
+    private void tryStartServing(Takeover takeover, Engine engine) {
+        if (engine.hasAppliedColdStart(Math.min(takeover.coldStartEpoch(), takeover.epoch()))) {
+            pendingTakeover = null;
+            isServing = true;
+            Arrays.stream(feeds).forEach(SessionFeed::publishState);
+            long inDoubtCount = Arrays.stream(feeds)
+                    .mapToLong(feed -> feed.queue.getUnansweredCount())
+                    .sum();
+            pipeline.venueTasks.execute(() -> stage.onBecamePrimary(takeover, inDoubtCount));
+        }
+    }
+
+    private void updateSessions(ReferenceSnapshot referenceData, Engine engine) {
+        List<Integer> sessionIds = referenceData.sessions().stream()
+                .map(Topology.Session::sessionId)
+                .toList();
+        feedsBySession.keySet().retainAll(sessionIds);
+        pipeline.venueTasks.execute(() -> stage.retainSessions(sessionIds));
+        referenceData.sessions().forEach(session -> updateSession(session, referenceData, engine));
+        feeds = feedsBySession.values().toArray(SessionFeed[]::new);
+    }
+
+    private void updateSession(Topology.Session session, ReferenceSnapshot referenceData, Engine engine) {
+        SessionFeed feed = feedsBySession.computeIfAbsent(
+                session.sessionId(),
+                sessionId -> new SessionFeed(
+                        engine.getVenueQueue(sessionId),
+                        state -> pipeline.venueTasks.execute(() -> stage.onStateChanged(sessionId, state)),
+                        pipeline.venueWakeup));
+        feed.channel.referenceData = referenceData;
+        SessionEndpoint endpoint = endpoints.resolveEndpoint(session, feed.queue.isAddressChanged());
+        pipeline.venueTasks.execute(() -> stage.putSession(endpoint, feed.channel));
+    }
+}

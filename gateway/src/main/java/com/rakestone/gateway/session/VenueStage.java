@@ -1,0 +1,166 @@
+package com.rakestone.gateway.session;
+
+import com.rakestone.admin.status.SessionStatus;
+import com.rakestone.admin.status.TakeoverReport;
+import com.rakestone.gateway.pipeline.Pipeline;
+import com.rakestone.replication.Takeover;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.agrona.CloseHelper;
+import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.NanoClock;
+
+/**
+ * Runs the adapters of the group's venue sessions. They advance independently, so an unreachable venue delays no other.
+ * The package-private methods are the messages of {@link VenueFeed}.
+ */
+public final class VenueStage implements Agent, AutoCloseable {
+    /** Bounds how long a request waits while reports are being read. */
+    private static final int MAX_MESSAGES_PER_READ = 512;
+
+    private final SessionContext context;
+    private final VenueProtocol protocol;
+    private final Pipeline pipeline;
+    private final NanoClock clock;
+    private final TakeoverLog takeoverLog;
+    private final Map<Integer, VenueSession> sessionsById = new TreeMap<>();
+
+    /** Logon numbers must keep rising if a session is removed and added again. */
+    private final Map<Integer, Long> logonCountsBySession = new TreeMap<>();
+
+    private VenueSession[] sessions = {};
+    private long servingEpoch;
+
+    public VenueStage(SessionContext context, VenueProtocol protocol, Pipeline pipeline) {
+        this.context = context;
+        this.protocol = protocol;
+        this.pipeline = pipeline;
+        clock = context.transport().clock();
+        takeoverLog = new TakeoverLog(() -> sessions, context.wallClock());
+    }
+
+    @Override
+    public int doWork() {
+        pipeline.venueProgress.recordProgress();
+        while (pipeline.venueTasks.runNextTask() > 0) {
+            // No request may be sent before an earlier message is handled.
+        }
+        long nowNs = clock.nanoTime();
+        pollConnections(nowNs);
+        int workCount = sendRequests(nowNs);
+        for (VenueSession session : sessions) {
+            int messageCount = session.adapter.receiveReports(MAX_MESSAGES_PER_READ);
+            if (messageCount > 0) {
+                session.journal.flushReports();
+                workCount += messageCount + sendRequests(nowNs);
+            }
+        }
+        context.entries().publish();
+        takeoverLog.poll(nowNs);
+        return workCount;
+    }
+
+    @Override
+    public String roleName() {
+        return "venue";
+    }
+
+    public List<SessionStatus> getStatuses() {
+        return Arrays.stream(sessions).map(VenueSession::getStatus).toList();
+    }
+
+    /** Returns this process's latest takeovers, oldest first. */
+    public List<TakeoverReport> getRecentTakeovers() {
+        return takeoverLog.getReports();
+    }
+
+    @Override
+    public void close() {
+        CloseHelper.closeAll(sessions);
+    }
+
+    void onBecamePrimary(Takeover takeover, long inDoubtCount) {
+        setServingEpoch(takeover.epoch());
+        takeoverLog.setTakeover(takeover, inDoubtCount, clock.nanoTime());
+    }
+
+    void onSteppedDown() {
+        setServingEpoch(0);
+        takeoverLog.setTakeover(null, 0, clock.nanoTime());
+    }
+
+    /** The session may have been added and removed between two polls of the feed. */
+    void onSessionReconciled(int sessionId, long epoch, long logonNumber, long lastReceivedNumber) {
+        VenueSession session = sessionsById.get(sessionId);
+        if (session != null) {
+            session.adapter.onSessionReconciled(epoch, logonNumber, lastReceivedNumber);
+        }
+    }
+
+    void onStateChanged(int sessionId, ReplicatedSessionState state) {
+        Objects.requireNonNull(sessionsById.get(sessionId)).journal.setState(state);
+    }
+
+    void retainSessions(List<Integer> sessionIds) {
+        for (VenueSession session : sessions) {
+            if (!sessionIds.contains(session.journal.getSessionId())) {
+                sessionsById.remove(session.journal.getSessionId());
+                session.close();
+            }
+        }
+        sessions = sessionsById.values().toArray(VenueSession[]::new);
+    }
+
+    /** Adds a session, or updates its endpoint. */
+    void putSession(SessionEndpoint endpoint, SessionChannel channel) {
+        sessionsById
+                .computeIfAbsent(endpoint.sessionId(), sessionId -> createSession(endpoint, channel))
+                .setEndpoint(endpoint);
+        sessions = sessionsById.values().toArray(VenueSession[]::new);
+    }
+
+    private VenueSession createSession(SessionEndpoint endpoint, SessionChannel channel) {
+        int sessionId = endpoint.sessionId();
+        SessionJournal journal = new SessionJournal(
+                sessionId,
+                context,
+                protocol,
+                pipeline.engineWakeup,
+                channel,
+                () -> logonCountsBySession.merge(sessionId, 1L, Long::sum));
+        VenueAdapter adapter = protocol.adapterFactory().createAdapter(context, endpoint, journal);
+        VenueSession session = new VenueSession(endpoint, journal, adapter, clock.nanoTime());
+        session.setServingEpoch(servingEpoch);
+        return session;
+    }
+
+    private void setServingEpoch(long epoch) {
+        servingEpoch = epoch;
+        context.entries().setEpoch(epoch);
+        for (VenueSession session : sessions) {
+            session.setServingEpoch(epoch);
+        }
+    }
+
+    private void pollConnections(long nowNs) {
+        int reachableCount = 0;
+        for (VenueSession session : sessions) {
+            session.pollConnection(nowNs);
+            reachableCount += session.adapter.isReachable() ? 1 : 0;
+        }
+        if (pipeline.reachableVenueCount != reachableCount) {
+            pipeline.reachableVenueCount = reachableCount;
+        }
+    }
+
+    private int sendRequests(long nowNs) {
+        int requestCount = 0;
+        for (VenueSession session : sessions) {
+            requestCount += session.adapter.sendRequests(nowNs);
+        }
+        return requestCount;
+    }
+}

@@ -1,0 +1,25 @@
+package com.rakestone.gateway.state;
+
+import com.rakestone.gateway.adapters.simulated.SimulatedAdapter;
+import com.rakestone.gateway.pipeline.Pipeline;
+import com.rakestone.gateway.pipeline.PipelineFixture;
+import com.rakestone.gateway.session.SessionContext;
+import com.rakestone.gateway.session.SessionEndpoints;
+import com.rakestone.gateway.session.VenueFeed;
+import com.rakestone.gateway.session.VenueStage;
+import com.rakestone.transport.TransportContext;
+import java.util.List;
+
+final class TestVenueFeeds {
+    private TestVenueFeeds() {}
+
+    /** Returns a feed whose venue stage never runs. */
+    static VenueFeed createFeed(TransportContext transport, Pipeline pipeline) {
+        SessionContext context = new SessionContext(
+                transport, () -> 0, PipelineFixture.BUFFER_SIZES, pipeline.venueEntries, 1, 1, epoch -> {});
+        return new VenueFeed(
+                new VenueStage(context, SimulatedAdapter.PROTOCOL, pipeline),
+                new SessionEndpoints(List.of(), PipelineFixture.SECRET),
+                pipeline);
+    }
+}
