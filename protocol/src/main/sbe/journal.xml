@@ -172,6 +172,35 @@
     <field name="symbolName" id="13" type="Name"/>
   </sbe:message>
 
+  <!-- A DeadlineOrderEntry that was older than the primary allows. It is always denied. -->
+  <sbe:message name="ExpiredOrderEntry" id="140">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="strategyId" id="2" type="uint16"/>
+    <field name="logonNumber" id="3" type="uint16"/>
+    <field name="accountId" id="4" type="int32"/>
+    <field name="quantity" id="5" type="int64"/>
+    <field name="price" id="6" type="int64"/>
+    <field name="symbolId" id="7" type="int32"/>
+    <field name="venueId" id="8" type="uint16"/>
+    <field name="side" id="9" type="Side"/>
+    <field name="timeInForce" id="10" type="TimeInForce"/>
+    <field name="sendDeadlineNs" id="11" type="int64"/>
+    <field name="ageMs" id="12" type="int32"/>
+    <field name="maxAgeMs" id="13" type="int32"/>
+  </sbe:message>
+
+  <!-- A ReplaceEntry that was older than the primary allows. It is always denied. -->
+  <sbe:message name="ExpiredReplaceEntry" id="141">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="strategyId" id="2" type="uint16"/>
+    <field name="logonNumber" id="3" type="uint16"/>
+    <field name="origClientOrderId" id="4" type="int64"/>
+    <field name="quantity" id="5" type="int64"/>
+    <field name="price" id="6" type="int64"/>
+    <field name="ageMs" id="7" type="int32"/>
+    <field name="maxAgeMs" id="8" type="int32"/>
+  </sbe:message>
+
   <!-- Counts the requests with a used ID that the primary has answered since the logon's previous such entry. -->
   <sbe:message name="RetryCountsEntry" id="9">
     <field name="strategyId" id="1" type="uint16"/>
@@ -342,6 +371,12 @@
   <!-- A strategy and one account that it may trade. -->
   <sbe:message name="StagedPermission" id="35">
     <field name="account" id="1" type="Name" description="Empty for a strategy without accounts"/>
+    <field name="strategyId" id="2" type="uint16"/>
+  </sbe:message>
+
+  <!-- The send deadline of a strategy's orders that have none, counted from their admission. -->
+  <sbe:message name="StagedSendDeadline" id="142">
+    <field name="sendDeadlineMs" id="1" type="int32"/>
     <field name="strategyId" id="2" type="uint16"/>
   </sbe:message>
 

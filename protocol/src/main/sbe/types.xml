@@ -71,6 +71,7 @@
     <validValue name="LIMIT_MISSING">16</validValue>
     <validValue name="VENUE_BREAK">17</validValue>
     <validValue name="REPLACE_CAPACITY">18</validValue>
+    <validValue name="ORDER_TOO_OLD">36</validValue>
     <validValue name="CANCEL_REQUESTED">40</validValue>
     <validValue name="CANCEL_ALL">41</validValue>
     <validValue name="KILL_SWITCH">42</validValue>
