@@ -4,6 +4,7 @@ import math
 import secrets
 import selectors
 import socket
+import time
 from typing import Protocol
 
 from . import _wire
@@ -44,7 +45,7 @@ class ReplicaConnection:
         self._is_authenticated = False
         self._is_send_suspended = False
         self._status = "connecting"
-        self._reconnect_time_s = self._receive_time_s = self._send_time_s = -math.inf
+        self._reconnect_time_s = self._receive_time_s = self._heartbeat_time_s = -math.inf
 
     def __str__(self) -> str:
         return f"{self._host}:{self._port} {self._status}"
@@ -57,9 +58,8 @@ class ReplicaConnection:
         if self._socket:
             self._socket.output += frames
 
-    def flush(self, now_s: float) -> None:
+    def flush(self) -> None:
         if self._socket and self._socket.output and not (self._is_authenticated and self._is_send_suspended):
-            self._send_time_s = now_s
             try:
                 self._socket.flush()
             except OSError as error:
@@ -73,8 +73,8 @@ class ReplicaConnection:
                 self._connect(now_s)
         elif now_s - self._receive_time_s > SILENCE_TIMEOUT_S:
             self.disconnect(f"no data for {SILENCE_TIMEOUT_S} s")
-        elif self._is_authenticated and now_s - self._send_time_s >= HEARTBEAT_INTERVAL_S and not self._socket.output:
-            self.write(encode_frame(MessageType.STRATEGY_HEARTBEAT))
+        elif self._is_authenticated and now_s - self._heartbeat_time_s >= HEARTBEAT_INTERVAL_S:
+            self._write_heartbeat(now_s)
 
     def handle_readiness(self, now_s: float) -> None:
         if self._socket is None:
@@ -91,7 +91,7 @@ class ReplicaConnection:
                 if self._is_authenticated:
                     self._listener.handle_frame(self, message_type, body)
                 else:
-                    self._continue_handshake(self._handshake, message_type, body)
+                    self._continue_handshake(self._handshake, message_type, body, now_s)
         except OSError as error:
             self.disconnect(str(error))
 
@@ -114,13 +114,21 @@ class ReplicaConnection:
         except OSError as error:
             self.disconnect(str(error))
 
-    def _continue_handshake(self, handshake: Handshake, message_type: int, body: bytes) -> None:
+    def _write_heartbeat(self, now_s: float) -> None:
+        """Requests do not replace a heartbeat, because the replica takes the offset between the two clocks from it."""
+        if self.free_capacity > 0:
+            self._heartbeat_time_s = now_s
+            body = _wire.STRATEGY_HEARTBEAT.pack(time.monotonic_ns())
+            self.write(encode_frame(MessageType.STRATEGY_HEARTBEAT, body))
+
+    def _continue_handshake(self, handshake: Handshake, message_type: int, body: bytes, now_s: float) -> None:
         if message_type == MessageType.CHALLENGE and len(body) == _wire.NONCE_LENGTH and not handshake.has_challenge:
             self.write(encode_frame(MessageType.CHALLENGE_RESPONSE, handshake.answer_challenge(body)))
         elif message_type == MessageType.WELCOME and handshake.verify_welcome(body):
             self._is_authenticated = True
             self._status = "connected"
             self.refusal = None
+            self._write_heartbeat(now_s)
         elif message_type == MessageType.REFUSAL:
             self.refusal = _wire.decode_detail(_wire.REFUSAL, body)
             raise ConnectionError(f"refused: {self.refusal}")

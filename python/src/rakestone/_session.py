@@ -67,15 +67,15 @@ class GroupSession:
         for connection in self._epochs:
             connection.run_timers(now_s)
 
-    def flush(self, now_s: float) -> None:
+    def flush(self) -> None:
         for connection in self._epochs:
-            connection.flush(now_s)
+            connection.flush()
         while self.is_ready and (primary := self._logon_connection):
             frames = self.pending.take_unsent_frames(primary.free_capacity)
             if not frames:
                 break
             primary.write(frames)
-            primary.flush(now_s)
+            primary.flush()
 
     def close(self) -> None:
         for connection in self._epochs:

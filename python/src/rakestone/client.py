@@ -111,9 +111,13 @@ class GatewayClient:
         price: int,
         time_in_force: TimeInForce = TimeInForce.DAY,
         send_deadline_ns: int = 0,
+        creation_time_ns: int | None = None,
         client_order_id: int | None = None,
     ) -> int:
-        """Queue a new order. `price` is in units of 0.0001; `send_deadline_ns` is Unix time, or 0 for none."""
+        """Queue a new order. `price` is in units of 0.0001; `send_deadline_ns` is Unix time, or 0 for none.
+
+        The gateway measures the order's age from `creation_time_ns`, a value of `time.monotonic_ns()`; by default now.
+        """
         require_integer("quantity", quantity)
         require_integer("price", price)
         require_integer("send_deadline_ns", send_deadline_ns, 0)
@@ -131,6 +135,7 @@ class GatewayClient:
             route.venue_id,
             Side(side),
             TimeInForce(time_in_force),
+            _resolve_creation_time(creation_time_ns),
         )
 
     def cancel_order(self, *, venue: str, orig_client_order_id: int, client_order_id: int | None = None) -> int:
@@ -142,7 +147,14 @@ class GatewayClient:
         )
 
     def replace_order(
-        self, *, venue: str, orig_client_order_id: int, quantity: int, price: int, client_order_id: int | None = None
+        self,
+        *,
+        venue: str,
+        orig_client_order_id: int,
+        quantity: int,
+        price: int,
+        creation_time_ns: int | None = None,
+        client_order_id: int | None = None,
     ) -> int:
         """Queue a replace. `quantity` is the new total, including what has filled."""
         require_integer("orig_client_order_id", orig_client_order_id, 1)
@@ -157,6 +169,7 @@ class GatewayClient:
             orig_client_order_id,
             quantity,
             price,
+            _resolve_creation_time(creation_time_ns),
         )
 
     def cancel_all(self, *, client_order_id: int | None = None) -> int:
@@ -226,9 +239,8 @@ class GatewayClient:
         call_uninterrupted(self._update_sessions, exchange_frames)
 
     def _flush_sessions(self) -> None:
-        now_s = time.monotonic()
         for session in self._sessions.values():
-            session.flush(now_s)
+            session.flush()
 
     def _update_sessions(self, update: Callable[[], None]) -> None:
         """An exception may leave `update` incomplete, so it terminates the client."""
@@ -311,3 +323,11 @@ def _close_inherited_clients() -> None:
 
 if hasattr(os, "register_at_fork"):
     os.register_at_fork(after_in_child=_close_inherited_clients)
+
+
+def _resolve_creation_time(creation_time_ns: int | None) -> int:
+    now_ns = time.monotonic_ns()
+    if creation_time_ns is None:
+        return now_ns
+    require_integer("creation_time_ns (a value of time.monotonic_ns())", creation_time_ns, -(2**63), now_ns)
+    return creation_time_ns
