@@ -15,6 +15,7 @@ import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.engine.order.Components;
+import com.rakestone.engine.order.FastPaths;
 import com.rakestone.engine.order.StateImages;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
@@ -24,14 +25,13 @@ import com.rakestone.engine.table.SnapshotCursor;
 import com.rakestone.engine.venue.SessionQueue;
 import com.rakestone.protocol.EventHistory;
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.LittleEndian;
 import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.Versions;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.function.Consumer;
-import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * The deterministic state machine. Its state and its outputs are a function of the committed journal alone: it reads no
@@ -39,7 +39,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * One thread at a time may use it.
  */
 public final class Engine {
-    private final UnsafeBuffer frames = new UnsafeBuffer();
+    private final FastPaths fastPaths;
     private final Components components;
     private final State state;
     private final EntryContext context;
@@ -68,6 +68,7 @@ public final class Engine {
         context = components.context();
         context.maxVersion = maxVersion;
         dispatcher = new EntryDispatcher(components);
+        fastPaths = new FastPaths(state, components.events(), components.images(), context);
         prefetcher = new EntryPrefetcher(state);
         queries = new Queries(components);
         images = components.images();
@@ -91,14 +92,16 @@ public final class Engine {
     public void applyEntries(long firstIndex, byte[] bytes, int firstFrameOffset, int length) {
 
         long index = firstIndex;
-        for (int offset = firstFrameOffset;
-                offset < firstFrameOffset + length;
-                offset += Frame.HEADER_LENGTH + Frame.getBodyLength(bytes, offset)) {
+        boolean isFast = fastPaths.isApplicable();
+        int offset = firstFrameOffset;
+        while (offset < firstFrameOffset + length) {
+            int header = LittleEndian.getInt(bytes, offset);
             beginEntry(index++);
-            if (!dispatcher.tryDispatchFastPath(bytes, offset)) {
-                frames.wrap(bytes);
-                dispatcher.dispatchEntry(frames, offset);
+            if (!isFast || !fastPaths.tryApplyEntry(header, bytes, offset + Frame.HEADER_LENGTH)) {
+                dispatcher.dispatchEntry(bytes, offset);
+                isFast = fastPaths.isApplicable();
             }
+            offset += Frame.HEADER_LENGTH + (header & Frame.MAX_BODY_LENGTH);
         }
     }
 
@@ -107,14 +110,13 @@ public final class Engine {
         dispatcher.setReportObserver(observer);
     }
 
-    public EntryPrefetcher getPrefetcher() {
-        return prefetcher;
+    /** Leaves every entry to the general handlers, which changes no result. Tests compare the two. */
+    public void disableFastPaths() {
+        context.areFastPathsDisabled = true;
     }
 
-    /** Applies the committed entry whose frame header is at {@code frameOffset}. */
-    public void applyEntry(long index, DirectBuffer buffer, int frameOffset) {
-        beginEntry(index);
-        dispatcher.dispatchEntry(buffer, frameOffset);
+    public EntryPrefetcher getPrefetcher() {
+        return prefetcher;
     }
 
     private void beginEntry(long index) {

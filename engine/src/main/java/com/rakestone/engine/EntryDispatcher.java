@@ -53,10 +53,12 @@ import com.rakestone.protocol.sbe.VersionEntryDecoder;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** Passes each entry to the handler of its type. */
 final class EntryDispatcher implements RequestProcessor {
     private final EntryDecoders decoders = new EntryDecoders();
+    private final UnsafeBuffer frames = new UnsafeBuffer();
     private final ExpandableArrayBuffer body = new ExpandableArrayBuffer();
     private final RequestEntry request = new RequestEntry();
 
@@ -96,20 +98,29 @@ final class EntryDispatcher implements RequestProcessor {
         heldRequests = new HeldRequests(components, frame -> dispatchValidEntry(frame, 0));
     }
 
-    /** Does what {@link #dispatchEntry} does for the most frequent entries. Otherwise returns false, with no effect. */
-    boolean tryDispatchFastPath(byte[] bytes, int frameOffset) {
-        int type = Frame.getType(bytes, frameOffset);
-        boolean isDispatched = Frame.getBodyLength(bytes, frameOffset) == decoders.getBlockLength(type)
-                && !group.isSet(GroupTable.HAS_SHARED_ACCOUNTS)
-                && !(isRequest(type) && heldRequests.hasPendingWork())
-                && tryDispatchOrderEntry(type, bytes, frameOffset + Frame.HEADER_LENGTH, false);
-        if (isDispatched) {
+    /** Decodes a request or a report in place, unless it may have to wait. */
+    void dispatchEntry(byte[] bytes, int frameOffset) {
+        if (!group.isSet(GroupTable.HAS_SHARED_ACCOUNTS) && tryDispatchInPlace(bytes, frameOffset)) {
             timers.fireDueTimers();
+        } else {
+            frames.wrap(bytes);
+            dispatchEntry(frames, frameOffset);
         }
-        return isDispatched;
     }
 
-    void dispatchEntry(DirectBuffer buffer, int frameOffset) {
+    private boolean tryDispatchInPlace(byte[] bytes, int frameOffset) {
+        int type = Frame.getType(bytes, frameOffset);
+        int length = Frame.getBodyLength(bytes, frameOffset);
+        if (type == ReportRunEntryDecoder.TEMPLATE_ID && length >= ReportRunEntryDecoder.BLOCK_LENGTH) {
+            applyReportRun(bytes, frameOffset + Frame.HEADER_LENGTH, length);
+            return true;
+        }
+        return length == decoders.getBlockLength(type)
+                && !(isRequest(type) && heldRequests.hasPendingWork())
+                && tryDispatchOrderEntry(type, bytes, frameOffset + Frame.HEADER_LENGTH, false);
+    }
+
+    private void dispatchEntry(DirectBuffer buffer, int frameOffset) {
         if (!decoders.wrapFrame(buffer, frameOffset)) {
             handleUnknownEntry(EntryDecoders.describeHeader(buffer, frameOffset));
         } else if (!isRequest(Frame.getType(buffer, frameOffset))

@@ -5,18 +5,16 @@ import static com.rakestone.protocol.LittleEndian.getInt;
 import static com.rakestone.protocol.LittleEndian.getLong;
 import static com.rakestone.protocol.LittleEndian.getUnsignedShort;
 
-import com.rakestone.engine.state.OrderExtensionTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.ReplaceChainTable;
 import com.rakestone.engine.state.State;
+import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.engine.table.LookupBatch;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.CancelEntryDecoder;
 import com.rakestone.protocol.sbe.DeadlineOrderEntryDecoder;
-import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.ExecutionReportEntryDecoder;
 import com.rakestone.protocol.sbe.NewOrderEntryDecoder;
-import com.rakestone.protocol.sbe.OrderReportEntryDecoder;
 import com.rakestone.protocol.sbe.ReplaceEntryDecoder;
 
 /**
@@ -28,15 +26,12 @@ public final class EntryPrefetcher {
     /** Enough to keep the memory system busy, and few enough that the rows stay in the L2 cache. */
     private static final int WINDOW_ENTRY_COUNT = 128;
 
-    private static final int ACCEPTED = EventType.ACCEPTED.value();
-
     private final State state;
     private final OrderTable orders;
     private final ReplaceChainTable aliases;
     private final LookupBatch positions;
-    private final LookupBatch reportedOrders;
 
-    /** The targets of cancels and replaces, and their keys. */
+    /** The orders of cancels, replaces and fills, and their keys. An answer follows its request too soon to miss. */
     private final LookupBatch targets;
 
     private final int[] targetStrategyIds = new int[WINDOW_ENTRY_COUNT];
@@ -45,6 +40,10 @@ public final class EntryPrefetcher {
     /** The targets that are not order IDs. */
     private final LookupBatch targetAliases;
 
+    /** The keys that are inserted, deleted or expected to be absent. */
+    private final LookupBatch orderBuckets;
+
+    private final LookupBatch aliasBuckets;
     private int entryCount;
 
     /** Keeps the JIT compiler from removing the loads. */
@@ -56,7 +55,8 @@ public final class EntryPrefetcher {
         orders = state.orders;
         aliases = state.aliases;
         positions = new LookupBatch(state.positions, WINDOW_ENTRY_COUNT);
-        reportedOrders = new LookupBatch(orders, WINDOW_ENTRY_COUNT);
+        orderBuckets = new LookupBatch(orders, WINDOW_ENTRY_COUNT);
+        aliasBuckets = new LookupBatch(aliases, WINDOW_ENTRY_COUNT);
         targets = new LookupBatch(orders, WINDOW_ENTRY_COUNT);
         targetAliases = new LookupBatch(aliases, WINDOW_ENTRY_COUNT);
     }
@@ -79,26 +79,19 @@ public final class EntryPrefetcher {
         if (entryCount == 0) {
             return;
         }
-        loadedSum += reportedOrders.loadFirstRows() + targets.loadFirstRows() + positions.loadFirstRows();
-        loadedSum += reportedOrders.loadSecondRows() + targets.loadSecondRows() + positions.loadSecondRows();
-        loadedSum += loadOrderReferences() + loadTargetReferences() + loadAliases();
+        targets.loadBuckets();
+        positions.loadBuckets();
+        orderBuckets.loadBuckets();
+        loadedSum += targets.loadFirstRows() + positions.loadFirstRows();
+        loadedSum += targets.loadSecondRows() + positions.loadSecondRows();
+        loadedSum += loadTargetReferences() + loadAliases();
+        aliasBuckets.loadBuckets();
+        orderBuckets.clear();
+        aliasBuckets.clear();
         positions.clear();
-        reportedOrders.clear();
         targets.clear();
         targetAliases.clear();
         entryCount = 0;
-    }
-
-    private long loadOrderReferences() {
-        long sum = 0;
-        for (int index = 0; index < reportedOrders.size(); index++) {
-            int order = reportedOrders.getRow(index);
-            sum += state.positions.touchRow(orders.getInt(order, OrderTable.POSITION))
-                    + state.orderScopes.touchOrder(order)
-                    + orders.touchAllocator(order)
-                    + aliases.touchRow(getSettledAlias(order));
-        }
-        return sum;
     }
 
     private long loadTargetReferences() {
@@ -108,43 +101,35 @@ public final class EntryPrefetcher {
             if (order == NO_ROW) {
                 targetAliases.addKey(targetStrategyIds[index], targetIds[index]);
             }
-            sum += state.positions.touchRow(orders.getInt(order, OrderTable.POSITION))
-                    + orders.extensions.touchRow(orders.getExtension(order));
+            sum += touchReferences(order);
         }
         return sum;
     }
 
     private long loadAliases() {
+        targetAliases.loadBuckets();
         long sum = targetAliases.loadFirstRows();
-        for (int index = 0; index < reportedOrders.size(); index++) {
-            int alias = getSettledAlias(reportedOrders.getRow(index));
-            sum += aliases.touchBucket(
-                    aliases.getInt(alias, ReplaceChainTable.OWNER), aliases.get(alias, ReplaceChainTable.KEY));
+        for (int index = 0; index < targetAliases.size(); index++) {
+            sum += orders.touchRow(aliases.getInt(targetAliases.getRow(index), ReplaceChainTable.ORDER));
         }
         for (int index = 0; index < targetAliases.size(); index++) {
-            int order = aliases.getInt(targetAliases.getRow(index), ReplaceChainTable.ORDER);
-            sum += orders.touchRow(order) + orders.extensions.touchRow(order);
+            sum += touchReferences(aliases.getInt(targetAliases.getRow(index), ReplaceChainTable.ORDER));
         }
         return sum;
     }
 
-    private int getSettledAlias(int order) {
-        return orders.extensions.getInt(orders.getExtension(order), OrderExtensionTable.SETTLED_ALIASES);
+    private long touchReferences(int order) {
+        return state.positions.touchRow(orders.getInt(order, OrderTable.POSITION))
+                + state.orderScopes.touchOrder(order)
+                + orders.extensions.touchRow(order);
     }
 
     private void addEntry(int type, byte[] bytes, int offset, int length) {
-        if (type == OrderReportEntryDecoder.TEMPLATE_ID && length >= OrderReportEntryDecoder.BLOCK_LENGTH) {
-            // An accepted order was written moments ago.
-            if (bytes[offset + OrderReportEntryDecoder.typeEncodingOffset()] != ACCEPTED) {
-                reportedOrders.addKey(
-                        getUnsignedShort(bytes, offset + OrderReportEntryDecoder.strategyIdEncodingOffset()),
-                        getLong(bytes, offset + OrderReportEntryDecoder.orderIdEncodingOffset()));
-            }
-        } else if (type <= ReplaceEntryDecoder.TEMPLATE_ID && length >= CancelEntryDecoder.BLOCK_LENGTH) {
+        if (type <= ReplaceEntryDecoder.TEMPLATE_ID && length >= CancelEntryDecoder.BLOCK_LENGTH) {
             addRequest(type, bytes, offset, length);
         } else if (type == ExecutionReportEntryDecoder.TEMPLATE_ID
                 && length >= ExecutionReportEntryDecoder.BLOCK_LENGTH) {
-            reportedOrders.addKey(
+            addTarget(
                     getUnsignedShort(bytes, offset + ExecutionReportEntryDecoder.strategyIdEncodingOffset()),
                     getLong(bytes, offset + ExecutionReportEntryDecoder.orderIdEncodingOffset()));
         }
@@ -154,13 +139,16 @@ public final class EntryPrefetcher {
     private void addRequest(int type, byte[] bytes, int offset, int length) {
         int strategyId = getUnsignedShort(bytes, offset + CancelEntryDecoder.strategyIdEncodingOffset());
         long clientOrderId = getLong(bytes, offset + CancelEntryDecoder.clientOrderIdEncodingOffset());
-        loadedSum += orders.touchBucket(strategyId, clientOrderId);
-        loadedSum += aliases.touchBucket(strategyId, clientOrderId);
+        boolean isSearched = strategyId < state.strategies.getRowLimit()
+                && clientOrderId <= state.strategies.get(strategyId, StrategyTable.HIGHEST_CLIENT_ORDER_ID);
+        if (isSearched || type <= DeadlineOrderEntryDecoder.TEMPLATE_ID) {
+            orderBuckets.addKey(strategyId, clientOrderId);
+        }
+        if (isSearched || type == ReplaceEntryDecoder.TEMPLATE_ID) {
+            aliasBuckets.addKey(strategyId, clientOrderId);
+        }
         if (type > DeadlineOrderEntryDecoder.TEMPLATE_ID) {
-            long targetId = getLong(bytes, offset + CancelEntryDecoder.origClientOrderIdEncodingOffset());
-            targetStrategyIds[targets.size()] = strategyId;
-            targetIds[targets.size()] = targetId;
-            targets.addKey(strategyId, targetId);
+            addTarget(strategyId, getLong(bytes, offset + CancelEntryDecoder.origClientOrderIdEncodingOffset()));
         } else if (length >= NewOrderEntryDecoder.BLOCK_LENGTH) {
             int symbolId = getInt(bytes, offset + NewOrderEntryDecoder.symbolIdEncodingOffset());
             positions.addKey(getInt(bytes, offset + NewOrderEntryDecoder.accountIdEncodingOffset()), symbolId);
@@ -168,5 +156,11 @@ public final class EntryPrefetcher {
                 loadedSum += state.symbols.touchRow(symbolId);
             }
         }
+    }
+
+    private void addTarget(int strategyId, long targetId) {
+        targetStrategyIds[targets.size()] = strategyId;
+        targetIds[targets.size()] = targetId;
+        targets.addKey(strategyId, targetId);
     }
 }

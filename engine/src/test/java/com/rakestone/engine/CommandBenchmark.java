@@ -119,7 +119,7 @@ public final class CommandBenchmark {
     private long timeStep(List<byte[]> frames) {
         long startNs = THREADS.getCurrentThreadCpuTime();
         for (byte[] frame : frames) {
-            load.engine.applyEntry(load.engine.getAppliedIndex() + 1, new UnsafeBuffer(frame), 0);
+            load.engine.applyEntries(load.engine.getAppliedIndex() + 1, frame, 0, frame.length);
         }
         return THREADS.getCurrentThreadCpuTime() - startNs;
     }

@@ -47,7 +47,7 @@ final class EngineFixture {
     record JournalEntry(long epoch, long index, long journalTimeNs, long wallClockNs, UnsafeBuffer frame) {
         void applyTo(Engine engine) {
             engine.beginBatch(epoch, journalTimeNs, wallClockNs);
-            engine.applyEntry(index, frame, 0);
+            engine.applyEntries(index, frame.byteArray(), 0, Frame.getFrameLength(frame, 0));
         }
 
         /** Takes the path of a gateway. */

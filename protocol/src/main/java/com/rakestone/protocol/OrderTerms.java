@@ -36,6 +36,11 @@ public final class OrderTerms {
         return (int) attributes;
     }
 
+    /** Returns the other attributes, which do not depend on the order in which symbols were defined. */
+    public static long removeSymbolId(long attributes) {
+        return attributes >>> VENUE_SHIFT;
+    }
+
     public static int getVenueId(long attributes) {
         return (char) (attributes >>> VENUE_SHIFT);
     }
@@ -57,7 +62,12 @@ public final class OrderTerms {
     }
 
     public static boolean isSell(long attributes) {
-        return getSideCode(attributes) == SELL_CODE;
+        return getSellMask(attributes) != 0;
+    }
+
+    /** Returns -1 for a sell and 0 for a buy. A branch on the side would be mispredicted half of the time. */
+    public static long getSellMask(long attributes) {
+        return ((getSideCode(attributes) ^ SELL_CODE) - 1L) >> (Long.SIZE - 1);
     }
 
     public static boolean hasValidCodes(long attributes) {

@@ -12,6 +12,7 @@ import com.rakestone.protocol.TradingDays;
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.journal.Batch;
 import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.SystemNanoClock;
 import org.agrona.sbe.MessageDecoderFlyweight;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,7 @@ public final class Replay implements AutoCloseable {
     private final EventStore eventStore;
     private final Engine engine;
     private long index;
+    private final ExpandableArrayBuffer entry = new ExpandableArrayBuffer();
     private long wallClockNs;
     private int tradingDay;
     private boolean hasSelectedDay;
@@ -133,7 +135,9 @@ public final class Replay implements AutoCloseable {
         if (output.listener != null) {
             listener.onEntry(buffer, frameOffset);
         }
-        engine.applyEntry(index, buffer, frameOffset);
+        int frameLength = Frame.getFrameLength(buffer, frameOffset);
+        entry.putBytes(0, buffer, frameOffset, frameLength);
+        engine.applyEntries(index, entry.byteArray(), 0, frameLength);
         if (engine.getTradingDay() != tradingDay) {
             beginDay(listener);
             if (checkpoints != null) {

@@ -1,9 +1,12 @@
 package com.rakestone.engine;
 
 import com.rakestone.engine.api.Capacities;
+import com.rakestone.engine.api.EngineOutput;
+import com.rakestone.protocol.RecordBuffer;
 import com.rakestone.storage.journal.Batch;
 import java.io.File;
 import java.lang.management.ManagementFactory;
+import java.lang.reflect.Proxy;
 import org.agrona.IoUtil;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -15,8 +18,13 @@ final class StateMachineBenchmark {
     /** What one sync commits at the peak rate: about 130 entries. */
     private static final int WINDOW_LENGTH = 7 << 10;
 
-    private final DiscardingOutput output = new DiscardingOutput();
-    private final Engine engine = new Engine(Capacities.DEFAULTS, output, output);
+    private final RecordBuffer events = new DiscardingOutput().getEventRecords();
+
+    /** Ignores every other call, none of which is on the order path. */
+    private final EngineOutput output = (EngineOutput) Proxy.newProxyInstance(
+            getClass().getClassLoader(), new Class<?>[] {EngineOutput.class}, (proxy, method, arguments) -> events);
+
+    private final Engine engine = new Engine(Capacities.DEFAULTS, new DiscardingOutput(), output);
     private final UnsafeBuffer window = new UnsafeBuffer(new byte[WINDOW_LENGTH]);
     private final Batch batch = new Batch();
 
@@ -65,6 +73,7 @@ final class StateMachineBenchmark {
             engine.applyEntries(
                     batch.getFirstIndex(), bytes, batch.getEntriesOffset(), batch.getLength() - Batch.HEADER_LENGTH);
         }
+        events.removeWords(events.getWordCount());
         return length;
     }
 }

@@ -12,6 +12,7 @@ import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
@@ -20,6 +21,8 @@ import com.rakestone.protocol.sbe.Reason;
 public final class OrderLifecycle {
 
     private final State state;
+    private final GroupTable group;
+    private final StrategyTable strategies;
     private final OrderTable orders;
     private final RequestTable requests;
     private final Exposure exposure;
@@ -32,6 +35,8 @@ public final class OrderLifecycle {
         this.state = state;
         this.exposure = exposure;
         this.events = events;
+        group = state.group;
+        strategies = state.strategies;
         orders = state.orders;
         requests = state.requests;
     }
@@ -41,8 +46,8 @@ public final class OrderLifecycle {
         int order = orders.insertOrder(orderId, candidate);
         state.indexOpenOrder(order);
         images.excludeOrder(order);
-        state.strategies.add(candidate.strategyId, StrategyTable.OPEN_ORDER_COUNT, 1);
-        state.group.add(GroupTable.OPEN_ORDER_COUNT, 1);
+        strategies.add(candidate.strategyId, StrategyTable.OPEN_ORDER_COUNT, 1);
+        group.add(GroupTable.OPEN_ORDER_COUNT, 1);
         exposure.addReservation(
                 candidate.accountId,
                 candidate.position,
@@ -57,6 +62,7 @@ public final class OrderLifecycle {
         orders.addExtension(order);
         int alias = state.replaceChains.addPendingAlias(order, clientOrderId, quantity, price);
         updateReservation(order);
+        orders.add(order, OrderTable.UNANSWERED_COUNT, 1);
         queueRequest(order, RequestTable.REPLACE, alias);
     }
 
@@ -91,15 +97,14 @@ public final class OrderLifecycle {
     }
 
     private void queueRequest(int order, int kind, long argument) {
-        requests.enqueueRequest(orders.getInt(order, OrderTable.SESSION_ID), kind, order, argument);
-        orders.add(order, OrderTable.UNANSWERED_COUNT, 1);
         countRequest(order, kind, 1);
+        requests.enqueueRequest(orders.getInt(order, OrderTable.SESSION_ID), kind, order, argument);
     }
 
     /** The order must be cancelable. {@code clientOrderId} is 0 for a cancel that the gateway makes itself. */
     public void queueCancel(int order, long clientOrderId, Reason reason) {
         killCancelCount += reason == Reason.KILL_SWITCH ? 1 : 0;
-        orders.set(order, OrderTable.CANCEL_REASON, reason.value());
+        orders.addPendingCancel(order, reason.value());
         queueRequest(order, RequestTable.CANCEL, clientOrderId);
     }
 
@@ -136,12 +141,23 @@ public final class OrderLifecycle {
     /** Releases an open order's reservation. The row is deleted unless a request of the order is unanswered. */
     public void finishOrder(int order) {
         images.preserveOrder(order);
-        setReservation(order, 0, 0);
-        orders.setFlag(order, OrderTable.IS_OPEN, false);
-        state.strategies.add(orders.getInt(order, OrderTable.STRATEGY_ID), StrategyTable.OPEN_ORDER_COUNT, -1);
+        long[] words = orders.getWords();
+        long offset = orders.getOffset(order);
+        long quantity = OrderTable.RESERVED_QUANTITY.get(words, offset);
+        strategies.add(OrderTable.STRATEGY_ID.getInt(words, offset), StrategyTable.OPEN_ORDER_COUNT, -1);
+        group.add(GroupTable.OPEN_ORDER_COUNT, -1);
         state.orderScopes.removeOrder(order);
-        state.group.add(GroupTable.OPEN_ORDER_COUNT, -1);
-        deleteIfUnreferenced(order);
+        exposure.addReservation(
+                OrderTable.ACCOUNT_ID.getInt(words, offset),
+                OrderTable.POSITION.getInt(words, offset),
+                OrderTerms.isSell(OrderTable.ATTRIBUTES.get(words, offset)),
+                -quantity,
+                -quantity * OrderTable.VALUATION_PRICE.get(words, offset));
+        if (OrderTable.UNANSWERED_COUNT.isSet(words, offset)) {
+            orders.closeOrder(order);
+        } else {
+            deleteOrder(order);
+        }
     }
 
     /** Recomputes an open order's reservation, and finishes the order if no version of it has quantity left. */
@@ -164,9 +180,10 @@ public final class OrderLifecycle {
         }
         requests.removeRequest(request);
         if (order != NO_ROW) {
-            orders.add(order, OrderTable.UNANSWERED_COUNT, -1);
             countRequest(order, kind, -1);
-            deleteIfUnreferenced(order);
+            if (orders.add(order, OrderTable.UNANSWERED_COUNT, -1) == 0 && !orders.isSet(order, OrderTable.IS_OPEN)) {
+                deleteOrder(order);
+            }
         }
     }
 
@@ -207,24 +224,22 @@ public final class OrderLifecycle {
     }
 
     private void countRequest(int order, int kind, int increment) {
-        if (!state.group.isVersionActive(Versions.V2)) {
+        if (!group.isVersionActive(Versions.V2)) {
             return;
         }
         if (kind == RequestTable.CANCEL) {
             state.sessions.add(
                     orders.getInt(order, OrderTable.SESSION_ID), SessionTable.UNANSWERED_CANCEL_COUNT, increment);
         } else {
-            state.strategies.add(
+            strategies.add(
                     orders.getInt(order, OrderTable.STRATEGY_ID), StrategyTable.UNANSWERED_ADMISSION_COUNT, increment);
         }
     }
 
-    private void deleteIfUnreferenced(int order) {
-        if (!orders.isSet(order, OrderTable.IS_OPEN) && !orders.isSet(order, OrderTable.UNANSWERED_COUNT)) {
-            if (orders.hasExtension(order)) {
-                state.replaceChains.deleteChain(order);
-            }
-            orders.deleteOrder(order);
+    private void deleteOrder(int order) {
+        if (orders.hasExtension(order)) {
+            state.replaceChains.deleteChain(order);
         }
+        orders.deleteOrder(order);
     }
 }

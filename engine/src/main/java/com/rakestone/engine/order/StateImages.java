@@ -61,6 +61,10 @@ public final class StateImages implements ImageSource {
         images.removeIf(image -> image.connectionToken == connectionToken);
     }
 
+    boolean hasImages() {
+        return !images.isEmpty();
+    }
+
     public void discardImages() {
         images.clear();
     }

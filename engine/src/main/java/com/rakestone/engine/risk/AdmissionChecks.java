@@ -5,16 +5,16 @@ import static com.rakestone.engine.table.SlotTable.NO_ROW;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.Candidate;
 import com.rakestone.engine.state.GroupTable;
-import com.rakestone.engine.state.HaltTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.engine.state.SymbolTable;
-import com.rakestone.engine.table.Column;
-import com.rakestone.protocol.sbe.HaltScope;
 import com.rakestone.protocol.sbe.Reason;
 
-/** The checks of a new order or replace that do not depend on risk limits. Each returns false after a denial. */
+/**
+ * The checks of a new order or replace that do not depend on risk limits. Each returns false after a denial. A denial
+ * returns at once, because the JIT compiler reloads every table after a branch that contains a call.
+ */
 public final class AdmissionChecks {
     private static final long MILLISECONDS_PER_SECOND = 1000;
 
@@ -29,73 +29,87 @@ public final class AdmissionChecks {
     }
 
     public boolean checkCandidate(Candidate candidate) {
-        return checkPermission(candidate)
-                && checkQuantity(candidate)
-                && (candidate.isReducing || checkPrice(candidate))
-                && checkTradingState(candidate)
-                && checkSession(candidate.sessionId, candidate.strategyId)
-                && checkCapacities(candidate);
+        return checkTerms(candidate) && checkSession(candidate) && checkCapacities(candidate);
     }
 
-    private boolean checkPermission(Candidate candidate) {
-        return state.permissions.isPermitted(candidate.strategyId, candidate.accountId)
-                || outcome.deny(Reason.NOT_PERMITTED);
-    }
-
-    private boolean checkQuantity(Candidate candidate) {
-        long lotSize = state.symbols.get(candidate.symbolId, SymbolTable.LOT_SIZE);
-        long filledQuantity = state.orders.getFilledQuantity(candidate.order);
-        return (candidate.quantity > filledQuantity && candidate.quantity % lotSize == 0)
-                || outcome.deny(Reason.INVALID_ORDER, lotSize, filledQuantity, candidate.quantity);
-    }
-
-    private boolean checkPrice(Candidate candidate) {
+    private boolean checkTerms(Candidate candidate) {
+        if (!state.permissions.isPermitted(candidate.strategyId, candidate.accountId)) {
+            return outcome.deny(Reason.NOT_PERMITTED);
+        }
+        long[] words = state.symbols.getWords();
+        long symbol = state.symbols.getOffset(candidate.symbolId);
+        long lotSize = SymbolTable.LOT_SIZE.get(words, symbol);
+        if (candidate.quantity <= candidate.filledQuantity || candidate.quantity % lotSize != 0) {
+            return outcome.deny(Reason.INVALID_ORDER, lotSize, candidate.filledQuantity, candidate.quantity);
+        }
+        if (candidate.isReducing) {
+            return true;
+        }
         long price = candidate.price;
-        long minPrice = state.symbols.get(candidate.symbolId, SymbolTable.MIN_PRICE);
-        long maxPrice = state.symbols.get(candidate.symbolId, SymbolTable.MAX_PRICE);
+        long minPrice = SymbolTable.MIN_PRICE.get(words, symbol);
+        long maxPrice = SymbolTable.MAX_PRICE.get(words, symbol);
         if (price < minPrice || price > maxPrice) {
             return outcome.deny(Reason.INVALID_ORDER, price < minPrice ? minPrice : maxPrice, 0, price);
         }
-        long tickSize = state.symbols.get(candidate.symbolId, SymbolTable.TICK_SIZE);
+        long tickSize = SymbolTable.TICK_SIZE.get(words, symbol);
         return price % tickSize == 0 || outcome.deny(Reason.INVALID_ORDER, tickSize, 0, price);
     }
 
-    private boolean checkTradingState(Candidate candidate) {
+    private boolean checkSession(Candidate candidate) {
+        long[] words = state.sessions.getWords();
+        long session = state.sessions.getOffset(candidate.sessionId);
         // In a reopened day, the venue's answer to the close would end an order that was admitted before it.
-        boolean isOpen = group.isSet(GroupTable.IS_DAY_OPEN)
-                && !state.sessions.isSet(candidate.sessionId, SessionTable.IS_CLOSING);
-        return (isOpen || outcome.deny(Reason.DAY_CLOSED))
-                && (!isHalted(candidate) || outcome.deny(Reason.HALTED))
-                && (!hasBreak(candidate.sessionId) || outcome.deny(Reason.VENUE_BREAK));
-    }
-
-    /** Only version 1 sets the group's flag. */
-    private boolean hasBreak(int sessionId) {
-        return state.sessions.isSet(sessionId, SessionTable.HAS_BREAK) || group.isSet(GroupTable.HAS_BREAK);
-    }
-
-    private boolean isHalted(Candidate candidate) {
-        HaltTable halts = state.halts;
-        return halts.size() > 0
-                && (halts.isHalted(HaltScope.FIRM, 0)
-                        || halts.isHalted(HaltScope.ACCOUNT, candidate.accountId)
-                        || halts.isHalted(HaltScope.STRATEGY, candidate.strategyId)
-                        || halts.isHalted(HaltScope.SYMBOL, candidate.symbolId)
-                        || halts.isHalted(
-                                HaltScope.VENUE, state.sessions.getInt(candidate.sessionId, SessionTable.VENUE_ID)));
-    }
-
-    private boolean checkSession(int sessionId, int strategyId) {
-        SessionTable sessions = state.sessions;
-        if (sessions.isSet(sessionId, SessionTable.IS_DOWN)) {
+        if (!group.isSet(GroupTable.IS_DAY_OPEN) || SessionTable.IS_CLOSING.isSet(words, session)) {
+            return outcome.deny(Reason.DAY_CLOSED);
+        }
+        if (state.halts.size() > 0
+                && state.halts.isOrderHalted(candidate.accountId, candidate.strategyId, candidate.attributes)) {
+            return outcome.deny(Reason.HALTED);
+        }
+        // Only version 1 sets the group's flag.
+        if (SessionTable.HAS_BREAK.isSet(words, session) || group.isSet(GroupTable.HAS_BREAK)) {
+            return outcome.deny(Reason.VENUE_BREAK);
+        }
+        if (SessionTable.IS_DOWN.isSet(words, session)) {
             return outcome.deny(Reason.SESSION_DOWN);
         }
-        long unansweredCount = sessions.get(sessionId, SessionTable.UNANSWERED_COUNT);
-        long requestsPerSecond = sessions.get(sessionId, SessionTable.MAX_REQUESTS_PER_SECOND);
-        long ownCount = state.strategies.get(strategyId, StrategyTable.UNANSWERED_ADMISSION_COUNT);
-        long cancelCount = sessions.get(sessionId, SessionTable.UNANSWERED_CANCEL_COUNT);
+        long unansweredCount = SessionTable.UNANSWERED_COUNT.get(words, session);
+        long requestsPerSecond = SessionTable.MAX_REQUESTS_PER_SECOND.get(words, session);
+        long ownCount = state.strategies.get(candidate.strategyId, StrategyTable.UNANSWERED_ADMISSION_COUNT);
+        long admissionCount = unansweredCount - SessionTable.UNANSWERED_CANCEL_COUNT.get(words, session);
+        long capacity = group.get(GroupTable.MAX_UNANSWERED_REQUESTS);
         return (requestsPerSecond == 0 || checkThrottle(requestsPerSecond, unansweredCount, ownCount))
-                && checkCapacity(GroupTable.MAX_UNANSWERED_REQUESTS, unansweredCount - cancelCount, ownCount);
+                && (!CapacityShares.isScarce(capacity, admissionCount)
+                        || checkShare(capacity, admissionCount, ownCount));
+    }
+
+    private boolean checkCapacities(Candidate candidate) {
+        if (group.isSet(GroupTable.IS_DISK_LOW)) {
+            return outcome.deny(Reason.CAPACITY);
+        }
+        long maxOrderCount = group.get(GroupTable.MAX_OPEN_ORDERS);
+        long maxRate = group.get(GroupTable.MAX_ORDERS_PER_SECOND);
+        long rate = state.rateWindow.getAdmissionCount();
+        int orderCount = state.orders.size();
+        return (!CapacityShares.isScarce(maxOrderCount, orderCount)
+                        || candidate.order != NO_ROW
+                        || checkShare(
+                                maxOrderCount,
+                                orderCount,
+                                state.strategies.get(candidate.strategyId, StrategyTable.OPEN_ORDER_COUNT)))
+                && (candidate.position != NO_ROW
+                        || checkShare(
+                                group.get(GroupTable.MAX_POSITIONS),
+                                state.positions.size(),
+                                state.strategies.get(candidate.strategyId, StrategyTable.ADDED_POSITION_COUNT)))
+                && (!CapacityShares.isScarce(maxRate, rate)
+                        || checkShare(
+                                maxRate, rate, state.accounts.get(candidate.accountId, AccountTable.ORDERS_IN_WINDOW)));
+    }
+
+    private boolean checkShare(long capacity, long used, long ownUsage) {
+        long limit = CapacityShares.computeLimit(group, capacity, ownUsage);
+        return used < limit || outcome.deny(Reason.CAPACITY, limit, used, 1);
     }
 
     /** A request waits for those ahead of it, so the bound on its wait is a bound on the length of the queue. */
@@ -107,28 +121,5 @@ public final class AdmissionChecks {
                 CapacityShares.computeLimit(group, maxQueueLength, ownCount),
                 unansweredCount,
                 1);
-    }
-
-    private boolean checkCapacities(Candidate candidate) {
-        return (!group.isSet(GroupTable.IS_DISK_LOW) || outcome.deny(Reason.CAPACITY))
-                && (candidate.order != NO_ROW
-                        || checkCapacity(
-                                GroupTable.MAX_OPEN_ORDERS,
-                                state.orders.size(),
-                                state.strategies.get(candidate.strategyId, StrategyTable.OPEN_ORDER_COUNT)))
-                && (candidate.position != NO_ROW
-                        || checkCapacity(
-                                GroupTable.MAX_POSITIONS,
-                                state.positions.size(),
-                                state.strategies.get(candidate.strategyId, StrategyTable.ADDED_POSITION_COUNT)))
-                && checkCapacity(
-                        GroupTable.MAX_ORDERS_PER_SECOND,
-                        state.rateWindow.getAdmissionCount(),
-                        state.accounts.get(candidate.accountId, AccountTable.ORDERS_IN_WINDOW));
-    }
-
-    private boolean checkCapacity(Column capacity, long used, long ownUsage) {
-        long limit = CapacityShares.computeLimit(group, group.get(capacity), ownUsage);
-        return used < limit || outcome.deny(Reason.CAPACITY, limit, used, 1);
     }
 }

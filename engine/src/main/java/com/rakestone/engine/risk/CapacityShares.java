@@ -18,4 +18,9 @@ public final class CapacityShares {
                 ? capacity - Math.min(ownUsage, capacity / RESERVE_DIVISOR)
                 : capacity;
     }
+
+    /** Returns false if no strategy can be denied at a total usage of {@code used}. */
+    public static boolean isScarce(long capacity, long used) {
+        return (capacity - used) * RESERVE_DIVISOR <= capacity;
+    }
 }

@@ -31,7 +31,11 @@ public final class Exposure {
     }
 
     public long getGrossNotional(int accountId) {
-        return addSaturated(accounts.get(accountId, WORKING_NOTIONAL), accounts.get(accountId, FILLED_NOTIONAL));
+        return getGrossNotional(accounts.getWords(), accounts.getOffset(accountId));
+    }
+
+    static long getGrossNotional(long[] words, long accountOffset) {
+        return addSaturated(WORKING_NOTIONAL.get(words, accountOffset), FILLED_NOTIONAL.get(words, accountOffset));
     }
 
     /** Returns how much of the long or the short position limit is in use. {@code position} may be {@code NO_ROW}. */

@@ -6,8 +6,8 @@ import com.rakestone.engine.api.LimitType;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.Candidate;
+import com.rakestone.engine.state.LimitColumn;
 import com.rakestone.engine.state.Limits;
-import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.sbe.Reason;
 
@@ -16,8 +16,12 @@ import com.rakestone.protocol.sbe.Reason;
  * NO_ROW}, which has filled and reserved nothing. Each check returns false after a denial.
  */
 public final class LimitChecks {
+    private static final LimitColumn MAX_ORDER_QUANTITY = LimitColumn.of(LimitType.MAX_ORDER_QUANTITY);
+    private static final LimitColumn MAX_ORDER_NOTIONAL = LimitColumn.of(LimitType.MAX_ORDER_NOTIONAL);
+    private static final LimitColumn MAX_GROSS_NOTIONAL = LimitColumn.of(LimitType.MAX_GROSS_NOTIONAL);
+    private static final LimitColumn MAX_ORDERS_PER_SECOND = LimitColumn.of(LimitType.MAX_ORDERS_PER_SECOND);
+
     private final State state;
-    private final OrderTable orders;
     private final Limits limits;
     private final Exposure exposure;
     private final Outcome outcome;
@@ -28,7 +32,6 @@ public final class LimitChecks {
         this.state = state;
         this.exposure = exposure;
         this.outcome = outcome;
-        orders = state.orders;
         limits = state.limits;
     }
 
@@ -37,19 +40,42 @@ public final class LimitChecks {
             return checkReduction(candidate);
         }
         int accountId = candidate.accountId;
-        long oldQuantity = orders.get(candidate.order, OrderTable.RESERVED_QUANTITY);
-        long oldPrice = orders.get(candidate.order, OrderTable.VALUATION_PRICE);
-        long newQuantity = Math.max(oldQuantity, candidate.quantity - orders.getFilledQuantity(candidate.order));
+        long oldQuantity = candidate.reservedQuantity;
+        long oldPrice = candidate.reservedPrice;
+        long newQuantity = Math.max(oldQuantity, candidate.quantity - candidate.filledQuantity);
         long newPrice = Math.max(oldPrice, candidate.valuationPrice);
         long addedNotional = multiplySaturated(newQuantity, newPrice) - oldQuantity * oldPrice;
-        if (state.accounts.isSet(accountId, AccountTable.IS_SHARED)) {
-            return checkOrderSize(candidate)
-                    && sharedChecks.checkCandidate(candidate, newQuantity - oldQuantity, addedNotional, outcome);
+        long[] words = state.accounts.getWords();
+        long account = state.accounts.getOffset(accountId);
+        if (!outcome.checkLimit(Reason.ORDER_LIMIT, MAX_ORDER_QUANTITY.get(words, account), 0, candidate.quantity)) {
+            return false;
         }
-        return checkOrderSize(candidate)
-                && checkPosition(candidate, newQuantity - oldQuantity)
-                && checkGrossNotional(accountId, addedNotional)
-                && checkOrderRate(accountId);
+        if (!outcome.checkLimit(
+                Reason.ORDER_LIMIT,
+                MAX_ORDER_NOTIONAL.get(words, account),
+                0,
+                multiplySaturated(candidate.quantity, candidate.price))) {
+            return outcome.markNotional();
+        }
+        if (AccountTable.IS_SHARED.isSet(words, account)) {
+            return sharedChecks.checkCandidate(candidate, newQuantity - oldQuantity, addedNotional, outcome);
+        }
+        LimitType type = candidate.isSell ? LimitType.MAX_SHORT_POSITION : LimitType.MAX_LONG_POSITION;
+        if (!outcome.checkLimit(
+                Reason.POSITION_LIMIT,
+                limits.getPositionLimit(accountId, candidate.position, type),
+                exposure.getPositionUsage(candidate.position, type),
+                newQuantity - oldQuantity)) {
+            return false;
+        }
+        if (!outcome.checkLimit(
+                Reason.NOTIONAL_LIMIT,
+                MAX_GROSS_NOTIONAL.get(words, account),
+                Exposure.getGrossNotional(words, account),
+                addedNotional)) {
+            return outcome.markNotional();
+        }
+        return checkOrderRate(words, account);
     }
 
     /** A reduction adds only to the order rate, and needs no limit to be set. */
@@ -59,33 +85,14 @@ public final class LimitChecks {
         }
         return state.accounts.isSet(candidate.accountId, AccountTable.IS_SHARED)
                 ? sharedChecks.checkCandidate(candidate, 0, 0, outcome)
-                : checkOrderRate(candidate.accountId);
+                : checkOrderRate(state.accounts.getWords(), state.accounts.getOffset(candidate.accountId));
     }
 
-    private boolean checkOrderSize(Candidate candidate) {
-        long maxQuantity = limits.getAccountLimit(candidate.accountId, LimitType.MAX_ORDER_QUANTITY);
-        long maxNotional = limits.getAccountLimit(candidate.accountId, LimitType.MAX_ORDER_NOTIONAL);
-        long notional = multiplySaturated(candidate.quantity, candidate.price);
-        return outcome.checkLimit(Reason.ORDER_LIMIT, maxQuantity, 0, candidate.quantity)
-                && (outcome.checkLimit(Reason.ORDER_LIMIT, maxNotional, 0, notional) || outcome.markNotional());
-    }
-
-    private boolean checkPosition(Candidate candidate, long addedQuantity) {
-        LimitType type = candidate.isSell ? LimitType.MAX_SHORT_POSITION : LimitType.MAX_LONG_POSITION;
-        long limit = limits.getPositionLimit(candidate.accountId, candidate.position, type);
+    private boolean checkOrderRate(long[] words, long account) {
         return outcome.checkLimit(
-                Reason.POSITION_LIMIT, limit, exposure.getPositionUsage(candidate.position, type), addedQuantity);
-    }
-
-    private boolean checkGrossNotional(int accountId, long addedNotional) {
-        long limit = limits.getAccountLimit(accountId, LimitType.MAX_GROSS_NOTIONAL);
-        return outcome.checkLimit(Reason.NOTIONAL_LIMIT, limit, exposure.getGrossNotional(accountId), addedNotional)
-                || outcome.markNotional();
-    }
-
-    private boolean checkOrderRate(int accountId) {
-        long limit = limits.getAccountLimit(accountId, LimitType.MAX_ORDERS_PER_SECOND);
-        return outcome.checkLimit(
-                Reason.RATE_LIMIT, limit, state.accounts.get(accountId, AccountTable.ORDERS_IN_WINDOW), 1);
+                Reason.RATE_LIMIT,
+                MAX_ORDERS_PER_SECOND.get(words, account),
+                AccountTable.ORDERS_IN_WINDOW.get(words, account),
+                1);
     }
 }

@@ -53,6 +53,12 @@ public final class Outcome {
 
     /** Returns whether {@code used + requested} fits. A request that adds nothing passes even over the limit. */
     public boolean checkLimit(Reason reason, long limit, long used, long requested) {
+        // With a limit that is set and a request that is not negative, the difference cannot overflow.
+        return ((limit | requested) >= 0 && used < limit - requested)
+                || checkExactLimit(reason, limit, used, requested);
+    }
+
+    private boolean checkExactLimit(Reason reason, long limit, long used, long requested) {
         if (limit == LimitValues.UNSET) {
             return deny(Reason.LIMIT_MISSING, 0, used, requested);
         }

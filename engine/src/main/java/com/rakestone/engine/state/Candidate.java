@@ -5,6 +5,12 @@ public final class Candidate {
     /** For a replace, the row of its order; {@code NO_ROW} for a new order. */
     public int order;
 
+    /** Of the replaced order; all zero for a new one. */
+    public long filledQuantity;
+
+    public long reservedQuantity;
+    public long reservedPrice;
+
     public int strategyId;
     public int accountId;
     public int symbolId;

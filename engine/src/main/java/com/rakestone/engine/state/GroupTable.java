@@ -100,7 +100,7 @@ public final class GroupTable extends ScalarTable {
 
     /** Returns whether the rules of {@code version}, or of a later one, are in force. */
     public boolean isVersionActive(int version) {
-        return getActiveVersion() >= version;
+        return version <= Versions.V1 || get(ACTIVE_VERSION) >= version;
     }
 
     public int getActiveVersion() {

@@ -3,6 +3,7 @@ package com.rakestone.engine.state;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.KeyedTable;
 import com.rakestone.engine.table.RowLayout;
+import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.sbe.HaltScope;
 
 /** Active halts, keyed by (scope code, target ID). The firm's target ID is 0. */
@@ -24,6 +25,14 @@ public final class HaltTable extends KeyedTable {
 
     public boolean isHalted(HaltScope scope, int targetId) {
         return findRow(scope.value(), targetId) != NO_ROW;
+    }
+
+    public boolean isOrderHalted(int accountId, int strategyId, long attributes) {
+        return isHalted(HaltScope.FIRM, 0)
+                || isHalted(HaltScope.ACCOUNT, accountId)
+                || isHalted(HaltScope.STRATEGY, strategyId)
+                || isHalted(HaltScope.SYMBOL, OrderTerms.getSymbolId(attributes))
+                || isHalted(HaltScope.VENUE, OrderTerms.getVenueId(attributes));
     }
 
     public HaltScope getScope(int halt) {

@@ -28,7 +28,9 @@ public final class Limits {
 
     /** Returns the override of {@code position}, which may be {@code NO_ROW}, or else the account's default. */
     public long getPositionLimit(int accountId, int position, LimitType type) {
-        long override = getActiveOverrides().getLimit(position, type);
+        long override = PositionTable.mayHaveOverride(state.positions.getWords(), state.positions.getOffset(position))
+                ? getActiveOverrides().getLimit(position, type)
+                : UNSET;
         return override != UNSET ? override : getAccountLimit(accountId, type);
     }
 

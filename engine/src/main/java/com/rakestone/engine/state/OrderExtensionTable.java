@@ -32,9 +32,12 @@ public final class OrderExtensionTable extends RowTable {
     }
 
     void clearExtension(int order) {
-        int offset = beginWrite(order);
+        long offset = beginWrite(order);
+        long[] words = getWords();
         endWrite(
                 order,
-                write(offset, CURRENT_ID, 0) + write(offset, FILLED_QUANTITY, 0) + write(offset, SETTLED_ALIASES, 0));
+                CURRENT_ID.set(words, offset, 0)
+                        + FILLED_QUANTITY.set(words, offset, 0)
+                        + SETTLED_ALIASES.set(words, offset, 0));
     }
 }

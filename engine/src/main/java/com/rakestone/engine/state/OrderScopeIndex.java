@@ -1,8 +1,10 @@
 package com.rakestone.engine.state;
 
+import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.sbe.HaltScope;
 import java.util.Arrays;
 import java.util.BitSet;
+import org.agrona.BitUtil;
 
 /**
  * Finds the open orders of an account, strategy, venue or symbol by scanning 8 bytes per order instead of its row. A
@@ -22,21 +24,27 @@ public final class OrderScopeIndex {
     /** The number of tags with each value of each field, at the index that {@link #getCountIndex} gives. */
     private int[] tagCounts = {};
 
+    /** A tag with no other bits has all its counts in {@link #tagCounts}. */
+    private long countedBits;
+
     OrderScopeIndex(State state, int initialCapacity) {
         this.state = state;
         tagsByOrder = new long[initialCapacity + 1];
     }
 
     void addOrder(int order) {
-        if (order >= tagsByOrder.length) {
-            tagsByOrder = Arrays.copyOf(tagsByOrder, order + order / 2 + 1);
+        OrderTable orders = state.orders;
+        long attributes = orders.getAttributes(order);
+        long tag = createTag(
+                orders.getInt(order, OrderTable.ACCOUNT_ID),
+                orders.getInt(order, OrderTable.STRATEGY_ID),
+                OrderTerms.getVenueId(attributes),
+                OrderTerms.getSymbolId(attributes));
+        if (order >= tagsByOrder.length || (tag & ~countedBits) != 0) {
+            growArrays(order, tag);
         }
-        tagsByOrder[order] = createTag(
-                state.orders.getInt(order, OrderTable.ACCOUNT_ID),
-                state.orders.getInt(order, OrderTable.STRATEGY_ID),
-                state.getVenueId(order),
-                state.getSymbolId(order));
-        countTag(tagsByOrder[order], 1);
+        tagsByOrder[order] = tag;
+        countTag(tag, 1);
     }
 
     /** Reads the tag of an order, which loads its cache line. */
@@ -100,18 +108,25 @@ public final class OrderScopeIndex {
         return matches;
     }
 
-    private void countTag(long tag, int increment) {
-        addToCount(getCountIndex(tag, 0), increment);
-        addToCount(getCountIndex(tag, 1), increment);
-        addToCount(getCountIndex(tag, 2), increment);
-        addToCount(getCountIndex(tag, 3), increment);
+    private void growArrays(int order, long tag) {
+        if (order >= tagsByOrder.length) {
+            tagsByOrder = Arrays.copyOf(tagsByOrder, order + order / 2 + 1);
+        }
+        countedBits |= tag;
+        for (int field = 0; field < FIELD_COUNT; field++) {
+            if (getCountIndex(countedBits, field) >= tagCounts.length) {
+                tagCounts = Arrays.copyOf(
+                        tagCounts, BitUtil.findNextPositivePowerOfTwo(getCountIndex(countedBits, field) + 1));
+            }
+        }
     }
 
-    private void addToCount(int index, int increment) {
-        if (index >= tagCounts.length) {
-            tagCounts = Arrays.copyOf(tagCounts, index + index / 2 + 1);
-        }
-        tagCounts[index] += increment;
+    private void countTag(long tag, int increment) {
+        int[] counts = tagCounts;
+        counts[getCountIndex(tag, 0)] += increment;
+        counts[getCountIndex(tag, 1)] += increment;
+        counts[getCountIndex(tag, 2)] += increment;
+        counts[getCountIndex(tag, 3)] += increment;
     }
 
     private static int getCountIndex(long tag, int field) {

@@ -31,7 +31,7 @@ public final class OrderTable extends KeyedTable {
     public static final Column QUANTITY = LAYOUT.addLong("quantity");
 
     public static final Column PRICE = LAYOUT.addLong("price");
-    private static final Column ATTRIBUTES = LAYOUT.addLong("attributes");
+    public static final Column ATTRIBUTES = LAYOUT.addLong("attributes");
 
     /** The order's share of its account's working notional is RESERVED_QUANTITY times VALUATION_PRICE. */
     public static final Column RESERVED_QUANTITY = LAYOUT.addLong("reserved_quantity");
@@ -50,23 +50,27 @@ public final class OrderTable extends KeyedTable {
         extensions = new OrderExtensionTable(initialCapacity);
     }
 
-    /** Adds an open order that reserves its whole quantity, and returns its row. */
+    /** Adds an open order that reserves its whole quantity and has one unanswered request, and returns its row. */
     public int insertOrder(long orderId, Candidate order) {
         int row = reserveIndexedRow(order.strategyId, orderId);
         extensions.ensureRow(row);
-        int offset = beginWrite(row);
+        long offset = beginWrite(row);
         long[] words = getWords();
-        words[offset + STRATEGY_ID.word()] = IS_ALLOCATED.toBits(1)
-                | IS_OPEN.toBits(1)
-                | STRATEGY_ID.toBits(order.strategyId)
-                | SESSION_ID.toBits(order.sessionId);
-        words[offset + ORDER_ID.word()] = orderId;
-        words[offset + QUANTITY.word()] = order.quantity;
-        words[offset + PRICE.word()] = order.price;
-        words[offset + ATTRIBUTES.word()] = order.attributes;
-        words[offset + RESERVED_QUANTITY.word()] = order.quantity;
-        words[offset + VALUATION_PRICE.word()] = order.valuationPrice;
-        words[offset + POSITION.word()] = POSITION.toBits(order.position) | ACCOUNT_ID.toBits(order.accountId);
+        STRATEGY_ID.setWord(
+                words,
+                offset,
+                IS_ALLOCATED.toBits(1)
+                        | IS_OPEN.toBits(1)
+                        | UNANSWERED_COUNT.toBits(1)
+                        | STRATEGY_ID.toBits(order.strategyId)
+                        | SESSION_ID.toBits(order.sessionId));
+        ORDER_ID.setWord(words, offset, orderId);
+        QUANTITY.setWord(words, offset, order.quantity);
+        PRICE.setWord(words, offset, order.price);
+        ATTRIBUTES.setWord(words, offset, order.attributes);
+        RESERVED_QUANTITY.setWord(words, offset, order.quantity);
+        VALUATION_PRICE.setWord(words, offset, order.valuationPrice);
+        POSITION.setWord(words, offset, POSITION.toBits(order.position) | ACCOUNT_ID.toBits(order.accountId));
         endWrite(row, sumDigestTerms(words, offset));
         return row;
     }
@@ -77,24 +81,51 @@ public final class OrderTable extends KeyedTable {
             extensions.clearExtension(order);
         }
         releaseIndexedRow(order);
-        int offset = beginWrite(order);
+        long offset = beginWrite(order);
         long[] words = getWords();
         endWrite(order, -sumDigestTerms(words, offset));
-        for (int word = 0; word < RowLayout.CACHE_LINE_WORD_COUNT; word++) {
-            words[offset + word] = 0;
-        }
+        STRATEGY_ID.setWord(words, offset, 0);
+        ORDER_ID.setWord(words, offset, 0);
+        QUANTITY.setWord(words, offset, 0);
+        PRICE.setWord(words, offset, 0);
+        ATTRIBUTES.setWord(words, offset, 0);
+        RESERVED_QUANTITY.setWord(words, offset, 0);
+        VALUATION_PRICE.setWord(words, offset, 0);
+        POSITION.setWord(words, offset, 0);
     }
 
     public void setReservation(int order, long quantity, long valuationPrice) {
-        int offset = beginWrite(order);
-        endWrite(order, write(offset, RESERVED_QUANTITY, quantity) + write(offset, VALUATION_PRICE, valuationPrice));
+        long offset = beginWrite(order);
+        long[] words = getWords();
+        endWrite(
+                order,
+                RESERVED_QUANTITY.set(words, offset, quantity) + VALUATION_PRICE.set(words, offset, valuationPrice));
+    }
+
+    /** Marks an open order as finished, with no reservation. */
+    public void closeOrder(int order) {
+        long offset = beginWrite(order);
+        long[] words = getWords();
+        endWrite(
+                order,
+                RESERVED_QUANTITY.set(words, offset, 0)
+                        + VALUATION_PRICE.set(words, offset, 0)
+                        + IS_OPEN.add(words, offset, -1));
+    }
+
+    /** The order must be cancelable. */
+    public void addPendingCancel(int order, int reasonCode) {
+        long offset = beginWrite(order);
+        long[] words = getWords();
+        endWrite(order, CANCEL_REASON.add(words, offset, reasonCode) + UNANSWERED_COUNT.add(words, offset, 1));
     }
 
     /** The order must have an extension. */
     public void setVersion(int order, long clientOrderId, long quantity, long price) {
         extensions.set(order, OrderExtensionTable.CURRENT_ID, clientOrderId);
-        int offset = beginWrite(order);
-        endWrite(order, write(offset, QUANTITY, quantity) + write(offset, PRICE, price));
+        long offset = beginWrite(order);
+        long[] words = getWords();
+        endWrite(order, QUANTITY.set(words, offset, quantity) + PRICE.set(words, offset, price));
     }
 
     public void setFilledQuantity(int order, long quantity) {
@@ -119,12 +150,12 @@ public final class OrderTable extends KeyedTable {
 
     /** Returns the ID of the new order, or of the last replace that the venue confirmed. */
     public long getCurrentId(int order) {
-        long replaceId = extensions.get(getExtension(order), OrderExtensionTable.CURRENT_ID);
+        long replaceId = hasExtension(order) ? extensions.get(order, OrderExtensionTable.CURRENT_ID) : 0;
         return replaceId != 0 ? replaceId : get(order, ORDER_ID);
     }
 
     public long getFilledQuantity(int order) {
-        return extensions.get(getExtension(order), OrderExtensionTable.FILLED_QUANTITY);
+        return hasExtension(order) ? extensions.get(order, OrderExtensionTable.FILLED_QUANTITY) : 0;
     }
 
     public int getPendingReplaceCount(int order) {
@@ -175,24 +206,22 @@ public final class OrderTable extends KeyedTable {
     }
 
     /** Must have a term for every column. A loop over the columns would not be compiled to constant offsets. */
-    private static long sumDigestTerms(long[] words, int offset) {
-        long header = words[offset + STRATEGY_ID.word()];
-        long references = words[offset + POSITION.word()];
-        return IS_ALLOCATED.computeDigestTerm(header)
-                + STRATEGY_ID.computeDigestTerm(header)
-                + SESSION_ID.computeDigestTerm(header)
-                + IS_OPEN.computeDigestTerm(header)
-                + IS_ENDED_UNSENT.computeDigestTerm(header)
-                + HAS_EXTENSION.computeDigestTerm(header)
-                + UNANSWERED_COUNT.computeDigestTerm(header)
-                + POSITION.computeDigestTerm(references)
-                + ACCOUNT_ID.computeDigestTerm(references)
-                + CANCEL_REASON.computeDigestTerm(references)
-                + ORDER_ID.computeDigestTerm(words[offset + ORDER_ID.word()])
-                + QUANTITY.computeDigestTerm(words[offset + QUANTITY.word()])
-                + PRICE.computeDigestTerm(words[offset + PRICE.word()])
-                + ATTRIBUTES.computeDigestTerm(words[offset + ATTRIBUTES.word()])
-                + RESERVED_QUANTITY.computeDigestTerm(words[offset + RESERVED_QUANTITY.word()])
-                + VALUATION_PRICE.computeDigestTerm(words[offset + VALUATION_PRICE.word()]);
+    private static long sumDigestTerms(long[] words, long offset) {
+        return IS_ALLOCATED.getDigestTerm(words, offset)
+                + STRATEGY_ID.getDigestTerm(words, offset)
+                + SESSION_ID.getDigestTerm(words, offset)
+                + IS_OPEN.getDigestTerm(words, offset)
+                + IS_ENDED_UNSENT.getDigestTerm(words, offset)
+                + HAS_EXTENSION.getDigestTerm(words, offset)
+                + UNANSWERED_COUNT.getDigestTerm(words, offset)
+                + POSITION.getDigestTerm(words, offset)
+                + ACCOUNT_ID.getDigestTerm(words, offset)
+                + CANCEL_REASON.getDigestTerm(words, offset)
+                + ORDER_ID.getDigestTerm(words, offset)
+                + QUANTITY.getDigestTerm(words, offset)
+                + PRICE.getDigestTerm(words, offset)
+                + ATTRIBUTES.getDigestTerm(words, offset)
+                + RESERVED_QUANTITY.getDigestTerm(words, offset)
+                + VALUATION_PRICE.getDigestTerm(words, offset);
     }
 }

@@ -45,11 +45,16 @@ public final class PositionTable extends KeyedTable {
     /** Writes both sides, because a branch on the side would be mispredicted half of the time. */
     public void addWorkingQuantity(int position, boolean isSell, long quantity) {
         long sellQuantity = quantity * (isSell ? 1 : 0);
-        int offset = beginWrite(position);
+        long offset = beginWrite(position);
+        long[] words = getWords();
         endWrite(
                 position,
-                write(offset, WORKING_BUYS, get(position, WORKING_BUYS) + quantity - sellQuantity)
-                        + write(offset, WORKING_SELLS, get(position, WORKING_SELLS) + sellQuantity));
+                WORKING_BUYS.add(words, offset, quantity - sellQuantity)
+                        + WORKING_SELLS.add(words, offset, sellQuantity));
+    }
+
+    public static boolean mayHaveOverride(long[] words, long offset) {
+        return FIRST_OVERRIDE.isSet(words, offset) || SECOND_OVERRIDE.isSet(words, offset);
     }
 
     public boolean hasExposure(int position) {

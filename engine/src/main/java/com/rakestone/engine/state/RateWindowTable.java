@@ -46,7 +46,7 @@ public final class RateWindowTable extends SlotTable {
         return group.get(ADMITTED_COUNT) - group.get(EXPIRED_COUNT);
     }
 
-    /** {@link #expireAdmissions} must have been called with {@code journalTimeNs}, which bounds the stored interval. */
+    /** The caller increments the account's count. {@link #expireAdmissions} must have been called with {@code journalTimeNs}, which bounds the stored interval. */
     public void recordAdmission(int accountId, long journalTimeNs) {
         if (getAdmissionCount() == 0) {
             group.set(LAST_ADMITTED_NS, journalTimeNs);
@@ -59,7 +59,6 @@ public final class RateWindowTable extends SlotTable {
         long intervalNs = Math.max(0, journalTimeNs - group.get(LAST_ADMITTED_NS));
         group.add(LAST_ADMITTED_NS, intervalNs);
         setElement(group.getInt(NEWEST_ADMISSION_ROW), ADMISSIONS, slot, (intervalNs << Integer.SIZE) | accountId);
-        accounts.add(accountId, AccountTable.ORDERS_IN_WINDOW, 1);
     }
 
     /** Removes the admissions that are at least one second older than {@code journalTimeNs}. */

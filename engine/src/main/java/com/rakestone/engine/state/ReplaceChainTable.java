@@ -38,17 +38,39 @@ public final class ReplaceChainTable extends KeyedTable {
 
     int insertAlias(int strategyId, long clientOrderId, int order, long quantity, long price) {
         int alias = insertRow(strategyId, clientOrderId);
-        int offset = beginWrite(alias);
-        endWrite(alias, write(offset, ORDER, order) + write(offset, QUANTITY, quantity) + write(offset, PRICE, price));
+        long offset = beginWrite(alias);
+        long[] words = getWords();
+        endWrite(
+                alias,
+                ORDER.set(words, offset, order)
+                        + QUANTITY.set(words, offset, quantity)
+                        + PRICE.set(words, offset, price));
         return alias;
     }
 
-    void setLinks(int alias, int nextAlias, int firstLink, int secondLink) {
-        int offset = beginWrite(alias);
+    void deleteAlias(int alias) {
+        long offset = beginWrite(alias);
+        long[] words = getWords();
         endWrite(
                 alias,
-                write(offset, NEXT_ALIAS, nextAlias)
-                        + write(offset, FIRST_LINK, firstLink)
-                        + write(offset, SECOND_LINK, secondLink));
+                ORDER.set(words, offset, 0)
+                        + QUANTITY.set(words, offset, 0)
+                        + PRICE.set(words, offset, 0)
+                        + NEXT_ALIAS.set(words, offset, 0)
+                        + PREVIOUS_ALIAS.set(words, offset, 0)
+                        + IS_EVICTABLE.set(words, offset, 0)
+                        + FIRST_LINK.set(words, offset, 0)
+                        + SECOND_LINK.set(words, offset, 0));
+        deleteRow(alias);
+    }
+
+    void setLinks(int alias, int nextAlias, int firstLink, int secondLink) {
+        long offset = beginWrite(alias);
+        long[] words = getWords();
+        endWrite(
+                alias,
+                NEXT_ALIAS.set(words, offset, nextAlias)
+                        + FIRST_LINK.set(words, offset, firstLink)
+                        + SECOND_LINK.set(words, offset, secondLink));
     }
 }

@@ -22,6 +22,7 @@ import com.rakestone.protocol.sbe.VenueReplaceOrderEncoder;
  */
 public final class RequestTable extends RowTable {
     private static final int PAGE_SHIFT = 4;
+    private static final int RECENT_PAGE_COUNT = 256;
     private static final int SLOT_MASK = (1 << PAGE_SHIFT) - 1;
 
     /** The first and the last page of a session may be partly used. */
@@ -49,6 +50,9 @@ public final class RequestTable extends RowTable {
 
     private final SessionTable sessions;
 
+    /** A direct-mapped cache of the last pages found. */
+    private final int[] recentPages = new int[RECENT_PAGE_COUNT];
+
     RequestTable(int initialCapacity, SessionTable sessions) {
         super(LAYOUT, (countPages(initialCapacity) + 1) << PAGE_SHIFT);
         this.sessions = sessions;
@@ -67,7 +71,7 @@ public final class RequestTable extends RowTable {
 
     /** Returns {@code NO_ROW} unless the request is unanswered. */
     public int findRow(int sessionId, long number) {
-        int request = toRow(pages.findRow(sessionId, number >>> PAGE_SHIFT), number);
+        int request = toRow(findPage(sessionId, number), number);
         return isSet(request, KIND) ? request : NO_ROW;
     }
 
@@ -76,33 +80,35 @@ public final class RequestTable extends RowTable {
     }
 
     public void enqueueRequest(int sessionId, int kind, int order, long argument) {
-        long number = sessions.add(sessionId, SessionTable.LAST_REQUEST_NUMBER, 1);
-        int page = pages.findOrInsertRow(sessionId, number >>> PAGE_SHIFT);
-        ensureRow(toRow(page, SLOT_MASK));
-        writeRequest(toRow(page, number), kind, order, argument);
-        sessions.set(sessionId, LAST_UNANSWERED_NUMBER, number);
-        if (sessions.add(sessionId, UNANSWERED_COUNT, 1) == 1) {
-            sessions.set(sessionId, FIRST_UNANSWERED_NUMBER, number);
+        long[] sessionWords = sessions.getWords();
+        long session = sessions.getOffset(sessionId);
+        long number = SessionTable.LAST_REQUEST_NUMBER.get(sessionWords, session) + 1;
+        SessionTable.LAST_REQUEST_NUMBER.set(sessionWords, session, number);
+        LAST_UNANSWERED_NUMBER.set(sessionWords, session, number);
+        if (!UNANSWERED_COUNT.isSet(sessionWords, session)) {
+            FIRST_UNANSWERED_NUMBER.set(sessionWords, session, number);
         }
+        UNANSWERED_COUNT.add(sessionWords, session, 1);
+        int page = findPage(sessionId, number);
+        writeRequest(toRow(page != NO_ROW ? page : addPage(sessionId, number), number), kind, order, argument);
     }
 
     public void removeRequest(int request) {
         int page = request >>> PAGE_SHIFT;
         int sessionId = pages.getInt(page, KeyedTable.OWNER);
         long number = (pages.get(page, KeyedTable.KEY) << PAGE_SHIFT) | (request & SLOT_MASK);
+        long[] sessionWords = sessions.getWords();
+        long session = sessions.getOffset(sessionId);
         writeRequest(request, 0, NO_ROW, 0);
-        // Answers come in order, so the next slot usually shows that the page is in use.
-        if (!isSet(toRow(page, number + 1), KIND) && isPageEmpty(page)) {
-            pages.deleteRow(page);
+        // Answers come in order, so the request is usually the first, and its successor is in the same page.
+        if (number == FIRST_UNANSWERED_NUMBER.get(sessionWords, session)
+                && (request & SLOT_MASK) != SLOT_MASK
+                && isSet(request + 1, KIND)) {
+            FIRST_UNANSWERED_NUMBER.add(sessionWords, session, 1);
+        } else {
+            trimQueue(sessionId, page, number);
         }
-        if (sessions.get(sessionId, UNANSWERED_COUNT) > 1) {
-            if (number == sessions.get(sessionId, FIRST_UNANSWERED_NUMBER)) {
-                sessions.set(sessionId, FIRST_UNANSWERED_NUMBER, skipGap(sessionId, number, 1));
-            } else if (number == sessions.get(sessionId, LAST_UNANSWERED_NUMBER)) {
-                sessions.set(sessionId, LAST_UNANSWERED_NUMBER, skipGap(sessionId, number, -1));
-            }
-        }
-        sessions.add(sessionId, UNANSWERED_COUNT, -1);
+        UNANSWERED_COUNT.add(sessionWords, session, -1);
     }
 
     /** Returns the lowest unanswered number above {@code number}, or {@link VenueQueue#NO_REQUEST}. */
@@ -114,9 +120,48 @@ public final class RequestTable extends RowTable {
         return number < first ? first : skipGap(sessionId, number, 1);
     }
 
+    private int findPage(int sessionId, long number) {
+        long key = number >>> PAGE_SHIFT;
+        int index = ((sessionId << PAGE_SHIFT) + (int) key) & (RECENT_PAGE_COUNT - 1);
+        int page = recentPages[index];
+        if (!pages.hasKey(page, sessionId, key)) {
+            page = pages.findRow(sessionId, key);
+            recentPages[index] = page;
+        }
+        return page;
+    }
+
+    private int addPage(int sessionId, long number) {
+        int page = pages.insertRow(sessionId, number >>> PAGE_SHIFT);
+        ensureRow(toRow(page, SLOT_MASK));
+        return page;
+    }
+
+    /** Deletes the page of a removed request if it is empty, and moves the end of the queue that was at the request. */
+    private void trimQueue(int sessionId, int page, long number) {
+        boolean isOnlyRequest = sessions.get(sessionId, UNANSWERED_COUNT) == 1;
+        boolean isFirst = number == sessions.get(sessionId, FIRST_UNANSWERED_NUMBER);
+        if (isOnlyRequest || (isFirst && (number & SLOT_MASK) == SLOT_MASK) || isPageEmpty(page)) {
+            pages.deleteRow(page);
+        }
+        if (isOnlyRequest) {
+            return;
+        }
+        if (isFirst) {
+            sessions.set(sessionId, FIRST_UNANSWERED_NUMBER, skipGap(sessionId, number, 1));
+        } else if (number == sessions.get(sessionId, LAST_UNANSWERED_NUMBER)) {
+            sessions.set(sessionId, LAST_UNANSWERED_NUMBER, skipGap(sessionId, number, -1));
+        }
+    }
+
     private void writeRequest(int request, int kind, int order, long argument) {
-        int offset = beginWrite(request);
-        endWrite(request, write(offset, KIND, kind) + write(offset, ORDER, order) + write(offset, ARGUMENT, argument));
+        long offset = beginWrite(request);
+        long[] words = getWords();
+        endWrite(
+                request,
+                KIND.set(words, offset, kind)
+                        + ORDER.set(words, offset, order)
+                        + ARGUMENT.set(words, offset, argument));
     }
 
     private boolean isPageEmpty(int page) {

@@ -83,6 +83,14 @@ public final class StrategyTable extends TopologyTable {
                 && get(strategyId, LOGON_NUMBER) == logonNumber;
     }
 
+    /** As {@link #isCurrentLogon}, for an instance that has sent a request before. */
+    public static boolean isConfirmedLogon(long[] words, long offset, int logonNumber) {
+        return IS_CONFIGURED.isSet(words, offset)
+                && IS_LOGGED_ON.isSet(words, offset)
+                && IS_INSTANCE_CONFIRMED.isSet(words, offset)
+                && LOGON_NUMBER.get(words, offset) == logonNumber;
+    }
+
     public boolean hasBulkCancel(int strategyId) {
         return strategyId < getRowLimit() && isSet(strategyId, BULK_CANCEL_REASON);
     }

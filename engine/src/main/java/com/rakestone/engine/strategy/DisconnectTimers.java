@@ -32,9 +32,12 @@ public final class DisconnectTimers {
 
     /** Must be called at the end of every entry. */
     public void fireDueTimers() {
-        if (!hasChanged && !isDue(group.get(NEXT_TIMER_NS))) {
-            return;
+        if (hasChanged || isDue(group.get(NEXT_TIMER_NS))) {
+            scanDeadlines();
         }
+    }
+
+    private void scanDeadlines() {
         long nextDeadlineNs = NO_DEADLINE;
         for (int strategyId = 1; strategyId < strategies.getRowLimit(); strategyId++) {
             long deadlineNs = strategies.get(strategyId, CANCEL_DEADLINE_NS);

@@ -4,6 +4,7 @@ import static com.rakestone.engine.table.Hashes.combineHash;
 
 import com.rakestone.protocol.EventHistory;
 import com.rakestone.protocol.NameTable;
+import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.sbe.CancelAllEntryDecoder;
 import com.rakestone.protocol.sbe.CancelEntryDecoder;
 import com.rakestone.protocol.sbe.NewOrderEntryDecoder;
@@ -19,13 +20,27 @@ public final class Fingerprints {
     private Fingerprints() {}
 
     /** {@code accountHash} and {@code symbolHash} are results of {@link NameTable#computeLongHash}. */
-    public static long hashNewOrder(RequestEntry order, long accountHash, long symbolHash) {
-        return hashOrder(order, combineHash(combineHash(0, accountHash), symbolHash));
+    public static long hashNewOrder(
+            long attributes, long quantity, long price, long sendDeadlineNs, long accountHash, long symbolHash) {
+        return hashOrder(
+                combineHash(combineHash(0, accountHash), symbolHash),
+                OrderTerms.removeSymbolId(attributes),
+                quantity,
+                price,
+                sendDeadlineNs);
     }
 
     /** Version 1 used the 31 bits of {@link NameTable#computeHash}, which collide among some 50,000 names. */
     public static long hashVersion1Order(RequestEntry order, int accountHash, int symbolHash) {
-        return hashOrder(order, ((long) accountHash << Integer.SIZE) | symbolHash);
+        long codes = ((long) OrderTerms.getVenueId(order.attributes) << 16)
+                | ((long) OrderTerms.getSideCode(order.attributes) << 8)
+                | OrderTerms.getTimeInForceCode(order.attributes);
+        return hashOrder(
+                ((long) accountHash << Integer.SIZE) | symbolHash,
+                codes,
+                order.quantity,
+                order.price,
+                order.sendDeadlineNs);
     }
 
     public static long hashCancel(long origClientOrderId) {
@@ -37,11 +52,9 @@ public final class Fingerprints {
         return toFingerprint(combineHash(combineHash(hash, quantity), price));
     }
 
-    private static long hashOrder(RequestEntry order, long namesHash) {
-        long codes = ((long) order.venueId << 16) | ((long) order.sideCode << 8) | order.timeInForceCode;
+    private static long hashOrder(long namesHash, long codes, long quantity, long price, long sendDeadlineNs) {
         long hash = combineHash(combineHash(hashType(NewOrderEntryDecoder.TEMPLATE_ID), namesHash), codes);
-        return toFingerprint(
-                combineHash(combineHash(combineHash(hash, order.quantity), order.price), order.sendDeadlineNs));
+        return toFingerprint(combineHash(combineHash(combineHash(hash, quantity), price), sendDeadlineNs));
     }
 
     private static long hashType(int entryType) {

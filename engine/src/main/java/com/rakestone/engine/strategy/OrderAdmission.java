@@ -7,6 +7,7 @@ import com.rakestone.engine.order.OrderLifecycle;
 import com.rakestone.engine.risk.AdmissionChecks;
 import com.rakestone.engine.risk.LimitChecks;
 import com.rakestone.engine.risk.Outcome;
+import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.Candidate;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.OrderTable;
@@ -53,6 +54,9 @@ final class OrderAdmission {
     /** Returns false after a denial. */
     boolean admitReplace(RequestEntry entry, int order) {
         candidate.order = order;
+        candidate.filledQuantity = orders.getFilledQuantity(order);
+        candidate.reservedQuantity = orders.get(order, OrderTable.RESERVED_QUANTITY);
+        candidate.reservedPrice = orders.get(order, OrderTable.VALUATION_PRICE);
         candidate.strategyId = entry.strategyId;
         candidate.accountId = orders.getInt(order, OrderTable.ACCOUNT_ID);
         candidate.position = orders.getInt(order, OrderTable.POSITION);
@@ -78,16 +82,21 @@ final class OrderAdmission {
     }
 
     private boolean resolveNewOrder(RequestEntry entry) {
-        if (!OrderTerms.hasValidCodes(entry.attributes) || entry.accountId < 0 || entry.symbolId < 0) {
+        if (!OrderTerms.hasValidCodes(entry.attributes)
+                || entry.accountId < 0
+                || OrderTerms.getSymbolId(entry.attributes) < 0) {
             return outcome.deny(Reason.INVALID_ORDER);
         }
         candidate.order = NO_ROW;
+        candidate.filledQuantity = 0;
+        candidate.reservedQuantity = 0;
+        candidate.reservedPrice = 0;
         candidate.isReducing = false;
         candidate.strategyId = entry.strategyId;
         candidate.accountId = entry.accountId;
         setTerms(entry, entry.attributes);
         candidate.position = state.positions.findRow(candidate.accountId, candidate.symbolId);
-        candidate.sessionId = state.routes.findSessionId(candidate.accountId, entry.venueId);
+        candidate.sessionId = state.routes.findSessionId(candidate.accountId, OrderTerms.getVenueId(entry.attributes));
 
         return candidate.sessionId != 0 || outcome.deny(Reason.INVALID_ORDER);
     }
@@ -101,6 +110,7 @@ final class OrderAdmission {
         if (!admissionChecks.checkCandidate(candidate) || !limitChecks.checkCandidate(candidate)) {
             return false;
         }
+        state.accounts.add(candidate.accountId, AccountTable.ORDERS_IN_WINDOW, 1);
         state.rateWindow.recordAdmission(candidate.accountId, context.journalTimeNs);
         return true;
     }

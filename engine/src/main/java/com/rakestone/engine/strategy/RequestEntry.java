@@ -2,10 +2,10 @@ package com.rakestone.engine.strategy;
 
 import static com.rakestone.protocol.LittleEndian.getInt;
 import static com.rakestone.protocol.LittleEndian.getLong;
-import static com.rakestone.protocol.LittleEndian.getUnsignedByte;
 import static com.rakestone.protocol.LittleEndian.getUnsignedShort;
 
 import com.rakestone.protocol.NameTable;
+import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.sbe.CancelAllEntryDecoder;
 import com.rakestone.protocol.sbe.CancelEntryDecoder;
 import com.rakestone.protocol.sbe.DeadlineOrderEntryDecoder;
@@ -22,12 +22,11 @@ public final class RequestEntry {
     public long origClientOrderId;
     public long quantity;
     public long price;
+
+    /** See {@link OrderTerms}. */
     public long attributes;
+
     public int accountId;
-    public int symbolId;
-    public int venueId;
-    public short sideCode;
-    public short timeInForceCode;
 
     /** 0 for an order without a deadline. */
     public long sendDeadlineNs;
@@ -49,10 +48,6 @@ public final class RequestEntry {
         accountId = getInt(bytes, offset + NewOrderEntryDecoder.accountIdEncodingOffset());
         quantity = getLong(bytes, offset + NewOrderEntryDecoder.quantityEncodingOffset());
         price = getLong(bytes, offset + NewOrderEntryDecoder.priceEncodingOffset());
-        symbolId = getInt(bytes, offset + NewOrderEntryDecoder.symbolIdEncodingOffset());
-        venueId = getUnsignedShort(bytes, offset + NewOrderEntryDecoder.venueIdEncodingOffset());
-        sideCode = getUnsignedByte(bytes, offset + NewOrderEntryDecoder.sideEncodingOffset());
-        timeInForceCode = getUnsignedByte(bytes, offset + NewOrderEntryDecoder.timeInForceEncodingOffset());
         attributes = getLong(bytes, offset + NewOrderEntryDecoder.symbolIdEncodingOffset());
         sendDeadlineNs = 0;
         accountHash = 0;

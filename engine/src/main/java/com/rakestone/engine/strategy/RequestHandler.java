@@ -13,6 +13,7 @@ import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventHistory;
+import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
@@ -47,9 +48,9 @@ public final class RequestHandler {
     }
 
     public void applyNewOrder(RequestEntry entry, boolean isIdKnownUnused) {
-        if (entry.accountId >= state.accounts.size() || entry.symbolId >= state.symbols.size()) {
-            alarms.raiseMalformedEntry(
-                    "accountId " + entry.accountId + " or symbolId " + entry.symbolId + " is unassigned");
+        int symbolId = OrderTerms.getSymbolId(entry.attributes);
+        if (entry.accountId >= state.accounts.size() || symbolId >= state.symbols.size()) {
+            alarms.raiseMalformedEntry("accountId " + entry.accountId + " or symbolId " + symbolId + " is unassigned");
         } else if (beginRequest(entry, hashNewOrder(entry), isIdKnownUnused)) {
             admission.admitNewOrder(entry);
             publishOutcome(entry.strategyId);
@@ -158,13 +159,17 @@ public final class RequestHandler {
     }
 
     private long hashNewOrder(RequestEntry entry) {
+        int symbolId = OrderTerms.getSymbolId(entry.attributes);
         if (!state.group.isVersionActive(Versions.V2)) {
             return Fingerprints.hashVersion1Order(
-                    entry, state.accounts.getNameHash(entry.accountId), state.symbols.getNameHash(entry.symbolId));
+                    entry, state.accounts.getNameHash(entry.accountId), state.symbols.getNameHash(symbolId));
         }
         return Fingerprints.hashNewOrder(
-                entry,
+                entry.attributes,
+                entry.quantity,
+                entry.price,
+                entry.sendDeadlineNs,
                 entry.accountId < 0 ? entry.accountHash : state.accounts.getLongNameHash(entry.accountId),
-                entry.symbolId < 0 ? entry.symbolHash : state.symbols.getLongNameHash(entry.symbolId));
+                symbolId < 0 ? entry.symbolHash : state.symbols.getLongNameHash(symbolId));
     }
 }

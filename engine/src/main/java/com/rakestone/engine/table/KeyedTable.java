@@ -29,6 +29,8 @@ public class KeyedTable extends SlotTable {
 
     private int[] buckets;
     private int[] nextLinks;
+    private int bucketMask;
+    private int bucketShift;
 
     /** {@code layout} must come from {@link #createKeyedLayout}. */
     public KeyedTable(RowLayout layout, int initialCapacity) {
@@ -44,7 +46,10 @@ public class KeyedTable extends SlotTable {
     public final int findRow(int owner, long key) {
         int hash = computeHash(owner, key);
         int link = getFirstLink(hash);
-        if (((link ^ hash) & TAG_MASK) == 0 && hasKey(link & ROW_MASK, owner, key)) {
+        long offset = getOffset(link & ROW_MASK);
+        if (((link ^ hash) & TAG_MASK) == 0
+                && KEY.get(getWords(), offset) == key
+                && OWNER.get(getWords(), offset) == owner) {
             return link & ROW_MASK;
         }
         return (link & HAS_NEXT) == 0 ? NO_ROW : searchChain(link, owner, key);
@@ -53,8 +58,11 @@ public class KeyedTable extends SlotTable {
     /** The caller guarantees that there is no such row yet. */
     public final int insertRow(int owner, long key) {
         int row = reserveIndexedRow(owner, key);
-        int offset = beginWrite(row);
-        endWrite(row, write(offset, IS_ALLOCATED, 1) + write(offset, OWNER, owner) + write(offset, KEY, key));
+        long offset = beginWrite(row);
+        long[] words = getWords();
+        endWrite(
+                row,
+                IS_ALLOCATED.set(words, offset, 1) + OWNER.set(words, offset, owner) + KEY.set(words, offset, key));
         return row;
     }
 
@@ -65,16 +73,16 @@ public class KeyedTable extends SlotTable {
 
     public final void deleteRow(int row) {
         releaseIndexedRow(row);
-        clearRow(row);
+        long offset = beginWrite(row);
+        long[] words = getWords();
+        endWrite(row, IS_ALLOCATED.set(words, offset, 0) + OWNER.set(words, offset, 0) + KEY.set(words, offset, 0));
+        if (!isRowZero(row)) {
+            clearRow(row);
+        }
     }
 
     public final void deleteAllRows() {
         forEachRow(this::deleteRow);
-    }
-
-    /** Reads the bucket of a key, which loads its cache line. */
-    public final int touchBucket(int owner, long key) {
-        return getFirstLink(computeHash(owner, key));
     }
 
     /** A row has one link, and between one and two buckets. */
@@ -115,9 +123,9 @@ public class KeyedTable extends SlotTable {
 
     /** Returns the tag in the high bits and the bucket in the others. */
     final int computeHash(int owner, long key) {
-        int mask = buckets.length - 1;
+
         int runHash = (int) (((key >>> KEY_RUN_SHIFT) * Hashes.MULTIPLIER + owner * OWNER_MULTIPLIER) >>> Integer.SIZE);
-        return (runHash << TAG_SHIFT) | (((runHash >>> Integer.numberOfLeadingZeros(mask)) + (int) key) & mask);
+        return (runHash << TAG_SHIFT) | (((runHash >>> bucketShift) + (int) key) & bucketMask);
     }
 
     final int getFirstLink(int hash) {
@@ -155,6 +163,8 @@ public class KeyedTable extends SlotTable {
                 [BitUtil.findNextPositivePowerOfTwo(
                         Math.max(getCapacity(), Math.min(MAX_SPARSE_BUCKET_COUNT, 4 * getCapacity())))];
         nextLinks = new int[getCapacity()];
+        bucketMask = buckets.length - 1;
+        bucketShift = Integer.numberOfLeadingZeros(bucketMask);
     }
 
     private void indexRow(int row, int hash) {
@@ -167,8 +177,10 @@ public class KeyedTable extends SlotTable {
         buckets[hash & ~TAG_MASK] = link;
     }
 
-    private boolean hasKey(int row, int owner, long key) {
-        return get(row, KEY) == key && getInt(row, OWNER) == owner;
+    public final boolean hasKey(int row, int owner, long key) {
+        long[] words = getWords();
+        long offset = getOffset(row);
+        return KEY.get(words, offset) == key && OWNER.get(words, offset) == owner;
     }
 
     private int computeRowHash(int row) {

@@ -27,14 +27,18 @@ public final class LookupBatch {
         size = 0;
     }
 
-    /** Starts to load the key's bucket. */
     public void addKey(int owner, long key) {
-        int hash = table.computeHash(owner, key);
-        hashes[size] = hash;
-        links[size++] = table.getFirstLink(hash);
+        hashes[size++] = table.computeHash(owner, key);
     }
 
-    /** Loads the first row of each chain. Returns a sum of the loads, which the caller must store to keep them. */
+    /** Loads each key's bucket, which is all that an insert reads. */
+    public void loadBuckets() {
+        for (int index = 0; index < size; index++) {
+            links[index] = table.getFirstLink(hashes[index]);
+        }
+    }
+
+    /** Follows {@link #loadBuckets}. Returns a sum of the loads, which the caller must store to keep them. */
     public long loadFirstRows() {
         long sum = 0;
         for (int index = 0; index < size; index++) {

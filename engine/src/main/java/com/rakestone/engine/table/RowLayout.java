@@ -15,7 +15,7 @@ public final class RowLayout {
     /** The width of a column that refers to a row of a {@link SlotTable}. */
     static final int ROW_NUMBER_BITS = 26;
 
-    public static final int CACHE_LINE_WORD_COUNT = BitUtil.CACHE_LINE_LENGTH / Long.BYTES;
+    private static final int CACHE_LINE_WORD_COUNT = BitUtil.CACHE_LINE_LENGTH / Long.BYTES;
 
     /** A space, then NAME:FIRST_BIT:WIDTH, or NAME:FIRST_BIT:[WORD_COUNT] for bytes. */
     private static final Pattern COLUMN_DESCRIPTION =

@@ -7,6 +7,7 @@ import com.rakestone.protocol.LittleEndian;
 import java.util.Arrays;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
+import org.agrona.UnsafeApi;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,13 +26,21 @@ public class RowTable {
     /** A large array starts at a heap region and has a 16-byte header, so this aligns row 0 with a cache line. */
     private static final int PADDING_WORD_COUNT = 6;
 
+    static final long FIRST_ROW_OFFSET =
+            UnsafeApi.arrayBaseOffset(long[].class) + (long) PADDING_WORD_COUNT * Long.BYTES;
+
+    /** Follows the last row, so that even a column of another table cannot address a word outside the array. */
+    private static final int MAX_ROW_WORD_COUNT = 128;
+
     private final TableLayout layout;
     private final Column[] firstRowColumns;
     private final Column[] columns;
     private final int rowWidth;
     private final int stride;
+    private final long strideBytes;
     private long[] words;
     private long digest;
+    private int capacity;
     private int rowLimit;
 
     /** The rows that the snapshot in progress has already written. */
@@ -54,25 +63,46 @@ public class RowTable {
         columns = layout.getColumnsByName(1).values().toArray(Column[]::new);
         rowWidth = layout.rows().getWordCount();
         stride = layout.rows().getStride();
-        words = new long[computeArrayLength(initialCapacity)];
+        strideBytes = (long) Objects.checkIndex(stride, MAX_ROW_WORD_COUNT) * Long.BYTES;
+        capacity = initialCapacity;
+        words = new long[computeArrayLength()];
 
         preservedRowBits = new long[initialCapacity / Long.SIZE + 1];
     }
 
+    /** Returns the array for the methods of {@link Column}. It is replaced when the table grows. */
+    public final long[] getWords() {
+        // The JIT compiler treats an unchecked access as a memory barrier unless its array is known not to be null.
+        return Objects.requireNonNull(words);
+    }
+
+    /** Returns the row's offset for the methods of {@link Column}. */
+    public final long getOffset(int row) {
+        if (Integer.toUnsignedLong(row) >= capacity) {
+            throw new IndexOutOfBoundsException(row);
+        }
+        return row * strideBytes + FIRST_ROW_OFFSET;
+    }
+
+    public final RowStride getStride() {
+        return new RowStride(strideBytes);
+    }
+
     public final long get(int row, Column column) {
-        return column.extractValue(words[row * stride + PADDING_WORD_COUNT + column.word()]);
+        return column.get(getWords(), getOffset(row));
     }
 
     public final int getInt(int row, Column column) {
-        return (int) get(row, column);
+        return (int) column.get(getWords(), getOffset(row));
     }
 
     public final boolean isSet(int row, Column column) {
-        return get(row, column) != 0;
+        return column.isSet(getWords(), getOffset(row));
     }
 
     public void set(int row, Column column, long value) {
-        endWrite(row, write(beginWrite(row), column, value));
+        long offset = beginWrite(row);
+        endWrite(row, column.set(getWords(), offset, value));
     }
 
     public final void setFlag(int row, Column column, boolean value) {
@@ -80,9 +110,10 @@ public class RowTable {
     }
 
     /** Returns the new value. */
-    public final long add(int row, Column column, long increment) {
-        long sum = get(row, column) + increment;
-        set(row, column, sum);
+    public long add(int row, Column column, long increment) {
+        long offset = beginWrite(row);
+        long sum = column.get(getWords(), offset) + increment;
+        endWrite(row, column.set(getWords(), offset, sum));
         return sum;
     }
 
@@ -91,7 +122,8 @@ public class RowTable {
     }
 
     public final void setElement(int row, BytesColumn column, int wordIndex, long value) {
-        int index = beginWrite(row) + column.firstWord() + wordIndex;
+        beginWrite(row);
+        int index = getWordIndex(row) + column.firstWord() + wordIndex;
         endWrite(row, (value - words[index]) * Column.computeDigestFactor(column.nameHash(), wordIndex));
         words[index] = value;
     }
@@ -150,39 +182,30 @@ public class RowTable {
     }
 
     public final void clearRow(int row) {
-        int offset = beginWrite(row);
+        beginWrite(row);
+        int offset = getWordIndex(row);
         endWrite(row, -sumDigestTerms(row));
         Arrays.fill(words, offset, offset + rowWidth, 0);
     }
 
-    /** Returns the offset of {@code row}, for {@link #write} and {@link #getWords}. {@link #endWrite} must follow. */
-    protected int beginWrite(int row) {
-        preserveRow(row);
-        return getRowOffset(row);
-    }
-
-    /** Returns the change of the column's digest term. */
-    protected final long write(int rowOffset, Column column, long value) {
-        long bits = words[rowOffset + column.word()];
-        words[rowOffset + column.word()] = column.insertValue(bits, value);
-        return ((value & column.mask()) - column.extractValue(bits)) * column.digestFactor();
+    /** Returns {@link #getOffset}. {@link #endWrite} must follow the writes. */
+    protected long beginWrite(int row) {
+        if (row < snapshotRowLimit) {
+            preserveRow(row);
+        }
+        return getOffset(row);
     }
 
     /** {@code termChange} is the sum of the changes of the row's digest terms. */
-    protected final void endWrite(int row, long termChange) {
+    public final void endWrite(int row, long termChange) {
         digest += termChange * getRowFactor(row);
-    }
-
-    /** The array is replaced when the table grows. */
-    protected final long[] getWords() {
-        return words;
     }
 
     /** Recomputes what a subclass derives from the rows, after the table has grown or has been loaded. */
     protected void rebuildIndexes() {}
 
     final int getCapacity() {
-        return (words.length - PADDING_WORD_COUNT) / stride;
+        return capacity;
     }
 
     final int getRowWidth() {
@@ -195,11 +218,12 @@ public class RowTable {
 
     /** Reads both ends of a row, which loads its cache lines. */
     public final long touchRow(int row) {
-        return getWord(row, 0) + getWord(row, rowWidth - 1);
+        long offset = getOffset(row);
+        return UnsafeApi.getLong(getWords(), offset) + UnsafeApi.getLong(getWords(), offset + strideBytes - Long.BYTES);
     }
 
     final long getWord(int row, int word) {
-        return words[getRowOffset(row) + word];
+        return words[getWordIndex(row) + word];
     }
 
     final TableLayout getLayout() {
@@ -210,14 +234,8 @@ public class RowTable {
         return sumDigestTerms(row) * getRowFactor(row);
     }
 
-    /** Bypasses the digest and copy-on-write; only for {@link SmallTable}. */
-    final void setUntracked(int row, Column column, long value) {
-        int index = getRowOffset(row) + column.word();
-        words[index] = column.insertValue(words[index], value);
-    }
-
     final void clearRows() {
-        Arrays.fill(words, 0, getRowOffset(rowLimit), 0);
+        Arrays.fill(words, 0, getWordIndex(rowLimit), 0);
         digest = 0;
     }
 
@@ -242,7 +260,7 @@ public class RowTable {
     }
 
     /** Writes {@code row} to the snapshot, unless it is there already or is all zeros. */
-    final void preserveRow(int row) {
+    public final void preserveRow(int row) {
         if (row < snapshotRowLimit && (preservedRowBits[row / Long.SIZE] & (1L << row)) == 0) {
             writeRowToSnapshot(row);
         }
@@ -255,27 +273,28 @@ public class RowTable {
         }
     }
 
-    private int getRowOffset(int row) {
+    private int getWordIndex(int row) {
         return row * stride + PADDING_WORD_COUNT;
     }
 
-    private int computeArrayLength(int capacity) {
-        return Math.toIntExact((long) capacity * stride + PADDING_WORD_COUNT);
+    private int computeArrayLength() {
+        return Math.toIntExact((long) capacity * stride + PADDING_WORD_COUNT + MAX_ROW_WORD_COUNT);
     }
 
     private void raiseRowLimit(int row) {
         if (row >= getCapacity()) {
-            words = Arrays.copyOf(words, computeArrayLength(row + row / 2 + 1));
+            capacity = row + row / 2 + 1;
+            words = Arrays.copyOf(words, computeArrayLength());
             rebuildIndexes();
         }
         rowLimit = row + 1;
     }
 
     private long sumDigestTerms(int row) {
-        int offset = getRowOffset(row);
+        long offset = getOffset(row);
         long sum = 0;
         for (Column column : row == 0 ? firstRowColumns : columns) {
-            sum += column.computeDigestTerm(words[offset + column.word()]);
+            sum += column.getDigestTerm(getWords(), offset);
         }
         return sum;
     }

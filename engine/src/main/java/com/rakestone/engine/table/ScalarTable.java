@@ -7,22 +7,23 @@ public class ScalarTable extends SmallTable {
     public ScalarTable(RowLayout layout) {
         super(layout, 1);
         ensureRow(ROW);
+        clearRow(ROW);
     }
 
     public final long get(Column column) {
-        return get(ROW, column);
+        return column.get(getWords(), FIRST_ROW_OFFSET);
     }
 
     public final int getInt(Column column) {
-        return getInt(ROW, column);
+        return column.getInt(getWords(), FIRST_ROW_OFFSET);
     }
 
     public final boolean isSet(Column column) {
-        return isSet(ROW, column);
+        return column.isSet(getWords(), FIRST_ROW_OFFSET);
     }
 
     public final void set(Column column, long value) {
-        set(ROW, column, value);
+        column.set(getWords(), FIRST_ROW_OFFSET, value);
     }
 
     public final void setFlag(Column column, boolean value) {
@@ -31,6 +32,8 @@ public class ScalarTable extends SmallTable {
 
     /** Returns the new value. */
     public final long add(Column column, long increment) {
-        return add(ROW, column, increment);
+        long sum = get(column) + increment;
+        set(column, sum);
+        return sum;
     }
 }

@@ -47,11 +47,6 @@ public class SlotTable extends RowTable {
         return IntStream.range(NO_ROW + 1, getRowLimit()).filter(row -> isSet(row, IS_ALLOCATED));
     }
 
-    /** Reads the word of the allocator that {@link #freeRow} will modify. */
-    public final long touchAllocator(int row) {
-        return allocator.touchRow(row);
-    }
-
     protected final int allocateRow() {
         int row = reserveRow();
         setFlag(row, IS_ALLOCATED, true);

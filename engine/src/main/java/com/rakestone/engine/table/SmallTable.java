@@ -4,7 +4,8 @@ import java.util.Arrays;
 
 /**
  * A table with few rows in use, which nearly every entry writes. Its digest is computed on demand and a snapshot copies
- * it at its start, so that a write is a plain store. See journal/engine-instruction-count.md.
+ * it at its start, so that a write is a plain store. A row that has been written once may be written through
+ * {@link Column} alone. See journal/engine-instruction-count.md.
  */
 public class SmallTable extends RowTable {
     /** Row numbers may be sparse IDs, so the digest and a snapshot visit only these rows. */
@@ -16,7 +17,7 @@ public class SmallTable extends RowTable {
     }
 
     @Override
-    protected final int beginWrite(int row) {
+    protected final long beginWrite(int row) {
         isWrittenByRow[row] = true;
         return super.beginWrite(row);
     }
@@ -24,7 +25,17 @@ public class SmallTable extends RowTable {
     @Override
     public final void set(int row, Column column, long value) {
         isWrittenByRow[row] = true;
-        setUntracked(row, column, value);
+        column.set(getWords(), getOffset(row), value);
+    }
+
+    @Override
+    public final long add(int row, Column column, long increment) {
+        long[] words = getWords();
+        long offset = getOffset(row);
+        long sum = column.get(words, offset) + increment;
+        column.set(words, offset, sum);
+        isWrittenByRow[row] = true;
+        return sum;
     }
 
     @Override

@@ -68,6 +68,10 @@ public final class SnapshotCursor implements AutoCloseable {
         }
     }
 
+    boolean isScanning() {
+        return !isClosed && scanTableId < tables.size();
+    }
+
     void writeRow(int tableId, RowTable table, int row) {
         blocks.beginRecord(2 + table.getRowWidth());
         blocks.writeNumber(tableId + 1L);

@@ -56,7 +56,7 @@ final class StoredTable {
                                 + " in row " + row + "; start the build that wrote the snapshot, or a later one");
             }
             table.set(row, target, value);
-            words[source.word()] = source.insertValue(words[source.word()], 0);
+            words[source.word()] -= source.toBits(value);
         }
         for (long remainingBits : words) {
             if (remainingBits != 0) {

@@ -3,6 +3,7 @@ package com.rakestone.gateway.strategy;
 import com.rakestone.engine.strategy.Fingerprints;
 import com.rakestone.engine.strategy.RequestEntry;
 import com.rakestone.protocol.NameTable;
+import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.sbe.CancelOrderDecoder;
 import com.rakestone.protocol.sbe.NewOrderDecoder;
 import com.rakestone.protocol.sbe.ReplaceOrderDecoder;
@@ -35,16 +36,19 @@ final class FingerprintMatcher {
     /** An outcome does not record the version that stored it, so either version's fingerprint matches. */
     private boolean matchesNewOrder(long fingerprint, DirectBuffer body) {
         newOrder.wrap(body, 0, NewOrderDecoder.BLOCK_LENGTH, 0);
-        fields.venueId = newOrder.venueId();
-        fields.sideCode = newOrder.side().value();
-        fields.timeInForceCode = newOrder.timeInForce().value();
+        fields.attributes = OrderTerms.createAttributes(0, newOrder.venueId(), newOrder.side(), newOrder.timeInForce());
         fields.quantity = newOrder.quantity();
         fields.price = newOrder.price();
         fields.sendDeadlineNs = newOrder.sendDeadlineNs();
         int accountOffset = NewOrderDecoder.accountEncodingOffset();
         int symbolOffset = NewOrderDecoder.symbolEncodingOffset();
         long currentFingerprint = Fingerprints.hashNewOrder(
-                fields, NameTable.computeLongHash(body, accountOffset), NameTable.computeLongHash(body, symbolOffset));
+                fields.attributes,
+                fields.quantity,
+                fields.price,
+                fields.sendDeadlineNs,
+                NameTable.computeLongHash(body, accountOffset),
+                NameTable.computeLongHash(body, symbolOffset));
         long version1Fingerprint = Fingerprints.hashVersion1Order(
                 fields, NameTable.computeHash(body, accountOffset), NameTable.computeHash(body, symbolOffset));
         return fingerprint == currentFingerprint || fingerprint == version1Fingerprint;

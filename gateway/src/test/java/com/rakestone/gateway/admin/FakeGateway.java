@@ -62,7 +62,7 @@ final class FakeGateway implements GatewayControl, DecodedOutput {
         if (frame != null) {
             lastEntry = EntryFormatter.formatEntry(new UnsafeBuffer(frame), 0);
             engine.beginBatch(primaryEpoch, 0, 0);
-            engine.applyEntry(engine.getAppliedIndex() + 1, new UnsafeBuffer(frame), 0);
+            engine.applyEntries(engine.getAppliedIndex() + 1, frame, 0, frame.length);
         }
     }
 

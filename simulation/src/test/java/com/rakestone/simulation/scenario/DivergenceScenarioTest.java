@@ -9,7 +9,6 @@ import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.protocol.sbe.EventType;
 import java.time.Duration;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 class DivergenceScenarioTest extends ClusterScenario {
@@ -20,7 +19,7 @@ class DivergenceScenarioTest extends ClusterScenario {
         standbyB.kill();
         Engine engine = standbyA.getEngine();
         for (byte[] frame : CommandEncoder.encodeFrames(1, "", "", new Command.Halt(HaltTarget.FIRM))) {
-            engine.applyEntry(engine.getAppliedIndex(), new UnsafeBuffer(frame), 0);
+            engine.applyEntries(engine.getAppliedIndex(), frame, 0, frame.length);
         }
         executeCommand(new Command.TakeSnapshot());
         cluster.runFor(Duration.ofMillis(50));

@@ -1,0 +1,16 @@
+package com.rakestone.engine.state;
+
+import com.rakestone.engine.api.LimitType;
+import com.rakestone.engine.api.LimitValues;
+import com.rakestone.engine.table.Column;
+
+/** {@link Limits#getAccountLimit} for one type, at a constant offset of the account's row. */
+public record LimitColumn(Column column) {
+    public static LimitColumn of(LimitType type) {
+        return new LimitColumn(AccountTable.LIMITS.getWordColumn(type.getIndex()));
+    }
+
+    public long get(long[] words, long accountOffset) {
+        return column.get(words, accountOffset) + LimitValues.UNSET;
+    }
+}
