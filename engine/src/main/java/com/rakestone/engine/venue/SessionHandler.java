@@ -138,7 +138,11 @@ public final class SessionHandler {
 
     /** Returns true for the next report in sequence. After a gap the sequence stays, so that a replay can fill it. */
     boolean acceptReport(int sessionId, long sequence) {
-        if (!checkSessionId(sessionId)) {
+        if (!sessions.isConfigured(sessionId)) {
+            // A logon can repeat a booked report just after the removal of its session.
+            if (!isRemoved(sessionId) || sequence > sessions.get(sessionId, LAST_REPORT_SEQUENCE)) {
+                checkSessionId(sessionId);
+            }
             return false;
         }
         long expectedSequence = sessions.get(sessionId, LAST_REPORT_SEQUENCE) + 1;
@@ -152,11 +156,14 @@ public final class SessionHandler {
 
     /** The primary can journal a change of a connection before it has applied the removal of its session. */
     private boolean checkConnectionEntry(int sessionId) {
-        boolean isRemoved = !sessions.isConfigured(sessionId)
+        return !isRemoved(sessionId) && checkSessionId(sessionId);
+    }
+
+    private boolean isRemoved(int sessionId) {
+        return !sessions.isConfigured(sessionId)
                 && sessionId < sessions.getRowLimit()
                 && sessions.isSet(sessionId, SessionTable.VENUE_ID)
                 && state.group.isVersionActive(Versions.V2);
-        return !isRemoved && checkSessionId(sessionId);
     }
 
     private boolean checkSessionId(int sessionId) {
