@@ -120,6 +120,13 @@ public final class NameTable {
         }
     }
 
+    /** As {@link #putName(int, MutableDirectBuffer, int)}. */
+    public void putName(int id, byte[] bytes, int offset) {
+        for (int word = 0; word < WORD_COUNT; word++) {
+            LittleEndian.putLong(bytes, offset + word * Long.BYTES, words[id * WORD_COUNT + word]);
+        }
+    }
+
     public String getName(int id) {
         byte[] bytes = new byte[Names.LENGTH];
         putName(id, new UnsafeBuffer(bytes), 0);

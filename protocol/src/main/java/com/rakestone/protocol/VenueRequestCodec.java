@@ -8,13 +8,11 @@ import com.rakestone.protocol.sbe.VenueCancelOrderEncoder;
 import com.rakestone.protocol.sbe.VenueEndOfDayEncoder;
 import com.rakestone.protocol.sbe.VenueNewOrderEncoder;
 import com.rakestone.protocol.sbe.VenueReplaceOrderEncoder;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /** Encodes a {@link RequestRecord} as a frame of the simulated venue's protocol. */
 public final class VenueRequestCodec {
     public static final int MAX_FRAME_LENGTH = Frame.HEADER_LENGTH + VenueNewOrderEncoder.BLOCK_LENGTH;
 
-    private final UnsafeBuffer nameTarget = new UnsafeBuffer();
     private final NameTable accounts;
     private final NameTable symbols;
 
@@ -57,13 +55,13 @@ public final class VenueRequestCodec {
                 bytes,
                 offset + VenueNewOrderEncoder.strategyIdEncodingOffset(),
                 RequestRecord.getStrategyId(words, record));
-        nameTarget.wrap(bytes);
+
         accounts.putName(
                 RequestRecord.getAccountId(words, record),
-                nameTarget,
+                bytes,
                 offset + VenueNewOrderEncoder.accountEncodingOffset());
         symbols.putName(
-                OrderTerms.getSymbolId(attributes), nameTarget, offset + VenueNewOrderEncoder.symbolEncodingOffset());
+                OrderTerms.getSymbolId(attributes), bytes, offset + VenueNewOrderEncoder.symbolEncodingOffset());
         bytes[offset + VenueNewOrderEncoder.sideEncodingOffset()] = (byte) OrderTerms.getSideCode(attributes);
         bytes[offset + VenueNewOrderEncoder.timeInForceEncodingOffset()] =
                 (byte) OrderTerms.getTimeInForceCode(attributes);

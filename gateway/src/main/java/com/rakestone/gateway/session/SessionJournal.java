@@ -8,7 +8,6 @@ import com.rakestone.protocol.sbe.ExecutionReportEntryEncoder;
 import com.rakestone.protocol.sbe.OrderWithheldEntryEncoder;
 import com.rakestone.protocol.sbe.ReportRunEntryEncoder;
 import java.util.function.LongSupplier;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
 /**
@@ -24,7 +23,6 @@ public final class SessionJournal {
     private final SessionChannel channel;
     private final LongSupplier logonNumbers;
     private final ReportRunWriter run;
-    private final UnsafeBuffer nameSource = new UnsafeBuffer();
     private final OrderWithheldEntryEncoder withheldEntry = new OrderWithheldEntryEncoder();
     private ReplicatedSessionState state = ReplicatedSessionState.INITIAL;
 
@@ -106,9 +104,8 @@ public final class SessionJournal {
     /** Appends an execution whose encoded account and symbol names are at the given offsets of {@code names}. */
     public void appendExecution(VenueReport report, byte[] names, int accountOffset, int symbolOffset) {
         ReferenceSnapshot referenceData = getReferenceData();
-        nameSource.wrap(names);
-        report.accountId = referenceData.accounts().findId(nameSource, accountOffset);
-        report.symbolId = referenceData.symbols().findId(nameSource, symbolOffset);
+        report.accountId = referenceData.accounts().findId(names, accountOffset);
+        report.symbolId = referenceData.symbols().findId(names, symbolOffset);
         if (ReportRunWriter.isEncodable(report)) {
             appendToRun(report);
             return;
