@@ -36,8 +36,10 @@ public final class GroupCommands {
     public Topology buildTopology() {
         List<SessionConfiguration> sessions = configuration.getSessionsOfGroup(groupId);
         List<Topology.Strategy> strategies = configuration.strategies().stream()
-                .map(strategy ->
-                        new Topology.Strategy(strategy.id(), selectServed(strategy.accounts(), account -> account)))
+                .map(strategy -> new Topology.Strategy(
+                        strategy.id(),
+                        selectServed(strategy.accounts(), account -> account),
+                        strategy.sendDeadlineMs()))
                 .filter(strategy -> !strategy.accounts().isEmpty())
                 .toList();
         List<Topology.Route> groupRoutes = Stream.concat(

@@ -9,16 +9,22 @@ import java.util.List;
  *
  * @param accounts the accounts that it may trade
  * @param keyGeneration the generation of its key; earlier generations are revoked
+ * @param sendDeadlineMs the send deadline of its orders that have none, counted from their admission; 0 for none
  */
 public record StrategyConfiguration(
         @Range(min = 1, max = ClusterConfiguration.MAX_ID) int id,
         List<String> accounts,
-        @Default("1") @Range(min = 1) int keyGeneration) {
+        @Default("1") @Range(min = 1) int keyGeneration,
+        @Default("0") @Range(max = 3_600_000) int sendDeadlineMs) {
     public StrategyConfiguration {
         accounts = List.copyOf(accounts);
     }
 
     public StrategyConfiguration(int id, List<String> accounts) {
         this(id, accounts, 1);
+    }
+
+    public StrategyConfiguration(int id, List<String> accounts, int keyGeneration) {
+        this(id, accounts, keyGeneration, 0);
     }
 }

@@ -14,6 +14,8 @@ import com.rakestone.protocol.sbe.DeadlineOrderEntryDecoder;
 import com.rakestone.protocol.sbe.DisconnectEntryDecoder;
 import com.rakestone.protocol.sbe.DiskSpaceEntryDecoder;
 import com.rakestone.protocol.sbe.ExecutionReportEntryDecoder;
+import com.rakestone.protocol.sbe.ExpiredOrderEntryDecoder;
+import com.rakestone.protocol.sbe.ExpiredReplaceEntryDecoder;
 import com.rakestone.protocol.sbe.LogonEntryDecoder;
 import com.rakestone.protocol.sbe.NewOrderEntryDecoder;
 import com.rakestone.protocol.sbe.OrderReportEntryDecoder;
@@ -33,6 +35,7 @@ import com.rakestone.protocol.sbe.StagedLimitsDecoder;
 import com.rakestone.protocol.sbe.StagedPermissionDecoder;
 import com.rakestone.protocol.sbe.StagedPositionDecoder;
 import com.rakestone.protocol.sbe.StagedRouteDecoder;
+import com.rakestone.protocol.sbe.StagedSendDeadlineDecoder;
 import com.rakestone.protocol.sbe.StagedSessionAddressDecoder;
 import com.rakestone.protocol.sbe.StagedSessionDecoder;
 import com.rakestone.protocol.sbe.StagedSettingsDecoder;
@@ -88,6 +91,8 @@ final class EntryDecoders {
                         new NewOrderEntryDecoder(),
                         new DeadlineOrderEntryDecoder(),
                         new UnknownNameOrderEntryDecoder(),
+                        new ExpiredOrderEntryDecoder(),
+                        new ExpiredReplaceEntryDecoder(),
                         new CancelEntryDecoder(),
                         new ReplaceEntryDecoder(),
                         new CancelAllEntryDecoder(),
@@ -105,6 +110,7 @@ final class EntryDecoders {
                         new StagedRouteDecoder(),
                         new StagedKeyDecoder(),
                         new StagedPermissionDecoder(),
+                        new StagedSendDeadlineDecoder(),
                         new StagedSymbolDecoder(),
                         new StagedLimitsDecoder(),
                         new StagedPositionDecoder())

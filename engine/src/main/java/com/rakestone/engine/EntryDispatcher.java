@@ -33,6 +33,8 @@ import com.rakestone.protocol.sbe.DeadlineOrderEntryDecoder;
 import com.rakestone.protocol.sbe.DisconnectEntryDecoder;
 import com.rakestone.protocol.sbe.DiskSpaceEntryDecoder;
 import com.rakestone.protocol.sbe.ExecutionReportEntryDecoder;
+import com.rakestone.protocol.sbe.ExpiredOrderEntryDecoder;
+import com.rakestone.protocol.sbe.ExpiredReplaceEntryDecoder;
 import com.rakestone.protocol.sbe.LogonEntryDecoder;
 import com.rakestone.protocol.sbe.NewOrderEntryDecoder;
 import com.rakestone.protocol.sbe.OrderReportEntryDecoder;
@@ -198,6 +200,10 @@ final class EntryDispatcher implements RequestProcessor {
             case CancelEntryDecoder.TEMPLATE_ID -> requests.applyCancel(request.decodeCancel(bytes, offset));
             case ReplaceEntryDecoder.TEMPLATE_ID ->
                 requests.applyReplace(request.decodeReplace(bytes, offset), isIdKnownUnused);
+            case ExpiredOrderEntryDecoder.TEMPLATE_ID ->
+                requests.applyNewOrder(request.decodeExpiredOrder(bytes, offset), false);
+            case ExpiredReplaceEntryDecoder.TEMPLATE_ID ->
+                requests.applyReplace(request.decodeExpiredReplace(bytes, offset), false);
             case CancelAllEntryDecoder.TEMPLATE_ID ->
                 requests.applyCancelAll(request.decodeCommonFields(bytes, offset));
             case OrderReportEntryDecoder.TEMPLATE_ID -> reports.applyOrderReport(bytes, offset);
@@ -260,7 +266,8 @@ final class EntryDispatcher implements RequestProcessor {
     }
 
     private static boolean isRequest(int type) {
-        return type >= NewOrderEntryDecoder.TEMPLATE_ID && type <= CancelAllEntryDecoder.TEMPLATE_ID;
+        return (type >= NewOrderEntryDecoder.TEMPLATE_ID && type <= CancelAllEntryDecoder.TEMPLATE_ID)
+                || type == ExpiredReplaceEntryDecoder.TEMPLATE_ID;
     }
 
     private void continueBulkCancels() {

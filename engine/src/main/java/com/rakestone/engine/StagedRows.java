@@ -18,6 +18,7 @@ import com.rakestone.protocol.sbe.StagedLimitsEncoder;
 import com.rakestone.protocol.sbe.StagedPermissionEncoder;
 import com.rakestone.protocol.sbe.StagedPositionEncoder;
 import com.rakestone.protocol.sbe.StagedRouteEncoder;
+import com.rakestone.protocol.sbe.StagedSendDeadlineEncoder;
 import com.rakestone.protocol.sbe.StagedSessionAddressEncoder;
 import com.rakestone.protocol.sbe.StagedSessionEncoder;
 import com.rakestone.protocol.sbe.StagedSettingsEncoder;
@@ -119,6 +120,12 @@ final class StagedRows {
     }
 
     private void stageStrategy(Topology.Strategy strategy) {
+        if (strategy.sendDeadlineMs() != 0) {
+            stageRow(new StagedSendDeadlineEncoder()
+                    .wrap(buffer, 0)
+                    .sendDeadlineMs(strategy.sendDeadlineMs())
+                    .strategyId(strategy.strategyId()));
+        }
         StagedPermissionEncoder row = new StagedPermissionEncoder()
                 .wrap(buffer, 0)
                 .strategyId(requireId("strategyId", strategy.strategyId()));

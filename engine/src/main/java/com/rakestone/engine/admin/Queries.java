@@ -18,6 +18,7 @@ import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.RouteTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
+import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.engine.table.SlotTable;
 import com.rakestone.protocol.sbe.HaltScope;
 import java.util.ArrayList;
@@ -145,7 +146,9 @@ public final class Queries {
                 state.strategies
                         .streamIds()
                         .mapToObj(strategyId -> new Topology.Strategy(
-                                strategyId, accountsByStrategy.getOrDefault(strategyId, List.of())))
+                                strategyId,
+                                accountsByStrategy.getOrDefault(strategyId, List.of()),
+                                state.strategies.getInt(strategyId, StrategyTable.SEND_DEADLINE_MS)))
                         .toList(),
                 allocations.getSharing());
     }

@@ -12,16 +12,19 @@ import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.RouteTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
+import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.engine.strategy.LogonHandler;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.LogoutReason;
 import com.rakestone.protocol.sbe.StagedAccountGroupDecoder;
 import com.rakestone.protocol.sbe.StagedPermissionDecoder;
 import com.rakestone.protocol.sbe.StagedRouteDecoder;
+import com.rakestone.protocol.sbe.StagedSendDeadlineDecoder;
 import com.rakestone.protocol.sbe.StagedSettingsDecoder;
 import com.rakestone.protocol.sbe.StagedSharingDecoder;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -117,6 +120,7 @@ final class TopologyCommands {
         state.permissions.deleteAllRows();
         for (Topology.Strategy strategy : strategies) {
             state.strategies.addId(strategy.strategyId());
+            state.strategies.set(strategy.strategyId(), StrategyTable.SEND_DEADLINE_MS, strategy.sendDeadlineMs());
             strategy.accounts()
                     .forEach(account -> state.permissions.findOrInsertRow(
                             strategy.strategyId(), state.accounts.internName(account)));
@@ -157,11 +161,18 @@ final class TopologyCommands {
 
     /** Returns one element for each permission, so a strategy ID can repeat. */
     private List<Topology.Strategy> decodeStrategies() {
+        Map<Integer, Integer> deadlinesByStrategy = new HashMap<>();
+        state.staging
+                .decodeRows(
+                        new StagedSendDeadlineDecoder(),
+                        row -> Map.entry(row.strategyId(), requireBound("sendDeadlineMs", row.sendDeadlineMs())))
+                .forEach(entry -> deadlinesByStrategy.put(entry.getKey(), entry.getValue()));
         return state.staging.decodeRows(
                 new StagedPermissionDecoder(),
                 row -> new Topology.Strategy(
                         requireId("strategyId", row.strategyId()),
-                        row.account().isEmpty() ? List.of() : List.of(requireName("account", row.account()))));
+                        row.account().isEmpty() ? List.of() : List.of(requireName("account", row.account())),
+                        deadlinesByStrategy.getOrDefault(row.strategyId(), 0)));
     }
 
     private static Capacities decodeCapacities(StagedSettingsDecoder row) {

@@ -6,6 +6,7 @@ import com.rakestone.engine.table.KeyedTable;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.CancelAllEntryDecoder;
 import com.rakestone.protocol.sbe.CancelEntryDecoder;
+import com.rakestone.protocol.sbe.ExpiredReplaceEntryDecoder;
 import com.rakestone.protocol.sbe.ReplaceEntryDecoder;
 import org.agrona.DirectBuffer;
 
@@ -66,7 +67,9 @@ final class RequestDependencies {
     }
 
     private boolean hasTarget() {
-        return type == CancelEntryDecoder.TEMPLATE_ID || type == ReplaceEntryDecoder.TEMPLATE_ID;
+        return type == CancelEntryDecoder.TEMPLATE_ID
+                || type == ReplaceEntryDecoder.TEMPLATE_ID
+                || type == ExpiredReplaceEntryDecoder.TEMPLATE_ID;
     }
 
     private long resolveOrderId() {

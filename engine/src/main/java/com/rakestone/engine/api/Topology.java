@@ -28,7 +28,12 @@ public record Topology(
     /** The account reaches the session's venue through this session. */
     public record Route(String account, int sessionId) {}
 
-    public record Strategy(int strategyId, List<String> accounts) {}
+    /** {@code sendDeadlineMs} applies to orders without a send deadline, from their admission; 0 for none. */
+    public record Strategy(int strategyId, List<String> accounts, int sendDeadlineMs) {
+        public Strategy(int strategyId, List<String> accounts) {
+            this(strategyId, accounts, 0);
+        }
+    }
 
     /**
      * The accounts whose limits this group shares with others.

@@ -66,7 +66,11 @@ final class NewOrderPath extends FastPath {
         StrategyTable.OPEN_ORDER_COUNT.add(words, strategy, 1);
         StrategyTable.UNANSWERED_ADMISSION_COUNT.add(words, strategy, 1);
         group.add(GroupTable.OPEN_ORDER_COUNT, 1);
-        requests.enqueueRequest(order.sessionId, RequestTable.NEW, row, sendDeadlineNs);
+        requests.enqueueRequest(
+                order.sessionId,
+                RequestTable.NEW,
+                row,
+                strategies.resolveSendDeadline(order.strategyId, sendDeadlineNs, context.wallClockNs));
         publishAck(
                 order.strategyId,
                 orderId,

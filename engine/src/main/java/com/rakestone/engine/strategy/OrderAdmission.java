@@ -43,11 +43,14 @@ final class OrderAdmission {
     }
 
     void admitNewOrder(RequestEntry entry) {
-        if (resolveNewOrder(entry) && checkDeadline(entry.sendDeadlineNs) && admitCandidate()) {
+        if (checkAge(entry) && resolveNewOrder(entry) && checkDeadline(entry.sendDeadlineNs) && admitCandidate()) {
             if (candidate.position == NO_ROW) {
                 candidate.position = addPosition();
             }
-            lifecycle.openOrder(entry.clientOrderId, candidate, entry.sendDeadlineNs);
+            lifecycle.openOrder(
+                    entry.clientOrderId,
+                    candidate,
+                    state.strategies.resolveSendDeadline(entry.strategyId, entry.sendDeadlineNs, context.wallClockNs));
         }
     }
 
@@ -68,6 +71,11 @@ final class OrderAdmission {
         }
         lifecycle.queueReplace(order, entry.clientOrderId, entry.quantity, entry.price);
         return true;
+    }
+
+    /** Returns false after a denial. */
+    boolean checkAge(RequestEntry entry) {
+        return !entry.isExpired || outcome.deny(Reason.ORDER_TOO_OLD, entry.maxAgeMs, entry.ageMs, 0);
     }
 
     private boolean isReducing(RequestEntry replace, int order) {

@@ -51,7 +51,8 @@ final class OrderAmendment {
         if (!checkOpen(order) || (isVersion1() && !checkVersion1AliasCapacity(order))) {
             return;
         }
-        boolean isAdmitted = checkNoCancelPending(order)
+        boolean isAdmitted = admission.checkAge(entry)
+                && checkNoCancelPending(order)
                 && checkChainLength(order)
                 && checkAliasCapacity(entry.strategyId)
                 && admission.admitReplace(entry, order);

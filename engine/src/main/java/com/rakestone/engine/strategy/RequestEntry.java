@@ -9,6 +9,8 @@ import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.sbe.CancelAllEntryDecoder;
 import com.rakestone.protocol.sbe.CancelEntryDecoder;
 import com.rakestone.protocol.sbe.DeadlineOrderEntryDecoder;
+import com.rakestone.protocol.sbe.ExpiredOrderEntryDecoder;
+import com.rakestone.protocol.sbe.ExpiredReplaceEntryDecoder;
 import com.rakestone.protocol.sbe.NewOrderEntryDecoder;
 import com.rakestone.protocol.sbe.ReplaceEntryDecoder;
 import com.rakestone.protocol.sbe.UnknownNameOrderEntryDecoder;
@@ -36,11 +38,18 @@ public final class RequestEntry {
 
     long symbolHash;
 
+    /** Set for a request that the primary found too old. The two ages are valid only then. */
+    boolean isExpired;
+
+    int ageMs;
+    int maxAgeMs;
+
     /** Decodes the fields with which every request starts. A cancel-all has no others. */
     public RequestEntry decodeCommonFields(byte[] bytes, int offset) {
         clientOrderId = getLong(bytes, offset + CancelAllEntryDecoder.clientOrderIdEncodingOffset());
         strategyId = getUnsignedShort(bytes, offset + CancelAllEntryDecoder.strategyIdEncodingOffset());
         logonNumber = getUnsignedShort(bytes, offset + CancelAllEntryDecoder.logonNumberEncodingOffset());
+        isExpired = false;
         return this;
     }
 
@@ -79,5 +88,22 @@ public final class RequestEntry {
         quantity = getLong(bytes, offset + ReplaceEntryDecoder.quantityEncodingOffset());
         price = getLong(bytes, offset + ReplaceEntryDecoder.priceEncodingOffset());
         return decodeCommonFields(bytes, offset);
+    }
+
+    public RequestEntry decodeExpiredOrder(byte[] bytes, int offset) {
+        return decodeDeadlineOrder(bytes, offset)
+                .decodeAges(bytes, offset + ExpiredOrderEntryDecoder.ageMsEncodingOffset());
+    }
+
+    public RequestEntry decodeExpiredReplace(byte[] bytes, int offset) {
+        return decodeReplace(bytes, offset)
+                .decodeAges(bytes, offset + ExpiredReplaceEntryDecoder.ageMsEncodingOffset());
+    }
+
+    private RequestEntry decodeAges(byte[] bytes, int ageOffset) {
+        isExpired = true;
+        ageMs = getInt(bytes, ageOffset);
+        maxAgeMs = getInt(bytes, ageOffset + Integer.BYTES);
+        return this;
     }
 }
