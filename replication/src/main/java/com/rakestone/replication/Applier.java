@@ -1,5 +1,6 @@
 package com.rakestone.replication;
 
+import com.rakestone.protocol.timing.Probe;
 import com.rakestone.storage.Position;
 import com.rakestone.storage.journal.Batch;
 import com.rakestone.storage.journal.CursorStatus;
@@ -44,6 +45,7 @@ final class Applier {
     /** The local journal must hold the committed entries up to {@code index}. */
     void advanceCommitIndex(long index) {
         commitIndex = Math.max(commitIndex, index);
+        Probe.COMMITTED.recordIndex(commitIndex);
     }
 
     /** Suspends delivery above {@code index} until a repair has copied those entries again. */

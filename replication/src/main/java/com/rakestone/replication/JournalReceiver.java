@@ -1,6 +1,7 @@
 package com.rakestone.replication;
 
 import com.rakestone.protocol.sbe.StreamResult;
+import com.rakestone.protocol.timing.Probe;
 import com.rakestone.storage.Position;
 import com.rakestone.storage.journal.Batch;
 import com.rakestone.storage.journal.Journal;
@@ -156,6 +157,7 @@ final class JournalReceiver {
         long durableIndex = Math.min(matchIndex, core.durableState.getDurableIndex());
         if (primaryEpoch != 0 && durableIndex > acknowledgedIndex && core.durableState.isPromiseSynced()) {
             acknowledgedIndex = durableIndex;
+            Probe.ACKNOWLEDGED.recordIndex(durableIndex);
             source.writer.sendStreamAck(streamId, durableIndex);
             // The commit waits for this frame, so it does not wait for the rest of the duty cycle.
             source.writer.flush();

@@ -1,5 +1,6 @@
 package com.rakestone.transport;
 
+import com.rakestone.protocol.timing.ProbedThread;
 import java.lang.invoke.VarHandle;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -52,7 +53,7 @@ public final class AgentThread implements AutoCloseable {
     /** Starts the thread. {@code errorHandler} receives the exception that ends it. */
     public void start(List<? extends Agent> agents, ErrorHandler errorHandler) {
         Agent agent = agents.size() == 1 ? agents.get(0) : new CompositeAgent(agents);
-        thread = new Thread(() -> runAgent(agent, errorHandler), name);
+        thread = new ProbedThread(() -> runAgent(agent, errorHandler), name);
         thread.start();
     }
 
@@ -95,21 +96,29 @@ public final class AgentThread implements AutoCloseable {
     private void runDutyCycles(Agent agent) throws Exception {
         long lastWorkTimeNs = System.nanoTime();
         while (isRunning) {
+            long cycleStartNs = System.nanoTime();
             poller.poll();
             if (agent.doWork() > 0) {
-                lastWorkTimeNs = System.nanoTime();
-            } else if (System.nanoTime() - lastWorkTimeNs < spinDurationNs) {
+                lastWorkTimeNs = recordWorkSince(cycleStartNs);
+            } else if (cycleStartNs - lastWorkTimeNs < spinDurationNs) {
                 // The kernel often wakes a thread on its waker's core, where it would wait out a spinner's time slice.
                 Thread.yield();
             } else {
-                blockUntilWork(agent, lastWorkTimeNs);
-                lastWorkTimeNs = System.nanoTime();
+                lastWorkTimeNs = blockUntilWork(agent, lastWorkTimeNs);
             }
         }
     }
 
+    /** Returns the current time. */
+    private static long recordWorkSince(long cycleStartNs) {
+        long nowNs = System.nanoTime();
+        ((ProbedThread) Thread.currentThread()).addWorkingTime(nowNs - cycleStartNs);
+        return nowNs;
+    }
+
     /** Each duty cycle runs after mayBlock is set, so work published at any time either is seen or causes a wakeup. */
-    private void blockUntilWork(Agent agent, long lastWorkTimeNs) throws Exception {
+    private long blockUntilWork(Agent agent, long lastWorkTimeNs) throws Exception {
+        long cycleStartNs = System.nanoTime();
         mayBlock.set(true);
         while (isRunning && agent.doWork() == 0) {
             if (mayBlock.get()) {
@@ -119,8 +128,10 @@ public final class AgentThread implements AutoCloseable {
             } else {
                 poller.poll();
             }
+            cycleStartNs = System.nanoTime();
             mayBlock.set(true);
         }
         mayBlock.set(false);
+        return recordWorkSince(cycleStartNs);
     }
 }

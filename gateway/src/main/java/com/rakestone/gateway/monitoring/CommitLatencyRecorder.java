@@ -1,8 +1,5 @@
 package com.rakestone.gateway.monitoring;
 
-import java.util.Arrays;
-import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.EpochNanoClock;
 
 /**
@@ -15,11 +12,9 @@ public final class CommitLatencyRecorder {
         25, 50, 100, 150, 200, 300, 400, 500, 650, 800, 1_000, 1_250, 1_500, 2_000, 3_000, 5_000, 10_000, 20_000,
         50_000, 100_000, 250_000, 1_000_000
     };
-    private static final List<Long> UPPER_BOUND_LIST = toList(UPPER_BOUNDS_US);
 
     private final EpochNanoClock wallClock;
-    private final long[] counts = new long[UPPER_BOUNDS_US.length + 1];
-    private long sumUs;
+    private final LatencyBuckets buckets = new LatencyBuckets(UPPER_BOUNDS_US);
     private long oldestSealTimeNs;
     private long cycleEntryCount;
 
@@ -39,19 +34,11 @@ public final class CommitLatencyRecorder {
         if (cycleEntryCount == 0) {
             return;
         }
-        // The wall clock can be set back.
-        long latencyUs = Math.max(0, TimeUnit.NANOSECONDS.toMicros(wallClock.nanoTime() - oldestSealTimeNs));
-        int searchResult = Arrays.binarySearch(UPPER_BOUNDS_US, latencyUs);
-        counts[searchResult < 0 ? -searchResult - 1 : searchResult] += cycleEntryCount;
-        sumUs += latencyUs * cycleEntryCount;
+        buckets.addLatency(wallClock.nanoTime() - oldestSealTimeNs, cycleEntryCount);
         cycleEntryCount = 0;
     }
 
     public LatencyHistogram copyHistogram() {
-        return new LatencyHistogram(UPPER_BOUND_LIST, toList(counts), sumUs);
-    }
-
-    private static List<Long> toList(long[] values) {
-        return Arrays.stream(values).boxed().toList();
+        return buckets.copyHistogram();
     }
 }

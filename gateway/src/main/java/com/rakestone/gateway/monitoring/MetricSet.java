@@ -11,6 +11,7 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
@@ -66,17 +67,31 @@ final class MetricSet {
     }
 
     void addHistogram(String name, String help, LatencyHistogram histogram) {
+        builders.add(HistogramSnapshot.builder()
+                .name(PREFIX + name)
+                .help(help)
+                .dataPoint(createSeries(histogram, commonLabels))::build);
+    }
+
+    void addHistograms(String name, String help, String labelName, Map<String, LatencyHistogram> histogramsByLabel) {
+        HistogramSnapshot.Builder family =
+                HistogramSnapshot.builder().name(PREFIX + name).help(help);
+        histogramsByLabel.forEach(
+                (label, histogram) -> family.dataPoint(createSeries(histogram, commonLabels.add(labelName, label))));
+        builders.add(family::build);
+    }
+
+    private static HistogramDataPointSnapshot createSeries(LatencyHistogram histogram, Labels labels) {
         List<Double> upperBounds = DoubleStream.concat(
                         histogram.upperBoundsUs().stream().mapToDouble(boundUs -> boundUs / MICROSECONDS_PER_SECOND),
                         DoubleStream.of(Double.POSITIVE_INFINITY))
                 .boxed()
                 .toList();
-        HistogramDataPointSnapshot series = HistogramDataPointSnapshot.builder()
-                .labels(commonLabels)
+        return HistogramDataPointSnapshot.builder()
+                .labels(labels)
                 .classicHistogramBuckets(ClassicHistogramBuckets.of(upperBounds, histogram.counts()))
                 .sum(histogram.sumUs() / MICROSECONDS_PER_SECOND)
                 .build();
-        builders.add(HistogramSnapshot.builder().name(PREFIX + name).help(help).dataPoint(series)::build);
     }
 
     Stream<MetricSnapshot> buildSnapshots() {

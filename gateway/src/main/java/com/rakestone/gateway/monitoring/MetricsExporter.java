@@ -20,8 +20,10 @@ final class MetricsExporter {
     private final PrometheusTextFormatWriter writer = PrometheusTextFormatWriter.create();
     private final MonitoringOptions options;
     private final Labels commonLabels;
+    private final ProbeCollector probes;
 
-    MetricsExporter(MonitoringOptions options) {
+    MetricsExporter(MonitoringOptions options, ProbeCollector probes) {
+        this.probes = probes;
         this.options = options;
         commonLabels = Labels.of(
                 "group", Integer.toString(options.groupId()), "replica", Integer.toString(options.replicaId()));
@@ -36,6 +38,7 @@ final class MetricsExporter {
         MetricSet metrics = new MetricSet(commonLabels);
         ReplicationMetrics.addMetrics(metrics, view.sample());
         TradingMetrics.addMetrics(metrics, view.getStatus(), options.groupId());
+        probes.addMetrics(metrics);
         LimitMetrics.addMetrics(metrics, view, options.pseudonymizer());
         MetricSnapshots snapshots =
                 new MetricSnapshots(Stream.concat(metrics.buildSnapshots(), jvmRegistry.scrape().stream())

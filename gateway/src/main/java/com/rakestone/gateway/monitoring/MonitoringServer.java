@@ -1,5 +1,6 @@
 package com.rakestone.gateway.monitoring;
 
+import com.rakestone.protocol.timing.ProbeTimes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -32,6 +33,7 @@ public final class MonitoringServer implements AutoCloseable {
     private final ServerSocketChannel channel;
     private final ExecutorService formatter =
             Executors.newSingleThreadExecutor(task -> new Thread(task, "http-formatter"));
+    private final ProbeCollector probes = new ProbeCollector(ProbeTimes.INSTANCE);
     private @Nullable Server server;
 
     private MonitoringServer(MonitoringOptions options, ServerSocketChannel channel) {
@@ -63,15 +65,16 @@ public final class MonitoringServer implements AutoCloseable {
         server = new Server(threads);
         server.addConnector(createConnector(server, limiter));
         server.setHandler(new HttpHandler(
-                new RequestRouter(options, threads, formatter),
+                new RequestRouter(options, probes, threads, formatter),
                 new BrowserPolicy(ClusterView.fromConfiguration(options.configuration())),
                 limiter));
         LifeCycle.start(server);
+        probes.start();
     }
 
     @Override
     public void close() {
-        CloseHelper.closeAll(() -> LifeCycle.stop(server), channel, formatter::shutdownNow);
+        CloseHelper.closeAll(() -> LifeCycle.stop(server), channel, formatter::shutdownNow, probes);
     }
 
     private ServerConnector createConnector(Server owner, ConnectionLimiter limiter) {

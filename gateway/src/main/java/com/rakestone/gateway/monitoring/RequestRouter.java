@@ -28,13 +28,13 @@ final class RequestRouter {
     private final ResultCache<Response> clusterResponses;
 
     /** {@code formatter} builds the large responses, so that a probe on {@code executor} never waits for one. */
-    RequestRouter(MonitoringOptions options, Executor executor, Executor formatter) {
+    RequestRouter(MonitoringOptions options, ProbeCollector probes, Executor executor, Executor formatter) {
         this.options = options;
         this.formatter = formatter;
         sampler = new Sampler(options, executor);
         cluster = ClusterView.fromConfiguration(options.configuration());
         poller = new ClusterPoller(options, cluster, formatter);
-        metricsExporter = new MetricsExporter(options);
+        metricsExporter = new MetricsExporter(options, probes);
         Duration responseTimeout = options.sampleTimeout().multipliedBy(3);
         replicaResponses = new ResultCache<>(System::nanoTime, MAX_RESPONSE_AGE, responseTimeout);
         clusterResponses = new ResultCache<>(System::nanoTime, MAX_RESPONSE_AGE, responseTimeout);

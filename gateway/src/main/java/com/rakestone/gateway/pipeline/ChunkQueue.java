@@ -1,6 +1,7 @@
 package com.rakestone.gateway.pipeline;
 
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.timing.Probe;
 import com.rakestone.transport.FrameHandler;
 import com.rakestone.transport.FrameQueue;
 import org.agrona.DirectBuffer;
@@ -24,7 +25,8 @@ public final class ChunkQueue {
     }
 
     private static final int CHUNK_TYPE = 0;
-    private static final int EPOCH_LENGTH = Long.BYTES;
+    private static final int PUBLISH_TIME_OFFSET = Long.BYTES;
+    private static final int HEADER_LENGTH = 2 * Long.BYTES;
     private static final int CHUNKS_PER_QUEUE = 8;
 
     private final FrameQueue queue;
@@ -34,7 +36,7 @@ public final class ChunkQueue {
     private final RecordBacklog.Handler overflowPublisher;
 
     /** Written for each record, so it must not share a cache line with the fields that the consumer polls. */
-    private final PaddedInt openLength = new PaddedInt(EPOCH_LENGTH);
+    private final PaddedInt openLength = new PaddedInt(HEADER_LENGTH);
 
     /** {@code capacity} is a power of two, in bytes. A record must be shorter than an eighth of it. */
     public ChunkQueue(int capacity, Runnable consumerWakeup) {
@@ -87,14 +89,15 @@ public final class ChunkQueue {
     /** Makes the records visible to the consumer. The producer calls this in every duty cycle. */
     public void publish() {
         overflow.consumeRecords(overflowPublisher);
-        if (openLength.get() == EPOCH_LENGTH) {
+        if (openLength.get() == HEADER_LENGTH) {
             return;
         }
+        openChunk.putLong(PUBLISH_TIME_OFFSET, Probe.readClockNs());
         boolean isQueued = overflow.isEmpty() && offerChunk(openChunk, 0, openLength.get());
         if (!isQueued) {
             overflow.appendRecord(openChunk, 0, openLength.get());
         }
-        openLength.set(EPOCH_LENGTH);
+        openLength.set(HEADER_LENGTH);
     }
 
     /** Delivers up to {@code chunkLimit} chunks on the consumer's thread. Returns the number completely consumed. */
@@ -103,6 +106,11 @@ public final class ChunkQueue {
             reader.handler = handler;
         }
         return queue.poll(reader, chunkLimit);
+    }
+
+    /** Returns when the chunk that was delivered last was published, on the clock of {@link Probe}. */
+    public long getPublishTimeNs() {
+        return reader.publishTimeNs;
     }
 
     private boolean offerChunk(DirectBuffer buffer, int offset, int length) {
@@ -115,14 +123,16 @@ public final class ChunkQueue {
 
     private static final class Reader implements FrameHandler {
         private Handler handler = (epoch, buffer, offset, endOffset) -> offset;
-        private int consumedLength = EPOCH_LENGTH;
+        private long publishTimeNs;
+        private int consumedLength = HEADER_LENGTH;
 
         @Override
         public boolean onFrame(int type, DirectBuffer buffer, int offset, int length) {
+            publishTimeNs = buffer.getLong(offset + PUBLISH_TIME_OFFSET);
             int nextOffset =
                     handler.onRecords(buffer.getLong(offset), buffer, offset + consumedLength, offset + length);
             boolean isConsumed = nextOffset == offset + length;
-            consumedLength = isConsumed ? EPOCH_LENGTH : nextOffset - offset;
+            consumedLength = isConsumed ? HEADER_LENGTH : nextOffset - offset;
             return isConsumed;
         }
     }

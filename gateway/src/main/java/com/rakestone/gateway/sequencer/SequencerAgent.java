@@ -5,9 +5,12 @@ import com.rakestone.gateway.pipeline.Pipeline;
 import com.rakestone.gateway.pipeline.StrategyChannel;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.VersionEntryEncoder;
+import com.rakestone.protocol.timing.Probe;
+import com.rakestone.protocol.timing.ProbeTimes;
 import com.rakestone.replication.Replica;
 import com.rakestone.replication.ReplicaOptions;
 import com.rakestone.storage.Storage;
+import com.rakestone.storage.journal.Journal;
 import java.util.List;
 import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
@@ -22,6 +25,7 @@ public final class SequencerAgent implements Agent {
 
     private final Replica replica;
     private final Pipeline pipeline;
+    private final Journal journal;
     private final HealthMonitor healthMonitor;
     private final ChunkQueue.Handler urgentAppender;
     private final ChunkQueue.Handler requestAppender;
@@ -29,11 +33,13 @@ public final class SequencerAgent implements Agent {
             new UnsafeBuffer(new byte[Frame.HEADER_LENGTH + VersionEntryEncoder.BLOCK_LENGTH]);
     private long versionedEpoch;
     private int firstChannelIndex;
+    private long requestReadTimeNs;
 
     public SequencerAgent(
             Replica replica, ReplicaOptions options, Pipeline pipeline, Storage storage, NanoClock clock) {
         this.replica = replica;
         this.pipeline = pipeline;
+        journal = storage.getJournal();
         int bodyOffset =
                 Frame.putHeader(versionFrame, 0, VersionEntryEncoder.TEMPLATE_ID, VersionEntryEncoder.BLOCK_LENGTH);
         new VersionEntryEncoder()
@@ -57,6 +63,8 @@ public final class SequencerAgent implements Agent {
             workCount += pollStrategyStages();
         }
         workCount += replica.sealBatch();
+        Probe.REQUEST_READ.recordIndex(journal.getLastIndex(), requestReadTimeNs);
+        requestReadTimeNs = ProbeTimes.NO_TIME;
         pipeline.sequencerTasks.runNextTask();
         healthMonitor.poll();
         return workCount;
@@ -82,7 +90,7 @@ public final class SequencerAgent implements Agent {
         int workCount = 0;
         int index = firstChannelIndex;
         for (int remainingCount = channels.size(); remainingCount > 0; remainingCount--) {
-            int chunkCount = channels.get(index).entries.poll(requestAppender, CHUNK_LIMIT);
+            int chunkCount = pollRequests(channels.get(index).entries);
             index = BitUtil.next(index, channels.size());
             if (chunkCount > 0) {
                 firstChannelIndex = index;
@@ -90,6 +98,17 @@ public final class SequencerAgent implements Agent {
             }
         }
         return workCount;
+    }
+
+    /** The requests of one duty cycle are all timed from its first chunk. */
+    private int pollRequests(ChunkQueue entries) {
+        if (entries.poll(requestAppender, 1) == 0) {
+            return 0;
+        }
+        if (requestReadTimeNs == ProbeTimes.NO_TIME) {
+            requestReadTimeNs = entries.getPublishTimeNs();
+        }
+        return 1 + entries.poll(requestAppender, CHUNK_LIMIT - 1);
     }
 
     private int appendEntries(

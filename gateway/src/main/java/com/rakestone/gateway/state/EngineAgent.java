@@ -7,6 +7,7 @@ import com.rakestone.gateway.events.OutputQueue;
 import com.rakestone.gateway.monitoring.CommitLatencyRecorder;
 import com.rakestone.gateway.pipeline.Pipeline;
 import com.rakestone.gateway.session.VenueFeed;
+import com.rakestone.protocol.timing.Probe;
 import com.rakestone.replication.Takeover;
 import com.rakestone.storage.journal.Batch;
 import org.agrona.concurrent.Agent;
@@ -107,7 +108,10 @@ public final class EngineAgent implements Agent, AutoCloseable {
     }
 
     private void applyBatch(Batch batch) {
+        long lastIndex = batch.getLastIndex();
+        Probe.APPLY_STARTED.recordIndex(lastIndex);
         state.applyBatch(batch);
+        Probe.APPLIED.recordIndex(lastIndex);
         budget.addEntries(batch.getEntryCount());
         if (servingEpoch != 0) {
             commitLatency.addBatch(batch.getWallClockTimeNs(), batch.getEntryCount());

@@ -1,5 +1,6 @@
 package com.rakestone.storage.journal;
 
+import com.rakestone.protocol.timing.Probe;
 import com.rakestone.storage.Position;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,7 @@ public final class Journal {
         if (!hasCapacity(batch.getLength())) {
             return false;
         }
+        Probe.APPENDED.recordIndex(batch.getLastIndex());
         tail.append(batch);
         context.wakeups().journalWriter().run();
         epochs.recordBatch(batch.getEpoch(), batch.getFirstIndex());

@@ -1,5 +1,6 @@
 package com.rakestone.storage.journal;
 
+import com.rakestone.protocol.timing.Probe;
 import com.rakestone.storage.Position;
 import com.rakestone.storage.disk.StorageException;
 import java.util.concurrent.TimeUnit;
@@ -92,7 +93,9 @@ final class JournalWriter implements Agent, AutoCloseable {
 
     private void writeBlock(long syncedIndex) {
         long startTimeNs = context.environment().clock().nanoTime();
+        Probe.WRITE_STARTED.recordIndex(lastIndex);
         file.writeBlock(block, syncedIndex);
+        Probe.SYNCED.recordIndex(lastIndex);
         segment.setReadableLength(file.getLength());
         long durationMs =
                 TimeUnit.NANOSECONDS.toMillis(context.environment().clock().nanoTime() - startTimeNs);
