@@ -1,13 +1,19 @@
 package com.rakestone.engine;
 
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.LittleEndian;
+import com.rakestone.protocol.ReportRunWriter;
+import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.BatchHeaderEncoder;
+import com.rakestone.protocol.sbe.OrderReportEntryDecoder;
+import com.rakestone.protocol.sbe.ReportRunEntryDecoder;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Writes the entries of a {@link SyntheticLoad} as consecutive batches, for the gateway's EngineStageBenchmark.
@@ -21,6 +27,8 @@ final class SyntheticJournal implements SyntheticLoad.BatchListener {
 
     private final ExpandableArrayBuffer batches = new ExpandableArrayBuffer();
     private final BatchHeaderEncoder header = new BatchHeaderEncoder();
+    private final UnsafeBuffer entries = new UnsafeBuffer(new byte[16_384]);
+    private int entriesLength;
     private int batchesLength;
     private long lastIndex;
 
@@ -35,7 +43,7 @@ final class SyntheticJournal implements SyntheticLoad.BatchListener {
         SyntheticJournal journal = new SyntheticJournal();
         boolean hasRandomIds = IdPattern.valueOf(arguments[3]) == IdPattern.RANDOM;
         SyntheticLoad load = new SyntheticLoad(Integer.parseInt(arguments[2]), hasRandomIds, journal);
-        while (journal.lastIndex < Long.parseLong(arguments[1])) {
+        while (load.entryCount < Long.parseLong(arguments[1])) {
             load.runBatches(1, OLD_ORDER_PERCENT);
         }
         try (OutputStream output = Files.newOutputStream(Path.of(arguments[0]))) {
@@ -44,12 +52,13 @@ final class SyntheticJournal implements SyntheticLoad.BatchListener {
     }
 
     @Override
-    public void onBatch(long journalTimeNs, DirectBuffer entries, int length) {
+    public void onBatch(long journalTimeNs, DirectBuffer loadEntries, int loadLength) {
+        mergeReports(loadEntries.byteArray(), loadLength);
         int offset = 0;
-        while (offset < length) {
+        while (offset < entriesLength) {
             int firstOffset = offset;
             int entryCount = 0;
-            for (; entryCount < ENTRIES_PER_BATCH && offset < length; entryCount++) {
+            for (; entryCount < ENTRIES_PER_BATCH && offset < entriesLength; entryCount++) {
                 offset += Frame.getFrameLength(entries, offset);
             }
             int batchLength = BatchHeaderEncoder.BLOCK_LENGTH + offset - firstOffset;
@@ -64,5 +73,47 @@ final class SyntheticJournal implements SyntheticLoad.BatchListener {
             batchesLength += batchLength;
             lastIndex += entryCount;
         }
+    }
+
+    /** Copies the entries, with each session's consecutive answers as runs, as a gateway journals them. */
+    private void mergeReports(byte[] bytes, int length) {
+        entriesLength = 0;
+        int offset = 0;
+        while (offset < length) {
+            int frameLength = Frame.HEADER_LENGTH + Frame.getBodyLength(bytes, offset);
+            int sessionId = getSessionId(bytes, offset);
+            if (sessionId == 0) {
+                entries.putBytes(entriesLength, bytes, offset, frameLength);
+                entriesLength += frameLength;
+                offset += frameLength;
+                continue;
+            }
+            ReportRunWriter run = new ReportRunWriter(sessionId, true);
+            while (offset < length
+                    && getSessionId(bytes, offset) == sessionId
+                    && run.tryAppendReport(decodeReport(bytes, offset))) {
+                offset += frameLength;
+            }
+            entries.putBytes(
+                    Frame.putHeader(entries, entriesLength, ReportRunEntryDecoder.TEMPLATE_ID, run.getLength()),
+                    run.getBytes(),
+                    0,
+                    run.getLength());
+            entriesLength += Frame.HEADER_LENGTH + run.getLength();
+        }
+    }
+
+    /** Returns 0 unless the entry is an order report. */
+    private static int getSessionId(byte[] bytes, int frameOffset) {
+        return Frame.getType(bytes, frameOffset) == OrderReportEntryDecoder.TEMPLATE_ID
+                ? LittleEndian.getUnsignedShort(
+                        bytes, frameOffset + Frame.HEADER_LENGTH + OrderReportEntryDecoder.sessionIdEncodingOffset())
+                : 0;
+    }
+
+    private static VenueReport decodeReport(byte[] bytes, int frameOffset) {
+        VenueReport report = new VenueReport();
+        report.decodeOrderReport(bytes, frameOffset + Frame.HEADER_LENGTH);
+        return report;
     }
 }

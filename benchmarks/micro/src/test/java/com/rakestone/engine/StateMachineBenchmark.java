@@ -2,6 +2,7 @@ package com.rakestone.engine;
 
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.EngineOutput;
+import com.rakestone.protocol.EventRecord;
 import com.rakestone.protocol.RecordBuffer;
 import com.rakestone.storage.journal.Batch;
 import java.io.File;
@@ -28,6 +29,9 @@ final class StateMachineBenchmark {
     private final UnsafeBuffer window = new UnsafeBuffer(new byte[WINDOW_LENGTH]);
     private final Batch batch = new Batch();
 
+    /** Each request and each report of a run counts as one entry, and has one event. */
+    private long eventCount;
+
     private StateMachineBenchmark() {}
 
     public static void main(String[] arguments) {
@@ -45,14 +49,13 @@ final class StateMachineBenchmark {
         while (offset < journal.capacity() / 2) {
             offset += applyWindow(journal, offset);
         }
-        long firstIndex = engine.getAppliedIndex();
+        eventCount = 0;
         long timeNs = -ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         while (offset < journal.capacity()) {
             offset += applyWindow(journal, offset);
         }
         timeNs += ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-        System.out.printf(
-                "ns_per_entry=%d digest=%016x%n", timeNs / (engine.getAppliedIndex() - firstIndex), engine.getDigest());
+        System.out.printf("ns_per_entry=%d digest=%016x%n", timeNs / eventCount, engine.getDigest());
     }
 
     /** Returns the length of the batches applied. */
@@ -73,6 +76,7 @@ final class StateMachineBenchmark {
             engine.applyEntries(
                     batch.getFirstIndex(), bytes, batch.getEntriesOffset(), batch.getLength() - Batch.HEADER_LENGTH);
         }
+        eventCount += events.getWordCount() / EventRecord.WORD_COUNT;
         events.removeWords(events.getWordCount());
         return length;
     }
