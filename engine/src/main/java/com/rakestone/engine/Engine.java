@@ -167,7 +167,9 @@ public final class Engine {
             return 0;
         }
         long disconnectTimerNs = state.group.get(GroupTable.NEXT_TIMER_NS);
-        return Math.min(disconnectTimerNs == 0 ? Long.MAX_VALUE : disconnectTimerNs, allocations.getNextTimerNs());
+        return Math.min(
+                disconnectTimerNs == 0 ? Long.MAX_VALUE : disconnectTimerNs,
+                Math.min(allocations.getNextTimerNs(), state.rateWindow.getNextTimerNs(context.journalTimeNs)));
     }
 
     public ImageSource getImageSource() {

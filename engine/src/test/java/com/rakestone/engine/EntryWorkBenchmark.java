@@ -63,7 +63,12 @@ public final class EntryWorkBenchmark {
             fixture.journalTimeNs += ORDER_INTERVAL_NS;
             fixture.openOrder(buy(id, 1, 20).withNames("MAIN", "S" + id % SYMBOL_COUNT));
         }
-        recordPhase("rate window after 1 s", () -> fixture.advanceTime(EngineFixture.SECOND_NS));
+        recordPhase("rate window after 1 s", () -> {
+            while (fixture.engine.getNextTimerNs() != Long.MAX_VALUE) {
+                fixture.advanceTime(fixture.engine.getNextTimerNs() - fixture.journalTimeNs);
+            }
+            fixture.advanceTime(EngineFixture.SECOND_NS);
+        });
         recordPhase("16,384 pending replaces", () -> sendReplaces(2 * ORDER_COUNT, 16_384, 20));
         sendReplaces(3 * ORDER_COUNT, ORDER_COUNT, 99);
         recordPhase("end of a chain of a million", () -> fixture.cancelOrder(4 * ORDER_COUNT, 1));

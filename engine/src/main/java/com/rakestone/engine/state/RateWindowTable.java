@@ -24,6 +24,11 @@ public final class RateWindowTable extends SlotTable {
 
     private static final long WINDOW_NS = 1_000_000_000;
 
+    /** Expiring this many admissions takes under 1 ms. */
+    private static final int MAX_IDLE_ADMISSION_COUNT = 65_536;
+
+    private static final long EXPIRY_INTERVAL_NS = 20_000_000;
+
     private static final RowLayout LAYOUT = createSlotLayout();
     private static final Column NEXT_ROW = LAYOUT.addRowNumber("next_row");
     private static final BytesColumn ADMISSIONS = LAYOUT.addBytes("admissions", ADMISSIONS_PER_ROW * Long.BYTES);
@@ -59,6 +64,11 @@ public final class RateWindowTable extends SlotTable {
         long intervalNs = Math.max(0, journalTimeNs - group.get(LAST_ADMITTED_NS));
         group.add(LAST_ADMITTED_NS, intervalNs);
         setElement(group.getInt(NEWEST_ADMISSION_ROW), ADMISSIONS, slot, (intervalNs << Integer.SIZE) | accountId);
+    }
+
+    /** Returns when a tick is due, so that the first batch after a pause does not expire a large window at once. */
+    public long getNextTimerNs(long journalTimeNs) {
+        return getAdmissionCount() > MAX_IDLE_ADMISSION_COUNT ? journalTimeNs + EXPIRY_INTERVAL_NS : Long.MAX_VALUE;
     }
 
     /** Removes the admissions that are at least one second older than {@code journalTimeNs}. */
