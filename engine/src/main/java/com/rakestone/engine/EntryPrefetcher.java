@@ -44,6 +44,8 @@ public final class EntryPrefetcher {
     private final LookupBatch orderBuckets;
 
     private final LookupBatch aliasBuckets;
+    private final int[] symbolIds = new int[WINDOW_ENTRY_COUNT];
+    private int symbolCount;
     private int entryCount;
 
     /** Keeps the JIT compiler from removing the loads. */
@@ -84,8 +86,10 @@ public final class EntryPrefetcher {
         orderBuckets.loadBuckets();
         loadedSum += targets.loadFirstRows() + positions.loadFirstRows();
         loadedSum += targets.loadSecondRows() + positions.loadSecondRows();
-        loadedSum += loadTargetReferences() + loadAliases();
+        loadedSum += loadTargetReferences() + loadAliases() + loadSymbols();
+        symbolCount = 0;
         aliasBuckets.loadBuckets();
+        orderBuckets.loadSecondLinks();
         orderBuckets.clear();
         aliasBuckets.clear();
         positions.clear();
@@ -101,7 +105,17 @@ public final class EntryPrefetcher {
             if (order == NO_ROW) {
                 targetAliases.addKey(targetStrategyIds[index], targetIds[index]);
             }
-            sum += touchReferences(order);
+        }
+        for (int index = 0; index < targets.size(); index++) {
+            sum += touchReferences(targets.getRow(index));
+        }
+        return sum;
+    }
+
+    private long loadSymbols() {
+        long sum = 0;
+        for (int index = 0; index < symbolCount; index++) {
+            sum += state.symbols.touchRow(symbolIds[index]);
         }
         return sum;
     }
@@ -121,6 +135,7 @@ public final class EntryPrefetcher {
     private long touchReferences(int order) {
         return state.positions.touchRow(orders.getInt(order, OrderTable.POSITION))
                 + state.orderScopes.touchOrder(order)
+                + orders.touchAllocator(order)
                 + orders.extensions.touchRow(order);
     }
 
@@ -152,8 +167,8 @@ public final class EntryPrefetcher {
         } else if (length >= NewOrderEntryDecoder.BLOCK_LENGTH) {
             int symbolId = getInt(bytes, offset + NewOrderEntryDecoder.symbolIdEncodingOffset());
             positions.addKey(getInt(bytes, offset + NewOrderEntryDecoder.accountIdEncodingOffset()), symbolId);
-            if (symbolId >= 0 && symbolId < state.symbols.getRowLimit()) {
-                loadedSum += state.symbols.touchRow(symbolId);
+            if (symbolId >= 0 && symbolId < state.symbols.size()) {
+                symbolIds[symbolCount++] = symbolId;
             }
         }
     }

@@ -35,7 +35,7 @@ public final class AnswerPath extends FastPath {
             return false;
         }
         int request = requests.findRow(sessionId, report.requestNumber);
-        int order = requests.getInt(request, RequestTable.ORDER);
+        int order = RequestTable.ORDER.getInt(requests.getWords(), RequestTable.STRIDE.getOffset(request));
         long[] sessionWords = sessions.getWords();
         long session = SESSIONS.getOffset(sessionId);
         long[] words = orders.getWords();
@@ -47,7 +47,7 @@ public final class AnswerPath extends FastPath {
                 || OrderTable.STRATEGY_ID.get(words, offset) != strategyId) {
             return false;
         }
-        int kind = requests.getInt(request, RequestTable.KIND);
+        int kind = RequestTable.KIND.getInt(requests.getWords(), RequestTable.STRIDE.getOffset(request));
         if (report.typeCode == ACCEPTED && kind == RequestTable.NEW && report.reasonCode == NO_REASON) {
             orders.preserveRow(order);
             orders.endWrite(order, OrderTable.UNANSWERED_COUNT.add(words, offset, -1));
@@ -66,7 +66,7 @@ public final class AnswerPath extends FastPath {
         }
         SessionTable.LAST_REPORT_SEQUENCE.setWord(sessionWords, session, report.sequence);
         SessionTable.LAST_ANSWERED_NUMBER.setWord(sessionWords, session, report.requestNumber);
-        requests.removeRequest(request);
+        requests.removeRequest(request, sessionId, report.requestNumber);
         return true;
     }
 
@@ -80,6 +80,7 @@ public final class AnswerPath extends FastPath {
             return false;
         }
         images.preserveOrder(order);
+        boolean hasExtension = OrderTable.HAS_EXTENSION.isSet(words, offset);
         int strategyId = OrderTable.STRATEGY_ID.getInt(words, offset);
         StrategyTable.OPEN_ORDER_COUNT.add(strategies.getWords(), STRATEGIES.getOffset(strategyId), -1);
         group.add(GroupTable.OPEN_ORDER_COUNT, -1);
@@ -93,12 +94,12 @@ public final class AnswerPath extends FastPath {
                 0);
         events.publishRecord(
                 EventRecord.createHeader(strategyId, CANCELED, OrderTable.CANCEL_REASON.getInt(words, offset)),
-                orders.getCurrentId(order),
-                orders.getOpenQuantity(order),
+                hasExtension ? orders.getCurrentId(order) : OrderTable.ORDER_ID.get(words, offset),
+                hasExtension ? orders.getOpenQuantity(order) : OrderTable.QUANTITY.get(words, offset),
                 0,
                 0,
                 EventHistory.NOT_FOUND);
-        if (orders.hasExtension(order)) {
+        if (hasExtension) {
             state.replaceChains.deleteChain(order);
         }
         orders.deleteOrder(order);

@@ -53,7 +53,10 @@ public final class EventPublisher {
     /** Publishes a sequenced event on the order path. The parameters are the words of its {@link EventRecord}. */
     public void publishRecord(
             long header, long clientOrderId, long firstValue, long secondValue, long thirdValue, long fingerprint) {
-        long sequence = strategies.add(EventRecord.getStrategyId(header), StrategyTable.LAST_SEQUENCE, 1);
+        long[] strategyWords = strategies.getWords();
+        long strategy = strategies.getOffset(EventRecord.getStrategyId(header));
+        long sequence = StrategyTable.LAST_SEQUENCE.get(strategyWords, strategy) + 1;
+        StrategyTable.LAST_SEQUENCE.setWord(strategyWords, strategy, sequence);
         int offset = records.claimRecord();
         long[] words = records.getWords();
         words[offset + EventRecord.HEADER] = header;

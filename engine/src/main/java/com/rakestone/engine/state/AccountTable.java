@@ -56,4 +56,9 @@ public final class AccountTable extends NamedTable {
     AccountTable(int initialCapacity) {
         super(LAYOUT, NAME, NAME_HASH, initialCapacity);
     }
+
+    void removeAdmission(int accountId) {
+        long offset = beginWrite(accountId);
+        endWrite(accountId, ORDERS_IN_WINDOW.add(getWords(), offset, -1));
+    }
 }

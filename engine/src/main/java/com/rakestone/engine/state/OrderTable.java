@@ -3,6 +3,7 @@ package com.rakestone.engine.state;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.KeyedTable;
 import com.rakestone.engine.table.RowLayout;
+import com.rakestone.engine.table.RowStride;
 import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.Side;
@@ -22,7 +23,7 @@ public final class OrderTable extends KeyedTable {
     /** The order was proven never to have reached the venue, so its queued requests are dropped. */
     public static final Column IS_ENDED_UNSENT = LAYOUT.addFlag("is_ended_unsent");
 
-    private static final Column HAS_EXTENSION = LAYOUT.addFlag("has_extension");
+    public static final Column HAS_EXTENSION = LAYOUT.addFlag("has_extension");
 
     /** Rows of the {@link RequestTable}: at most the new order, the pending replaces and one cancel. */
     public static final Column UNANSWERED_COUNT = LAYOUT.addBits("unanswered_count", Short.SIZE);
@@ -43,6 +44,8 @@ public final class OrderTable extends KeyedTable {
     /** The code of the {@link Reason} for the pending cancel; 0 if no cancel is pending. */
     public static final Column CANCEL_REASON = LAYOUT.addBits("cancel_reason", Byte.SIZE);
 
+    private static final RowStride STRIDE = LAYOUT.createStride();
+
     public final OrderExtensionTable extensions;
 
     OrderTable(int initialCapacity) {
@@ -54,7 +57,8 @@ public final class OrderTable extends KeyedTable {
     public int insertOrder(long orderId, Candidate order) {
         int row = reserveIndexedRow(order.strategyId, orderId);
         extensions.ensureRow(row);
-        long offset = beginWrite(row);
+        preserveRow(row);
+        long offset = STRIDE.getOffset(row);
         long[] words = getWords();
         STRATEGY_ID.setWord(
                 words,
@@ -81,7 +85,8 @@ public final class OrderTable extends KeyedTable {
             extensions.clearExtension(order);
         }
         releaseIndexedRow(order);
-        long offset = beginWrite(order);
+        preserveRow(order);
+        long offset = STRIDE.getOffset(order);
         long[] words = getWords();
         endWrite(order, -sumDigestTerms(words, offset));
         STRATEGY_ID.setWord(words, offset, 0);

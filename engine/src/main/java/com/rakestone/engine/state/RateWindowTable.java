@@ -89,7 +89,7 @@ public final class RateWindowTable extends SlotTable {
                 freeRow(row);
                 row = nextRow;
             }
-            accounts.add((int) admission, AccountTable.ORDERS_IN_WINDOW, -1);
+            accounts.removeAdmission((int) admission);
         }
         group.set(EXPIRED_COUNT, expiredCount);
         group.set(LAST_EXPIRED_NS, lastExpiredNs);

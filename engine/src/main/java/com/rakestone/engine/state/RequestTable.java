@@ -9,11 +9,13 @@ import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.KeyedTable;
 import com.rakestone.engine.table.RowLayout;
+import com.rakestone.engine.table.RowStride;
 import com.rakestone.engine.table.RowTable;
 import com.rakestone.protocol.sbe.VenueCancelOrderEncoder;
 import com.rakestone.protocol.sbe.VenueEndOfDayEncoder;
 import com.rakestone.protocol.sbe.VenueNewOrderEncoder;
 import com.rakestone.protocol.sbe.VenueReplaceOrderEncoder;
+import java.util.Arrays;
 
 /**
  * The unanswered venue requests of all sessions. The sessions share one table because any one of them may have to hold
@@ -45,13 +47,15 @@ public final class RequestTable extends RowTable {
     /** NEW: the send deadline. CANCEL: the client order ID. REPLACE: the row in the {@link ReplaceChainTable}. */
     public static final Column ARGUMENT = LAYOUT.addLong("argument");
 
+    public static final RowStride STRIDE = LAYOUT.createStride();
+
     /** The pages that have a request, keyed by (session ID, request number without its slot bits). */
     final KeyedTable pages;
 
     private final SessionTable sessions;
 
-    /** A direct-mapped cache of the last pages found. */
-    private final int[] recentPages = new int[RECENT_PAGE_COUNT];
+    /** A direct-mapped cache of pages: each has its key, and then its session ID above its row. */
+    private final long[] recentPages = new long[2 * RECENT_PAGE_COUNT];
 
     RequestTable(int initialCapacity, SessionTable sessions) {
         super(LAYOUT, (countPages(initialCapacity) + 1) << PAGE_SHIFT);
@@ -72,7 +76,7 @@ public final class RequestTable extends RowTable {
     /** Returns {@code NO_ROW} unless the request is unanswered. */
     public int findRow(int sessionId, long number) {
         int request = toRow(findPage(sessionId, number), number);
-        return isSet(request, KIND) ? request : NO_ROW;
+        return KIND.isSet(getWords(), STRIDE.getOffset(request)) ? request : NO_ROW;
     }
 
     public static boolean isExpired(long sendDeadlineNs, long wallClockNs) {
@@ -97,16 +101,21 @@ public final class RequestTable extends RowTable {
         int page = request >>> PAGE_SHIFT;
         int sessionId = pages.getInt(page, KeyedTable.OWNER);
         long number = (pages.get(page, KeyedTable.KEY) << PAGE_SHIFT) | (request & SLOT_MASK);
+        removeRequest(request, sessionId, number);
+    }
+
+    /** {@code request} must be the result of {@link #findRow} for the other arguments. */
+    public void removeRequest(int request, int sessionId, long number) {
         long[] sessionWords = sessions.getWords();
         long session = sessions.getOffset(sessionId);
         writeRequest(request, 0, NO_ROW, 0);
         // Answers come in order, so the request is usually the first, and its successor is in the same page.
         if (number == FIRST_UNANSWERED_NUMBER.get(sessionWords, session)
                 && (request & SLOT_MASK) != SLOT_MASK
-                && isSet(request + 1, KIND)) {
+                && KIND.isSet(getWords(), STRIDE.getOffset(request + 1))) {
             FIRST_UNANSWERED_NUMBER.add(sessionWords, session, 1);
         } else {
-            trimQueue(sessionId, page, number);
+            trimQueue(sessionId, request >>> PAGE_SHIFT, number);
         }
         UNANSWERED_COUNT.add(sessionWords, session, -1);
     }
@@ -120,21 +129,34 @@ public final class RequestTable extends RowTable {
         return number < first ? first : skipGap(sessionId, number, 1);
     }
 
+    @Override
+    protected void rebuildIndexes() {
+        Arrays.fill(recentPages, 0);
+    }
+
     private int findPage(int sessionId, long number) {
-        long key = number >>> PAGE_SHIFT;
-        int index = ((sessionId << PAGE_SHIFT) + (int) key) & (RECENT_PAGE_COUNT - 1);
-        int page = recentPages[index];
-        if (!pages.hasKey(page, sessionId, key)) {
-            page = pages.findRow(sessionId, key);
-            recentPages[index] = page;
-        }
+        int index = getCacheIndex(sessionId, number);
+        long sessionAndPage = recentPages[index + 1];
+        return recentPages[index] == number >>> PAGE_SHIFT && sessionAndPage >>> Integer.SIZE == sessionId
+                ? (int) sessionAndPage
+                : cachePage(sessionId, number, pages.findRow(sessionId, number >>> PAGE_SHIFT));
+    }
+
+    private int cachePage(int sessionId, long number, int page) {
+        int index = getCacheIndex(sessionId, number);
+        recentPages[index] = number >>> PAGE_SHIFT;
+        recentPages[index + 1] = (long) sessionId << Integer.SIZE | page;
         return page;
+    }
+
+    private static int getCacheIndex(int sessionId, long number) {
+        return 2 * (((sessionId << PAGE_SHIFT) + (int) (number >>> PAGE_SHIFT)) & (RECENT_PAGE_COUNT - 1));
     }
 
     private int addPage(int sessionId, long number) {
         int page = pages.insertRow(sessionId, number >>> PAGE_SHIFT);
         ensureRow(toRow(page, SLOT_MASK));
-        return page;
+        return cachePage(sessionId, number, page);
     }
 
     /** Deletes the page of a removed request if it is empty, and moves the end of the queue that was at the request. */
@@ -143,6 +165,7 @@ public final class RequestTable extends RowTable {
         boolean isFirst = number == sessions.get(sessionId, FIRST_UNANSWERED_NUMBER);
         if (isOnlyRequest || (isFirst && (number & SLOT_MASK) == SLOT_MASK) || isPageEmpty(page)) {
             pages.deleteRow(page);
+            cachePage(sessionId, number, NO_ROW);
         }
         if (isOnlyRequest) {
             return;
@@ -155,7 +178,8 @@ public final class RequestTable extends RowTable {
     }
 
     private void writeRequest(int request, int kind, int order, long argument) {
-        long offset = beginWrite(request);
+        preserveRow(request);
+        long offset = STRIDE.getOffset(request);
         long[] words = getWords();
         endWrite(
                 request,

@@ -52,7 +52,7 @@ public class KeyedTable extends SlotTable {
                 && OWNER.get(getWords(), offset) == owner) {
             return link & ROW_MASK;
         }
-        return (link & HAS_NEXT) == 0 ? NO_ROW : searchChain(link, owner, key);
+        return (link & HAS_NEXT) == 0 ? NO_ROW : searchChain(link, hash, owner, key);
     }
 
     /** The caller guarantees that there is no such row yet. */
@@ -142,9 +142,9 @@ public class KeyedTable extends SlotTable {
         return link & ROW_MASK & ((((link ^ hash) >>> TAG_SHIFT) - 1) >> (Integer.SIZE - 1));
     }
 
-    private int searchChain(int firstLink, int owner, long key) {
+    private int searchChain(int firstLink, int hash, int owner, long key) {
         int link = getNextLink(firstLink);
-        while (link != 0 && !hasKey(link & ROW_MASK, owner, key)) {
+        while (link != 0 && (((link ^ hash) & TAG_MASK) != 0 || !hasKey(link & ROW_MASK, owner, key))) {
             link = getNextLink(link);
         }
         return link & ROW_MASK;
@@ -177,7 +177,7 @@ public class KeyedTable extends SlotTable {
         buckets[hash & ~TAG_MASK] = link;
     }
 
-    public final boolean hasKey(int row, int owner, long key) {
+    private boolean hasKey(int row, int owner, long key) {
         long[] words = getWords();
         long offset = getOffset(row);
         return KEY.get(words, offset) == key && OWNER.get(words, offset) == owner;

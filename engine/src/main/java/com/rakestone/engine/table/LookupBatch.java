@@ -38,6 +38,13 @@ public final class LookupBatch {
         }
     }
 
+    /** Follows {@link #loadBuckets}, for keys that are expected to be absent. */
+    public void loadSecondLinks() {
+        for (int index = 0; index < size; index++) {
+            links[index] = table.getNextLink(links[index]);
+        }
+    }
+
     /** Follows {@link #loadBuckets}. Returns a sum of the loads, which the caller must store to keep them. */
     public long loadFirstRows() {
         long sum = 0;

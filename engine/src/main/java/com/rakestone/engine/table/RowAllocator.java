@@ -47,6 +47,10 @@ final class RowAllocator {
         clearBit(roots, row >>> (2 * WORD_SHIFT));
     }
 
+    long touchRow(int row) {
+        return leaves[row >>> WORD_SHIFT];
+    }
+
     private static int findClearBit(long[] level, int word) {
         return (word << WORD_SHIFT) + Long.numberOfTrailingZeros(~level[word]);
     }

@@ -47,6 +47,11 @@ public class SlotTable extends RowTable {
         return IntStream.range(NO_ROW + 1, getRowLimit()).filter(row -> isSet(row, IS_ALLOCATED));
     }
 
+    /** Reads the word of the allocator that freeing {@code row} will modify. */
+    public final long touchAllocator(int row) {
+        return allocator.touchRow(row);
+    }
+
     protected final int allocateRow() {
         int row = reserveRow();
         setFlag(row, IS_ALLOCATED, true);
