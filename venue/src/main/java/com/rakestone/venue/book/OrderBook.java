@@ -58,6 +58,11 @@ public final class OrderBook {
         return levels.findBestOrder(symbolId, isBuy, worstPrice);
     }
 
+    /** Loads a symbol's price levels into the cache. The result is arbitrary. */
+    public long prefetchLevels(int symbolId) {
+        return levels.prefetchLevels(symbolId);
+    }
+
     /** Every NEW row adds an order. If the order is invalid, the next row is the REJECTED that removes it. */
     public void applyRow(LedgerRow row) {
         switch (row.getType()) {

@@ -3,17 +3,15 @@ package com.rakestone.venue.book;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.venue.ledger.LedgerField;
 import com.rakestone.venue.ledger.LedgerRow;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.agrona.BitUtil;
 import org.agrona.collections.Hashing;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * The open orders, as fixed-length records with a chained hash index. An order is addressed by its record's index.
  *
- * <p>Records are off-heap, in chunks, and the index has a fixed size: growth never copies, rehashes or gives the garbage
- * collector work, any of which would appear in the arrival times. Index assignment depends only on the order of
+ * <p>Records are in large arrays, which get huge pages and which no collection copies. The index has a fixed size, so
+ * growth never copies or rehashes. Index assignment depends only on the order of
  * additions and removals, so a replay of the ledger reproduces it.
  */
 public final class OrderTable {
@@ -35,14 +33,17 @@ public final class OrderTable {
     private static final int RECORD_LENGTH = 80;
 
     private static final int FREE_RECORD_SIDE = 0;
-    private static final int CHUNK_SHIFT = 9;
-    private static final int CHUNK_MASK = (1 << CHUNK_SHIFT) - 1;
+    private static final int RECORD_WORD_COUNT = RECORD_LENGTH / Long.BYTES;
+    private static final int MAX_CHUNK_SHIFT = 18;
+    private static final int BUCKETS_PER_PREALLOCATED_RECORD = 4;
 
     /** Consecutive IDs share a cache line of buckets in runs of 16, so increasing IDs rarely miss the cache. */
     private static final int ID_RUN_SHIFT = 4;
 
     private final int[] buckets;
-    private UnsafeBuffer[] chunks = new UnsafeBuffer[1];
+    private final int chunkShift;
+    private final int chunkMask;
+    private long[][] chunks;
     private int indexLimit;
     private int firstFreeIndex = NO_ORDER;
     private int size;
@@ -50,6 +51,10 @@ public final class OrderTable {
     OrderTable(int expectedOrderCount) {
         buckets = new int[BitUtil.findNextPositivePowerOfTwo(expectedOrderCount)];
         Arrays.fill(buckets, NO_ORDER);
+        int recordCount = Math.max(1, buckets.length / BUCKETS_PER_PREALLOCATED_RECORD);
+        chunkShift = Math.min(MAX_CHUNK_SHIFT, Integer.numberOfTrailingZeros(recordCount));
+        chunkMask = (1 << chunkShift) - 1;
+        chunks = new long[recordCount >> chunkShift][RECORD_WORD_COUNT << chunkShift];
     }
 
     public int size() {
@@ -82,7 +87,7 @@ public final class OrderTable {
             bucketIndexes[position] = Math.max(0, buckets[bucketIndexes[position]]);
         }
         long sum = 0;
-        for (int position = 0; position < count && indexLimit > 0; position++) {
+        for (int position = 0; position < count; position++) {
             sum += getOrderId(bucketIndexes[position]) + getPriority(bucketIndexes[position]);
         }
         return sum;
@@ -210,12 +215,9 @@ public final class OrderTable {
             firstFreeIndex = getInt(index, NEXT_IN_BUCKET);
             return index;
         }
-        if ((indexLimit & CHUNK_MASK) == 0) {
-            int chunkIndex = indexLimit >> CHUNK_SHIFT;
-            if (chunkIndex == chunks.length) {
-                chunks = Arrays.copyOf(chunks, chunkIndex * 2);
-            }
-            chunks[chunkIndex] = new UnsafeBuffer(ByteBuffer.allocateDirect(RECORD_LENGTH << CHUNK_SHIFT));
+        if (indexLimit >> chunkShift == chunks.length) {
+            chunks = Arrays.copyOf(chunks, chunks.length + 1);
+            chunks[chunks.length - 1] = new long[RECORD_WORD_COUNT << chunkShift];
         }
         return indexLimit++;
     }
@@ -239,18 +241,27 @@ public final class OrderTable {
     }
 
     private long getLong(int index, int fieldOffset) {
-        return chunks[index >> CHUNK_SHIFT].getLong((index & CHUNK_MASK) * RECORD_LENGTH + fieldOffset);
+        return chunks[index >> chunkShift][getWordIndex(index, fieldOffset)];
     }
 
     private int getInt(int index, int fieldOffset) {
-        return chunks[index >> CHUNK_SHIFT].getInt((index & CHUNK_MASK) * RECORD_LENGTH + fieldOffset);
+        return (int) (getLong(index, fieldOffset) >>> getShift(fieldOffset));
     }
 
     private void putLong(int index, int fieldOffset, long value) {
-        chunks[index >> CHUNK_SHIFT].putLong((index & CHUNK_MASK) * RECORD_LENGTH + fieldOffset, value);
+        chunks[index >> chunkShift][getWordIndex(index, fieldOffset)] = value;
     }
 
     private void putInt(int index, int fieldOffset, int value) {
-        chunks[index >> CHUNK_SHIFT].putInt((index & CHUNK_MASK) * RECORD_LENGTH + fieldOffset, value);
+        long changedBits = Integer.toUnsignedLong(getInt(index, fieldOffset) ^ value) << getShift(fieldOffset);
+        putLong(index, fieldOffset, getLong(index, fieldOffset) ^ changedBits);
+    }
+
+    private int getWordIndex(int index, int fieldOffset) {
+        return (index & chunkMask) * RECORD_WORD_COUNT + fieldOffset / Long.BYTES;
+    }
+
+    private static int getShift(int fieldOffset) {
+        return fieldOffset % Long.BYTES * Byte.SIZE;
     }
 }

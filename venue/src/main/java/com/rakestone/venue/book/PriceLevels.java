@@ -32,6 +32,16 @@ final class PriceLevels {
         return hasMatch ? getFirstOrder(levels, FIRST_LEVEL) : NO_ORDER;
     }
 
+    /** Loads both sides of a symbol into the cache. The result is arbitrary. */
+    long prefetchLevels(int symbolId) {
+        long sum = 0;
+        for (int sideIndex = 2 * symbolId; sideIndex < Math.min(2 * symbolId + 2, sides.length); sideIndex++) {
+            long[] levels = sides[sideIndex];
+            sum += levels == null ? 0 : levels[0] + levels[INITIAL_SIDE_LENGTH / 2];
+        }
+        return sum;
+    }
+
     /** Adds the order after every other order at its price. */
     void appendOrder(int order) {
         long[] levels = ensureFreeLevel(getSideIndex(orders.getSymbolId(order), orders.isBuy(order)));
