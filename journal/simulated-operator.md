@@ -21,7 +21,7 @@ A history has one day, one opening position and complete ledgers. The alternativ
 | Found by | Bug | Fix |
 |---|---|---|
 | `per-account`, within 200 seeds | A strategy that had moved to another group could not read its last fills. | Its former group replays the previous day. |
-| 2 of 1,000 `shared` seeds | A connection's entry after the removal of its session raised `MALFORMED_ENTRY`. | It is ignored. A report still raises the alarm. |
+| 2 of 1,000 `shared` seeds | A connection's entry, or a repeated report, after the removal of its session raised `MALFORMED_ENTRY`. | It is ignored. A new report still raises the alarm. |
 | 5 of 2,000 `shared` seeds | A removed session kept its break, which no command could end. | The removal needs a resync first. |
 | 1 of 2,000 `per-venue` seeds | Removing the session that a cold start awaited left the group serving no strategy. | The removal is refused. |
 | Writing the venue exchange | A day could reopen after two venues had exchanged groups, so a retry would trade again. | The reopening is refused. |
@@ -36,3 +36,4 @@ The checker also skipped any limit below zero, because -1 meant undefined.
 - The order model assumed that a denied replace's ID names no order. It does, so kills seemed to leave orders open.
 - An ack at the index of a resume seemed to ignore the halt. That entry also admits the orders that waited for allocation.
 - Six mutations seemed to be detected at seed 188, which failed without them too. `tools/mutations/run` now checks that.
+- `any-reconciliation-permits-sending` survived 8,000 seeds. With resets soon after each venue logon in one of eight seeds, it takes 240.

@@ -1,6 +1,7 @@
 package com.rakestone.simulation.fault;
 
 import com.rakestone.config.Layout;
+import com.rakestone.protocol.sbe.VenueLogonAcceptedDecoder;
 import com.rakestone.protocol.sbe.VenueNewOrderDecoder;
 import com.rakestone.simulation.cluster.ClusterListener;
 import com.rakestone.simulation.cluster.GatewayNode;
@@ -63,6 +64,13 @@ public final class FaultInjector implements ClusterListener {
 
     private long fencingTimeNs = NEVER;
 
+    private final boolean repeatsLogons;
+
+    /** The primary and the venue of the last logon, while a reset of their connection is due. */
+    private @Nullable FaultTarget logonTarget;
+
+    private long logonResetTimeNs;
+
     /** Enables a random subset of the faults, which reaches rarer states than a uniform mix does. */
     public FaultInjector(SimulatedCluster cluster, Consumer<String> counter) {
         this.cluster = cluster;
@@ -77,6 +85,7 @@ public final class FaultInjector implements ClusterListener {
         if (cluster.getConfiguration().deriveLayout() == Layout.PER_VENUE && random.nextBoolean()) {
             enabledFaults.add(GroupFault.PARTITION_FROM_GROUPS);
         }
+        repeatsLogons = random.nextInt(8) == 0;
         meanIntervalNs = Choices.drawLogUniform(random, 25, 400) * MILLISECOND_NS;
         maxDurationNs = Choices.drawLogUniform(random, 150, 4000) * MILLISECOND_NS;
         for (ProtocolPhase phase : ProtocolPhase.values()) {
@@ -123,6 +132,13 @@ public final class FaultInjector implements ClusterListener {
         if (isVenueOrder(frame)) {
             unreadRequestTarget = null;
         }
+        if (repeatsLogons
+                && logonTarget == null
+                && frame.hasType(WireFrame.Schema.VENUE, VenueLogonAcceptedDecoder.TEMPLATE_ID)
+                && frame.destination() instanceof GatewayNode primary) {
+            logonTarget = new FaultTarget(cluster, model, primary, frame.source());
+            logonResetTimeNs = cluster.getTimeNs() + Choices.drawLogUniform(random, 1, 60) * MILLISECOND_NS;
+        }
     }
 
     @Override
@@ -138,6 +154,7 @@ public final class FaultInjector implements ClusterListener {
         }
         trigger = null;
         isolateSenderOfUnreadRequest(nowNs);
+        resetLastLogon(nowNs);
         if (nowNs < endTimeNs && nowNs >= nextFaultTimeNs) {
             nextFaultTimeNs = nowNs + random.nextLong(2 * meanIntervalNs);
             injectRandomFault(pickTarget());
@@ -154,6 +171,17 @@ public final class FaultInjector implements ClusterListener {
             injectFault(NetworkFault.ISOLATION, unreadRequestTarget, nowNs + FENCING_ISOLATION_NS);
         }
         unreadRequestTarget = null;
+    }
+
+    /** The next logon then often precedes the commit of this one's reconciliation. */
+    private void resetLastLogon(long nowNs) {
+        if (logonTarget != null && nowNs >= logonResetTimeNs && nowNs < endTimeNs) {
+            injectFault(NetworkFault.CONNECTION_RESET, logonTarget, nowNs);
+            if (random.nextInt(8) == 0) {
+                injectFault(DiskFault.SLOW_DISKS_IN_GROUP, logonTarget, drawRepairTimeNs());
+            }
+            logonTarget = null;
+        }
     }
 
     private static boolean isVenueOrder(WireFrame frame) {

@@ -42,6 +42,7 @@ class ReplicaMoveScenarioTest extends ClusterScenario {
                         .sendToReplica(group.id(), peer.getIdentity().replicaId(), request, Duration.ofSeconds(1))
                         .requireDone();
             }
+            old.kill();
             cluster.runUntilSettled();
         }
     }

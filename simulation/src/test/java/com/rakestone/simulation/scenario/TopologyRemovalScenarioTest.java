@@ -45,6 +45,8 @@ class TopologyRemovalScenarioTest extends GroupChangeScenario {
     void dayCannotReopenAfterVenuesHaveExchangedGroups() {
         options.builder.layout(Layout.PER_VENUE);
         startCluster();
+        // With a second venue, a group routes its accounts throughout the exchange.
+        applyEdit(ConfigurationEdit.ADD_VENUE);
         fillOrder(venue);
         closeDay();
         applyEdit(ConfigurationEdit.MOVE_VENUES);
