@@ -24,7 +24,7 @@ A history has one day, one opening position and complete ledgers. The alternativ
 | 2 of 1,000 `shared` seeds | A connection's entry, or a repeated report, after the removal of its session raised `MALFORMED_ENTRY`. | It is ignored. A new report still raises the alarm. |
 | 5 of 2,000 `shared` seeds | A removed session kept its break, which no command could end. | The removal needs a resync first. |
 | 1 of 2,000 `per-venue` seeds | Removing the session that a cold start awaited left the group serving no strategy. | The removal is refused. |
-| Writing the venue exchange | A day could reopen after two venues had exchanged groups, so a retry would trade again. | The reopening is refused. |
+| Reading the code; not reproduced | The state machine did not count a venue that left its group as a move. After a reopening, a retry would trade again. The scenario through `config apply` is refused without this change too. | The reopening is refused. |
 | 2 of 9,000 seeds | A direct cancel did not block a session that had never logged on. | The command names every configured session. Blocking all later sessions would kill one added months afterwards. |
 | 1 of 9,000 seeds | Both clients dropped an abandoned logon's events, but obeyed its end-of-day logout. | Only the current logon ends the day. |
 | `shared`, seed 188 of one build | A disk that predated the latest moves of both peers refused both forever. | A recovering replica reads a peer's table before it checks the address. |
