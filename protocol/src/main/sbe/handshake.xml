@@ -46,4 +46,10 @@
     <field name="reason" id="1" type="RefusalReason"/>
     <data name="detail" id="2" type="Text"/>
   </sbe:message>
+
+  <!-- Initiator to a replica's strategy port, before the Hello. After the Welcome, the replica forwards every byte. -->
+  <sbe:message name="RelayRequest" id="245"/>
+
+  <!-- Initiator to acceptor, before the Hello of a handshake that a replica forwards. -->
+  <sbe:message name="RelayNotice" id="246"/>
 </sbe:messageSchema>

@@ -66,6 +66,7 @@ final class GroupSession implements AutoCloseable {
         }
         if (state != State.CLOSED) {
             followPrimary();
+            replicas.maintainLinks(nowNs, logonLink, state == State.LOGGING_ON, isReady() && isAwaitingAnswer());
         }
 
         return frameCount;
@@ -164,7 +165,7 @@ final class GroupSession implements AutoCloseable {
     }
 
     private void endLogonIfEpochChanged(ReplicaLink link) {
-        if (link == logonLink && link.getPrimaryEpoch() != logonEpoch) {
+        if (state != State.CLOSED && link == logonLink && link.getPrimaryEpoch() != logonEpoch) {
             endLogon();
         }
     }
@@ -176,7 +177,7 @@ final class GroupSession implements AutoCloseable {
     }
 
     private void followPrimary() {
-        ReplicaLink primary = replicas.findPrimary();
+        ReplicaLink primary = replicas.selectLink(logonLink);
         if (primary != logonLink) {
             endLogon();
             if (primary != null && identity.offerLogon(primary.getConnection(), primary.getPrimaryEpoch())) {
@@ -223,6 +224,7 @@ final class GroupSession implements AutoCloseable {
 
     private void onLogonAccepted(LogonAcceptedDecoder reply) {
         identity.onLogonAccepted(reply);
+        replicas.onAnswer();
         logonSequence = reply.lastSequence();
         highestClientOrderId = reply.highestClientOrderId();
         pendingRequests.rewindSendPosition();
@@ -261,6 +263,7 @@ final class GroupSession implements AutoCloseable {
         if (event.isOutcome() || event.type == EventType.ID_CONFLICT) {
             pendingRequests.completeRequest(event.clientOrderId);
             writePacer.onAnswer();
+            replicas.onAnswer();
         }
         listener.onEvent(route.groupId(), event);
     }

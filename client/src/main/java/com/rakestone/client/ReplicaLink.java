@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The connection to one replica: it reconnects, sends heartbeats, detects silence and tracks the announced epoch. */
 final class ReplicaLink implements AutoCloseable {
     private static final long HEARTBEAT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
-    private static final long MAX_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    static final long MAX_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long RECONNECT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long SILENCE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
 
@@ -25,6 +25,13 @@ final class ReplicaLink implements AutoCloseable {
      */
     private static final long SEND_SUSPENSION_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** After this silence, a logon moves to another link instead of waiting for TCP's retransmissions. */
+    static final long STALL_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(150);
+
+    /** A logon returns to a direct link after it has not stalled for this long. */
+    private static final long STABLE_DURATION_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private final boolean isRelayed;
     private final InetSocketAddress address;
     private final Dialer dialer;
     private final StrategyHeartbeatEncoder heartbeat = new StrategyHeartbeatEncoder();
@@ -32,12 +39,16 @@ final class ReplicaLink implements AutoCloseable {
     private long primaryEpoch;
     private long lastPollTimeNs;
     private long receiveSilenceNs;
+    private long responsiveDurationNs;
+    private boolean isAbandoned;
     private long timeSinceHeartbeatNs;
 
-    ReplicaLink(TransportContext context, InetSocketAddress address, ClientOptions options) {
+    ReplicaLink(TransportContext context, InetSocketAddress address, ClientOptions options, boolean isRelayed) {
+        this.isRelayed = isRelayed;
         this.address = address;
         BufferSizes sizes = new BufferSizes(options.bufferCapacity(), options.bufferCapacity());
-        dialer = new Dialer(context, address, options.credential(), sizes, RECONNECT_INTERVAL_NS);
+        Dialer directDialer = new Dialer(context, address, options.credential(), sizes, RECONNECT_INTERVAL_NS);
+        dialer = isRelayed ? directDialer.createRelayDialer(address, RECONNECT_INTERVAL_NS) : directDialer;
         lastPollTimeNs = context.clock().nanoTime();
     }
 
@@ -49,10 +60,13 @@ final class ReplicaLink implements AutoCloseable {
         connection = dialer.poll(nowNs);
         if (connection == null) {
             primaryEpoch = 0;
+            responsiveDurationNs = 0;
+            isAbandoned = false;
             receiveSilenceNs = 0;
             timeSinceHeartbeatNs = HEARTBEAT_INTERVAL_NS;
             return;
         }
+        responsiveDurationNs = isSilent() ? 0 : responsiveDurationNs + elapsedNs;
         receiveSilenceNs += elapsedNs;
         timeSinceHeartbeatNs += elapsedNs;
         if (receiveSilenceNs > SILENCE_TIMEOUT_NS) {
@@ -98,6 +112,28 @@ final class ReplicaLink implements AutoCloseable {
         return primaryEpoch;
     }
 
+    /** Returns whether the replica forwards this link's bytes to its primary. */
+    boolean isRelayed() {
+        return isRelayed;
+    }
+
+    boolean isSilent() {
+        return receiveSilenceNs > STALL_TIMEOUT_NS;
+    }
+
+    boolean isStable() {
+        return responsiveDurationNs >= STABLE_DURATION_NS;
+    }
+
+    /** Records that the logon has moved to another link. This connection cannot carry a second one in the epoch. */
+    void markAbandoned() {
+        isAbandoned = true;
+    }
+
+    boolean isAbandoned() {
+        return isAbandoned;
+    }
+
     void setPrimaryEpoch(long primaryEpoch) {
         this.primaryEpoch = primaryEpoch;
     }
@@ -117,5 +153,7 @@ final class ReplicaLink implements AutoCloseable {
     public void close() {
         dialer.close();
         connection = null;
+        primaryEpoch = 0;
+        isAbandoned = false;
     }
 }

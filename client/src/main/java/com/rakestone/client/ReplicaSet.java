@@ -4,46 +4,77 @@ import com.rakestone.protocol.sbe.RefusalReason;
 import com.rakestone.transport.TransportContext;
 import java.util.Arrays;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 
 /** The links to the replicas of one group, and the choice of the primary among them. */
 final class ReplicaSet implements AutoCloseable {
-    private final ReplicaLink[] links;
-    private long highestEpoch;
+    private final ReplicaLink[] directLinks;
+
+    /** The direct links, and then one link through each replica's relay. */
+    private final ReplicaLink[] allLinks;
+
+    private final PathSelector pathSelector;
+    private ReplicaLink[] enabledLinks;
+    private long lastPollTimeNs;
 
     ReplicaSet(TransportContext context, GroupRoute route, ClientOptions options) {
-        links = route.replicaAddresses().stream()
-                .map(address -> new ReplicaLink(context, address, options))
+        allLinks = Stream.of(false, true)
+                .flatMap(isRelayed -> route.replicaAddresses().stream()
+                        .map(address -> new ReplicaLink(context, address, options, isRelayed)))
                 .toArray(ReplicaLink[]::new);
+        directLinks = Arrays.copyOf(allLinks, route.replicaAddresses().size());
+        enabledLinks = directLinks;
+        pathSelector = new PathSelector(allLinks, options.isObserver());
+        lastPollTimeNs = context.clock().nanoTime();
     }
 
     ReplicaLink[] getLinks() {
-        return links;
+        return enabledLinks;
     }
 
     void onRoleAnnouncement(ReplicaLink link, long primaryEpoch) {
         link.setPrimaryEpoch(primaryEpoch);
-        highestEpoch = Math.max(highestEpoch, primaryEpoch);
+        pathSelector.onPrimaryEpoch(link, primaryEpoch);
     }
 
-    /** Returns the replica that announces the highest epoch seen so far. One that announces a lower one is deposed. */
+    void onAnswer() {
+        pathSelector.onAnswer();
+    }
+
+    /** Returns the link that should carry the logon, or null if none reaches the primary. */
     @Nullable
-    ReplicaLink findPrimary() {
-        for (ReplicaLink link : links) {
-            if (highestEpoch > 0 && link.getPrimaryEpoch() == highestEpoch) {
-                return link;
+    ReplicaLink selectLink(@Nullable ReplicaLink logonLink) {
+        return pathSelector.selectLink(logonLink);
+    }
+
+    /**
+     * Opens and closes links. An abandoned link stays open while the next logon is in progress, because its close would
+     * start the grace period of cancel-on-disconnect.
+     */
+    void maintainLinks(long nowNs, @Nullable ReplicaLink logonLink, boolean isLoggingOn, boolean hasSentRequests) {
+        long elapsedNs = Math.min(nowNs - lastPollTimeNs, ReplicaLink.MAX_POLL_INTERVAL_NS);
+        lastPollTimeNs = nowNs;
+        pathSelector.advanceTimers(elapsedNs, logonLink, isLoggingOn || hasSentRequests);
+        boolean keepsAbandonedLinks = isLoggingOn && logonLink != null && !logonLink.isSilent();
+        for (ReplicaLink link : enabledLinks) {
+            if ((link.isAbandoned() && !keepsAbandonedLinks)
+                    || (link.isRelayed() && !pathSelector.areRelaysEnabled())) {
+                link.close();
             }
         }
-        return null;
+        if (pathSelector.areRelaysEnabled() != (enabledLinks == allLinks)) {
+            enabledLinks = pathSelector.areRelaysEnabled() ? allLinks : directLinks;
+        }
     }
 
     /** Returns a refusal if a majority refuses the handshake. One misconfigured replica does not stop a strategy. */
     @Nullable
     RefusalReason findMajorityRefusal() {
         int refusalCount = 0;
-        for (ReplicaLink link : links) {
-            if (link.getLastRefusal() != null && ++refusalCount > links.length / 2) {
+        for (ReplicaLink link : directLinks) {
+            if (link.getLastRefusal() != null && ++refusalCount > directLinks.length / 2) {
                 return link.getLastRefusal();
             }
         }
@@ -53,18 +84,18 @@ final class ReplicaSet implements AutoCloseable {
     /** Returns the number of links that wrote. */
     int flush() {
         int writeCount = 0;
-        for (ReplicaLink link : links) {
+        for (ReplicaLink link : enabledLinks) {
             writeCount += link.flush() ? 1 : 0;
         }
         return writeCount;
     }
 
     String describeStatus() {
-        return Arrays.stream(links).map(ReplicaLink::describeStatus).collect(Collectors.joining("; "));
+        return Arrays.stream(directLinks).map(ReplicaLink::describeStatus).collect(Collectors.joining("; "));
     }
 
     @Override
     public void close() {
-        CloseHelper.closeAll(links);
+        CloseHelper.closeAll(allLinks);
     }
 }

@@ -31,6 +31,7 @@ import com.rakestone.replication.ReplicaExcludedException;
 import com.rakestone.storage.Storage;
 import com.rakestone.storage.StorageContext;
 import com.rakestone.storage.Wakeups;
+import com.rakestone.transport.Relay;
 import com.rakestone.transport.TransportContext;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -201,6 +202,7 @@ public final class Gateway implements AutoCloseable {
                 pipeline.venueEntries,
                 options.replica().maxUnappliedEntries(),
                 options.replica().failureTimeoutNs(),
+                identity.listRelayAddresses(),
                 this::onVenueRefusal);
         VenueStage stage = addResource(new VenueStage(context, SimulatedAdapter.PROTOCOL, pipeline));
         addAgent(Stage.VENUE, stage);
@@ -262,10 +264,22 @@ public final class Gateway implements AutoCloseable {
             agents.add(new StageAgent(Stage.STRATEGY, index, addResource(agent)));
         }
         InetSocketAddress address = identity.getBindAddress(ReplicaConfiguration::strategyAddress);
-        addAgent(
-                Stage.ADMIN,
-                addResource(new StrategyAcceptor(
-                        getTransport(Stage.ADMIN), address, identity.secret(), options.strategyBuffers(), pipeline)));
+        StrategyAcceptor acceptor = addResource(new StrategyAcceptor(
+                getTransport(Stage.ADMIN), address, identity.secret(), options.strategyBuffers(), pipeline));
+        acceptor.setRelay(createRelayStage());
+        addAgent(Stage.ADMIN, acceptor);
+    }
+
+    private Relay createRelayStage() {
+        RelayTargets targets =
+                new RelayTargets(identity.configuration().getGroup(identity.groupId()), pipeline, control, venueStage);
+        Relay relay = addResource(new Relay(
+                getTransport(Stage.RELAY),
+                targets,
+                options.strategyBuffers().receiveCapacity(),
+                getWakeup(Stage.RELAY)));
+        addAgent(Stage.RELAY, relay);
+        return relay;
     }
 
     private void createLookupStages() {

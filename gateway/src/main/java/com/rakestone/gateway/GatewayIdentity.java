@@ -53,6 +53,14 @@ public record GatewayIdentity(ClusterConfiguration configuration, ClusterSecret 
         return new SessionEndpoints(configuration.venues(), secret);
     }
 
+    /** Returns the strategy ports of the other replicas of the group. */
+    List<InetSocketAddress> listRelayAddresses() {
+        return configuration.getGroup(groupId).replicas().stream()
+                .filter(replica -> !replica.equals(getReplica()))
+                .map(replica -> replica.strategyAddress().toSocketAddress())
+                .toList();
+    }
+
     List<PeerGroup> listPeerGroups() {
         return configuration.groups().stream()
                 .filter(group -> group.id() != groupId)

@@ -5,9 +5,11 @@ import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Listens on one address and authenticates inbound connections. */
 public final class Acceptor implements AutoCloseable {
@@ -20,6 +22,8 @@ public final class Acceptor implements AutoCloseable {
     private final long clusterId;
     private final CredentialSource credentials;
     private final BufferPool bufferPool;
+    private @Nullable Relay relay;
+    private CredentialSource relayCredentials = principal -> null;
 
     public Acceptor(
             TransportContext context,
@@ -34,6 +38,12 @@ public final class Acceptor implements AutoCloseable {
         listener = context.network().listen(address, context.poller());
     }
 
+    /** Passes requests for a tunnel to {@code relay}, if {@code relayCredentials} has their key. */
+    public void setRelay(Relay relay, CredentialSource relayCredentials) {
+        this.relayCredentials = relayCredentials;
+        this.relay = relay;
+    }
+
     /** Passes each newly authenticated connection to {@code handler}, which then owns it. Returns their number. */
     public int poll(BiConsumer<Principal, Connection> handler) {
         acceptSocket();
@@ -41,8 +51,7 @@ public final class Acceptor implements AutoCloseable {
         for (int remainingCount = handshakes.size(); remainingCount > 0; remainingCount--) {
             AcceptorHandshake handshake = handshakes.remove();
             if (handshake.advance()) {
-                handshake.connection.acquireBuffers(bufferPool);
-                handler.accept(handshake.getPrincipal(), handshake.connection);
+                dispatchConnection(handshake, handler);
                 connectionCount++;
             } else if (context.clock().nanoTime() - handshake.startTimeNs > HANDSHAKE_TIMEOUT_NS) {
                 handshake.connection.close();
@@ -60,6 +69,15 @@ public final class Acceptor implements AutoCloseable {
         handshakes.clear();
     }
 
+    private void dispatchConnection(AcceptorHandshake handshake, BiConsumer<Principal, Connection> handler) {
+        if (handshake.connection.getRoute() != Route.TO_RELAY) {
+            handshake.connection.acquireBuffers(bufferPool);
+            handler.accept(handshake.getPrincipal(), handshake.connection);
+        } else {
+            Objects.requireNonNull(relay).offerSocket(handshake.getPrincipal(), handshake.socket);
+        }
+    }
+
     private void acceptSocket() {
         Socket socket = listener.accept();
         if (socket == null) {
@@ -69,7 +87,7 @@ public final class Acceptor implements AutoCloseable {
             evictHandshake();
         }
         socket.attach(context.poller());
-        handshakes.add(new AcceptorHandshake(socket, context, clusterId, credentials));
+        handshakes.add(new AcceptorHandshake(socket, context, clusterId, credentials, relayCredentials));
     }
 
     /** Closes the oldest handshake of the host that has the most, so that a flood from one host evicts only its own. */

@@ -5,6 +5,8 @@ import com.rakestone.protocol.sbe.ChallengeEncoder;
 import com.rakestone.protocol.sbe.ChallengeResponseDecoder;
 import com.rakestone.protocol.sbe.HelloDecoder;
 import com.rakestone.protocol.sbe.RefusalReason;
+import com.rakestone.protocol.sbe.RelayNoticeDecoder;
+import com.rakestone.protocol.sbe.RelayRequestDecoder;
 import com.rakestone.protocol.sbe.WelcomeEncoder;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
@@ -16,12 +18,19 @@ final class AcceptorHandshake extends Handshake {
     final String remoteHost;
     private final long clusterId;
     private final CredentialSource credentials;
+    private final CredentialSource relayCredentials;
     private @Nullable Credential credential;
 
-    AcceptorHandshake(Socket socket, TransportContext context, long clusterId, CredentialSource credentials) {
+    AcceptorHandshake(
+            Socket socket,
+            TransportContext context,
+            long clusterId,
+            CredentialSource credentials,
+            CredentialSource relayCredentials) {
         super(socket, context.random());
         this.clusterId = clusterId;
         this.credentials = credentials;
+        this.relayCredentials = relayCredentials;
         startTimeNs = context.clock().nanoTime();
         remoteHost = socket.getRemoteHost();
     }
@@ -32,6 +41,7 @@ final class AcceptorHandshake extends Handshake {
 
     @Override
     public boolean onFrame(int type, DirectBuffer buffer, int offset, int length) {
+        boolean isFirstFrame = credential == null && connection.getRoute() == Route.DIRECT;
         if (credential == null && type == HelloDecoder.TEMPLATE_ID && length >= HelloDecoder.BLOCK_LENGTH) {
             helloBody.putBytes(0, buffer, offset, HelloDecoder.BLOCK_LENGTH);
             onHello(decodeHello());
@@ -41,6 +51,10 @@ final class AcceptorHandshake extends Handshake {
             if (verifyProof(buffer, offset, INITIATOR_LABEL, credential)) {
                 sendProof(WelcomeEncoder.TEMPLATE_ID, ACCEPTOR_LABEL, credential);
             }
+        } else if (isFirstFrame && type == RelayRequestDecoder.TEMPLATE_ID) {
+            connection.setRoute(Route.TO_RELAY);
+        } else if (isFirstFrame && type == RelayNoticeDecoder.TEMPLATE_ID) {
+            connection.setRoute(Route.RELAYED);
         } else {
             connection.refuseFrame(type, length);
         }
@@ -61,7 +75,8 @@ final class AcceptorHandshake extends Handshake {
             return;
         }
         Principal principal = new Principal(hello.role(), hello.principalId(), hello.keyGeneration());
-        credential = credentials.findCredential(principal);
+        credential =
+                (connection.getRoute() == Route.TO_RELAY ? relayCredentials : credentials).findCredential(principal);
         if (credential == null || !credential.getPrincipal().equals(principal)) {
             connection.refuse(RefusalReason.NOT_AUTHORIZED, principal + " is not authorized on this port");
             return;

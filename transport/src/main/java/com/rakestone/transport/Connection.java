@@ -34,6 +34,7 @@ public final class Connection implements AutoCloseable {
     private @Nullable String closeReason;
     private @Nullable RefusalReason refusalReason;
     private int protocolVersion;
+    private Route route = Route.DIRECT;
     private long readPosition;
 
     Connection(Socket socket) {
@@ -169,6 +170,19 @@ public final class Connection implements AutoCloseable {
 
     void setProtocolVersion(int version) {
         protocolVersion = version;
+    }
+
+    /** Returns whether the connection passes through a {@link Relay}. */
+    public boolean isRelayed() {
+        return route == Route.RELAYED;
+    }
+
+    Route getRoute() {
+        return route;
+    }
+
+    void setRoute(Route route) {
+        this.route = route;
     }
 
     public boolean isOpen() {

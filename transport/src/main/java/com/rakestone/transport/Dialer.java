@@ -11,12 +11,13 @@ import org.jspecify.annotations.Nullable;
 /** Keeps one authenticated connection to an address open, and reconnects whenever it closes. */
 public final class Dialer implements AutoCloseable {
     /** An attempt whose SYN was lost is replaced before TCP's own exponential backoff delays it further. */
-    private static final long CONNECT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
+    static final long CONNECT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private static final long HANDSHAKE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
 
     private final TransportContext context;
     private final Credential credential;
+    private final BufferSizes bufferSizes;
     private final BufferPool bufferPool;
     private final long retryIntervalNs;
 
@@ -26,6 +27,7 @@ public final class Dialer implements AutoCloseable {
     private @Nullable Connection connection;
 
     private InetSocketAddress address;
+    private Route firstRoute = Route.DIRECT;
     private long attemptStartTimeNs;
 
     /** Rotates a host's addresses, so that one that accepts connections but is not the peer hides no other. */
@@ -45,8 +47,16 @@ public final class Dialer implements AutoCloseable {
         this.address = address;
         this.credential = credential;
         this.retryIntervalNs = retryIntervalNs;
+        this.bufferSizes = bufferSizes;
         bufferPool = new BufferPool(context.network(), bufferSizes);
         attemptStartTimeNs = context.clock().nanoTime() - retryIntervalNs;
+    }
+
+    /** Returns a dialer with this one's key that reaches the key's target through the {@link Relay} at {@code relayAddress}. */
+    public Dialer createRelayDialer(InetSocketAddress relayAddress, long relayRetryIntervalNs) {
+        Dialer dialer = new Dialer(context, relayAddress, credential, bufferSizes, relayRetryIntervalNs);
+        dialer.firstRoute = Route.TO_RELAY;
+        return dialer;
     }
 
     /**
@@ -75,6 +85,11 @@ public final class Dialer implements AutoCloseable {
     /** Returns why the last attempt failed or the last connection closed. */
     public String getLastFailure() {
         return lastFailure == null ? "no connection attempt has finished" : lastFailure;
+    }
+
+    /** Returns whether there is neither a connection nor an attempt. */
+    public boolean isIdle() {
+        return connectingSocket == null && handshake == null && connection == null;
     }
 
     /** Returns whether any attempt has failed or any connection has closed. */
@@ -114,7 +129,7 @@ public final class Dialer implements AutoCloseable {
                 connectingSocket.attach(context.poller());
             }
             if (connectingSocket.finishConnect()) {
-                handshake = new InitiatorHandshake(connectingSocket, context.random(), credential);
+                handshake = new InitiatorHandshake(connectingSocket, context.random(), credential, firstRoute);
                 handshake.connection.flush();
                 connectingSocket = null;
             } else if (nowNs - attemptStartTimeNs > CONNECT_TIMEOUT_NS) {
@@ -126,7 +141,11 @@ public final class Dialer implements AutoCloseable {
     }
 
     private void advanceHandshake(InitiatorHandshake current, long nowNs) {
-        if (current.advance()) {
+        boolean isAuthenticated = current.advance();
+        if (isAuthenticated && current.connection.getRoute() == Route.TO_RELAY) {
+            handshake = new InitiatorHandshake(current.socket, context.random(), credential, Route.RELAYED);
+            handshake.connection.flush();
+        } else if (isAuthenticated) {
             connection = current.connection;
             connection.acquireBuffers(bufferPool);
             handshake = null;

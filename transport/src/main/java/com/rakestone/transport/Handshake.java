@@ -21,20 +21,25 @@ abstract class Handshake implements FrameHandler {
 
     private final byte[] transcript = new byte[CHALLENGE_OFFSET + ChallengeEncoder.BLOCK_LENGTH];
 
+    final Socket socket;
     final Connection connection;
     final UnsafeBuffer helloBody = new UnsafeBuffer(transcript, HELLO_OFFSET, HelloEncoder.BLOCK_LENGTH);
     final UnsafeBuffer challengeBody = new UnsafeBuffer(transcript, CHALLENGE_OFFSET, ChallengeEncoder.BLOCK_LENGTH);
     private boolean isPeerVerified;
 
     Handshake(Socket socket, RandomGenerator random) {
+        this.socket = socket;
         connection = new Connection(socket);
         // This sets the local nonce. Every other byte is overwritten before a proof is computed.
         random.nextBytes(transcript);
     }
 
-    /** Processes at most one frame. Returns whether the connection is now open and authenticated. */
+    /** Processes the received frames of the handshake. Returns whether the connection is now open and authenticated. */
     final boolean advance() {
-        connection.poll(this, 1);
+        boolean hasFrame = true;
+        while (hasFrame && !isPeerVerified) {
+            hasFrame = connection.poll(this, 1) > 0;
+        }
         connection.flush();
         return isPeerVerified && connection.isOpen();
     }

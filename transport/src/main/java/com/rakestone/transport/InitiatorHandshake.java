@@ -5,6 +5,8 @@ import com.rakestone.protocol.sbe.ChallengeDecoder;
 import com.rakestone.protocol.sbe.ChallengeEncoder;
 import com.rakestone.protocol.sbe.ChallengeResponseEncoder;
 import com.rakestone.protocol.sbe.HelloEncoder;
+import com.rakestone.protocol.sbe.RelayNoticeEncoder;
+import com.rakestone.protocol.sbe.RelayRequestEncoder;
 import com.rakestone.protocol.sbe.WelcomeEncoder;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
@@ -15,7 +17,7 @@ final class InitiatorHandshake extends Handshake {
     private final WireProtocol protocol;
     private boolean hasAnsweredChallenge;
 
-    InitiatorHandshake(Socket socket, RandomGenerator random, Credential credential) {
+    InitiatorHandshake(Socket socket, RandomGenerator random, Credential credential, Route route) {
         super(socket, random);
         this.credential = credential;
         Principal principal = credential.getPrincipal();
@@ -27,6 +29,11 @@ final class InitiatorHandshake extends Handshake {
                 .role(principal.role())
                 .principalId(principal.id())
                 .keyGeneration(principal.keyGeneration());
+        connection.setRoute(route);
+        if (route != Route.DIRECT) {
+            connection.claim(
+                    route == Route.TO_RELAY ? RelayRequestEncoder.TEMPLATE_ID : RelayNoticeEncoder.TEMPLATE_ID, 0);
+        }
         connection.offer(HelloEncoder.TEMPLATE_ID, helloBody, 0, helloBody.capacity());
     }
 

@@ -22,6 +22,8 @@ public enum Stage {
     LOOKUP,
     /** The searches for client order IDs that block on the disk. There are several instances. */
     DISK_LOOKUP,
+    /** Forwards the connections of strategies to the primary, and those of the primary to venues. */
+    RELAY,
     /** Admin connections and the handshakes of strategies. */
     ADMIN
 }

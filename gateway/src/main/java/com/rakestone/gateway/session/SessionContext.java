@@ -3,6 +3,8 @@ package com.rakestone.gateway.session;
 import com.rakestone.gateway.pipeline.ChunkQueue;
 import com.rakestone.transport.BufferSizes;
 import com.rakestone.transport.TransportContext;
+import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.function.LongConsumer;
 import org.agrona.concurrent.EpochNanoClock;
 
@@ -12,6 +14,7 @@ import org.agrona.concurrent.EpochNanoClock;
  * @param entries the queue to the sequencer
  * @param maxUnappliedReports for each session; the replication window counts a whole run as one entry
  * @param silenceTimeoutNs the silence after which a venue counts as unreachable
+ * @param relayAddresses the replicas through which a primary may reach a venue
  * @param refusalHandler receives the venue's epoch when it refuses or fences this primary
  */
 public record SessionContext(
@@ -21,4 +24,5 @@ public record SessionContext(
         ChunkQueue entries,
         long maxUnappliedReports,
         long silenceTimeoutNs,
+        List<InetSocketAddress> relayAddresses,
         LongConsumer refusalHandler) {}

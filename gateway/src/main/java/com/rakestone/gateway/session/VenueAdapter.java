@@ -27,6 +27,11 @@ public interface VenueAdapter extends AutoCloseable {
 
     boolean isReachable();
 
+    /** Returns whether the connection passes through a standby. Such a session does not prevent a handover. */
+    default boolean isRelayed() {
+        return false;
+    }
+
     Phase getPhase();
 
     /** Returns how many requests in doubt the venue lacked at this logon. */

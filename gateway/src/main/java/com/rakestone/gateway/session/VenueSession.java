@@ -54,6 +54,10 @@ final class VenueSession implements AutoCloseable {
         return journal.getState().isDown() || adapter.getPhase() == VenueAdapter.Phase.SENDING;
     }
 
+    SessionEndpoint getEndpoint() {
+        return endpoint;
+    }
+
     SessionStatus getStatus() {
         boolean isSending = adapter.isReachable() && adapter.getPhase() == VenueAdapter.Phase.SENDING;
         return new SessionStatus(endpoint.sessionId(), endpoint.venueName(), adapter.isReachable(), isSending);

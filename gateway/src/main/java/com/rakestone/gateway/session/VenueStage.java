@@ -4,10 +4,13 @@ import com.rakestone.admin.status.SessionStatus;
 import com.rakestone.admin.status.TakeoverReport;
 import com.rakestone.gateway.pipeline.Pipeline;
 import com.rakestone.replication.Takeover;
+import com.rakestone.transport.Principal;
+import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.Agent;
@@ -75,6 +78,15 @@ public final class VenueStage implements Agent, AutoCloseable {
     /** Returns this process's latest takeovers, oldest first. */
     public List<TakeoverReport> getRecentTakeovers() {
         return takeoverLog.getReports();
+    }
+
+    /** Returns the address of the venue whose current trading key is that of {@code principal}. */
+    public Optional<InetSocketAddress> findVenueAddress(Principal principal) {
+        return Arrays.stream(sessions)
+                .map(VenueSession::getEndpoint)
+                .filter(endpoint -> endpoint.credential().getPrincipal().equals(principal))
+                .findFirst()
+                .map(SessionEndpoint::address);
     }
 
     @Override
@@ -149,7 +161,7 @@ public final class VenueStage implements Agent, AutoCloseable {
         int reachableCount = 0;
         for (VenueSession session : sessions) {
             session.pollConnection(nowNs);
-            reachableCount += session.adapter.isReachable() ? 1 : 0;
+            reachableCount += session.adapter.isReachable() && !session.adapter.isRelayed() ? 1 : 0;
         }
         if (pipeline.reachableVenueCount != reachableCount) {
             pipeline.reachableVenueCount = reachableCount;

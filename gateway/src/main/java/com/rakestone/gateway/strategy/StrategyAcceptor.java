@@ -11,6 +11,7 @@ import com.rakestone.transport.ClusterSecret;
 import com.rakestone.transport.Connection;
 import com.rakestone.transport.CredentialSource;
 import com.rakestone.transport.Principal;
+import com.rakestone.transport.Relay;
 import com.rakestone.transport.TransportContext;
 import java.net.InetSocketAddress;
 import java.util.function.BiConsumer;
@@ -19,6 +20,8 @@ import org.agrona.concurrent.Agent;
 /** Authenticates strategies off the order path, and hands each connection to the stage that owns its strategy. */
 public final class StrategyAcceptor implements Agent, AutoCloseable {
     private final Acceptor acceptor;
+    private final ClusterSecret secret;
+    private final CredentialSource strategyKeys;
     private final ProgressFlag stageProgress;
     private final BiConsumer<Principal, Connection> dispatcher;
 
@@ -28,9 +31,10 @@ public final class StrategyAcceptor implements Agent, AutoCloseable {
             ClusterSecret secret,
             BufferSizes bufferSizes,
             Pipeline pipeline) {
+        this.secret = secret;
         stageProgress = pipeline.adminProgress;
         // Whether the strategy exists and its key is current is decided by the state machine, at the logon.
-        CredentialSource strategyKeys = principal ->
+        strategyKeys = principal ->
                 principal.role() == Role.STRATEGY && principal.id() > 0 && principal.id() <= ClusterConfiguration.MAX_ID
                         ? secret.deriveCredential(principal)
                         : null;
@@ -43,6 +47,15 @@ public final class StrategyAcceptor implements Agent, AutoCloseable {
             }
             channel.wakeup.run();
         };
+    }
+
+    /** Accepts requests for a tunnel from strategies, and from replicas that present a venue's trading key. */
+    public void setRelay(Relay relay) {
+        acceptor.setRelay(
+                relay,
+                principal -> principal.role() == Role.VENUE_TRADE
+                        ? secret.deriveCredential(principal)
+                        : strategyKeys.findCredential(principal));
     }
 
     @Override

@@ -83,8 +83,9 @@ final class StrategySession implements FrameHandler, AutoCloseable {
         return connection.isOpen() && silenceTimer.isResponsive();
     }
 
+    /** Excludes a relayed connection, so that a primary that hears no strategy directly hands over. */
     boolean hasRecentFrame() {
-        return connection.isOpen() && silenceTimer.hasRecentFrame();
+        return connection.isOpen() && !connection.isRelayed() && silenceTimer.hasRecentFrame();
     }
 
     /** Returns the number of frames received, heartbeats excluded, and of queued requests processed. */

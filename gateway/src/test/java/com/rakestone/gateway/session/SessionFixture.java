@@ -68,6 +68,7 @@ final class SessionFixture {
                 environment.pipeline.venueEntries,
                 MAX_UNAPPLIED_REPORTS,
                 TimeUnit.MILLISECONDS.toNanos(100),
+                List.of(),
                 refusingEpochs::add);
         Credential credential = SECRET.deriveCredential(new Principal(Role.GROUP, 1, 1));
         SessionEndpoint endpoint = new SessionEndpoint(1, "VENUE", ADDRESS, credential);

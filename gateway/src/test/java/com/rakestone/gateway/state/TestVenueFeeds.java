@@ -16,7 +16,7 @@ final class TestVenueFeeds {
     /** Returns a feed whose venue stage never runs. */
     static VenueFeed createFeed(TransportContext transport, Pipeline pipeline) {
         SessionContext context = new SessionContext(
-                transport, () -> 0, PipelineFixture.BUFFER_SIZES, pipeline.venueEntries, 1, 1, epoch -> {});
+                transport, () -> 0, PipelineFixture.BUFFER_SIZES, pipeline.venueEntries, 1, 1, List.of(), epoch -> {});
         return new VenueFeed(
                 new VenueStage(context, SimulatedAdapter.PROTOCOL, pipeline),
                 new SessionEndpoints(List.of(), PipelineFixture.SECRET),

@@ -1,18 +1,22 @@
 package com.rakestone.simulation.cluster;
 
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.sbe.RelayNoticeDecoder;
+import com.rakestone.protocol.sbe.RelayRequestDecoder;
 import com.rakestone.transport.memory.StreamObserver;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.agrona.ExpandableArrayBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Splits one direction of a connection into frames, for the cluster's listeners. */
 final class FrameObserver implements StreamObserver {
     private final Node source;
     private final Node destination;
-    private final WireFrame.Schema schema;
     private final List<ClusterListener> listeners;
     private final ExpandableArrayBuffer stream = new ExpandableArrayBuffer();
+    private WireFrame.Schema schema;
+    private @Nullable FrameObserver reverseObserver;
     private int writtenLength;
     private int readLength;
     private int nextSentOffset;
@@ -23,6 +27,12 @@ final class FrameObserver implements StreamObserver {
         this.destination = destination;
         this.listeners = listeners;
         schema = deriveSchema(source, destination);
+    }
+
+    @Override
+    public StreamObserver createReverseObserver() {
+        reverseObserver = new FrameObserver(/* source= */ destination, /* destination= */ source, listeners);
+        return reverseObserver;
     }
 
     @Override
@@ -49,6 +59,7 @@ final class FrameObserver implements StreamObserver {
         int offset = startOffset;
         while (offset + Frame.HEADER_LENGTH <= endOffset
                 && offset + Frame.getFrameLength(stream, offset) <= endOffset) {
+            updateSchema(Frame.getType(stream, offset));
             WireFrame frame = new WireFrame(
                     source,
                     destination,
@@ -61,6 +72,17 @@ final class FrameObserver implements StreamObserver {
             offset = frame.offset() + frame.length();
         }
         return offset;
+    }
+
+    /** Between two replicas, a tunnel starts at the primary for a venue, and ends at it for a strategy. */
+    private void updateSchema(int frameType) {
+        boolean isRequest = frameType == RelayRequestDecoder.TEMPLATE_ID;
+        if (reverseObserver != null
+                && schema == WireFrame.Schema.REPLICATION
+                && (isRequest || frameType == RelayNoticeDecoder.TEMPLATE_ID)) {
+            schema = isRequest ? WireFrame.Schema.VENUE : WireFrame.Schema.STRATEGY;
+            reverseObserver.schema = schema;
+        }
     }
 
     private static WireFrame.Schema deriveSchema(Node source, Node destination) {

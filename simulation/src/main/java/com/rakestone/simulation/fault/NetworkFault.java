@@ -2,6 +2,7 @@ package com.rakestone.simulation.fault;
 
 import com.rakestone.simulation.cluster.Node;
 import com.rakestone.transport.memory.Link;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -12,6 +13,8 @@ enum NetworkFault implements Fault {
     /** From both peers, from every venue or from every strategy. */
     ROLE_PARTITION,
     ONE_WAY_ROLE_PARTITION,
+    /** Each replica of the group from another venue, as far as there are venues. */
+    VENUE_PARTITION_OF_EACH_REPLICA,
     ISOLATION,
     LINK_DELAY,
     CONNECTION_RESET;
@@ -25,6 +28,7 @@ enum NetworkFault implements Fault {
             case PARTIAL_PARTITION -> partitionGateway(target, List.of(target.other()));
             case ROLE_PARTITION -> partitionGateway(target, pickRole(target));
             case ONE_WAY_ROLE_PARTITION -> blockLinks(pickDirection(target, pickRole(target)));
+            case VENUE_PARTITION_OF_EACH_REPLICA -> partitionEachReplicaFromOneVenue(target);
             case ISOLATION -> partitionGateway(target, target.cluster().getNodes());
             case LINK_DELAY ->
                 delayLink(
@@ -34,13 +38,10 @@ enum NetworkFault implements Fault {
         };
     }
 
-    /** A strategy that does not reach the primary has no service while the others do, and a slow link is no failure. */
+    /** A slow link is no failure. */
     @Override
     public boolean isServicePromised() {
-        return this == ROLE_PARTITION
-                || this == ONE_WAY_ROLE_PARTITION
-                || this == ISOLATION
-                || this == CONNECTION_RESET;
+        return this != LINK_DELAY;
     }
 
     private static List<? extends Node> pickRole(FaultTarget target) {
@@ -74,6 +75,21 @@ enum NetworkFault implements Fault {
     private static Runnable partitionGateway(FaultTarget target, List<? extends Node> others) {
         target.cluster().setPartitioned(target.gateway(), others, true);
         return () -> target.cluster().setPartitioned(target.gateway(), others, false);
+    }
+
+    private static Runnable partitionEachReplicaFromOneVenue(FaultTarget target) {
+        List<? extends Node> venues = target.cluster().getVenues();
+        List<? extends Node> replicas = venues.size() == 1
+                ? List.of(target.gateway())
+                : target.getGroup().replicas();
+        List<Link> links = new ArrayList<>();
+        int venueIndex = target.getRandom().nextInt(venues.size());
+        for (Node replica : replicas) {
+            Node venue = venues.get(venueIndex++ % venues.size());
+            links.add(target.cluster().getLink(replica, venue));
+            links.add(target.cluster().getLink(venue, replica));
+        }
+        return blockLinks(links);
     }
 
     private static Runnable resetConnections(FaultTarget target) {

@@ -34,7 +34,7 @@ import org.agrona.collections.Long2LongHashMap;
 
 /** Passes what the strategies and venues recorded in each trading day to the independent history checker. */
 public final class HistoryCheck implements Invariant {
-    private record Logon(Node strategy, GatewayNode primary, long epoch) {}
+    private record Logon(Node strategy, int groupId, long epoch) {}
 
     private final SimulatedCluster cluster;
     private final Set<Logon> acceptedLogons = new HashSet<>();
@@ -92,8 +92,11 @@ public final class HistoryCheck implements Invariant {
     @Override
     public void onFrameSent(WireFrame frame) {
         if (frame.hasType(WireFrame.Schema.STRATEGY, LogonAcceptedDecoder.TEMPLATE_ID)
-                && frame.source() instanceof GatewayNode primary) {
-            acceptedLogons.add(new Logon(frame.destination(), primary, primary.getPrimaryEpoch()));
+                && frame.source() instanceof GatewayNode sender) {
+            acceptedLogons.add(new Logon(
+                    frame.destination(),
+                    sender.getGroupId(),
+                    frame.decodeBody(new LogonAcceptedDecoder()).epoch()));
         }
     }
 
@@ -166,6 +169,7 @@ public final class HistoryCheck implements Invariant {
         GatewayNode primary = group.findPrimary().orElseThrow();
         return cluster.getStrategies().stream()
                 .filter(strategy -> strategy.isRunning() && strategy.hasRoute(group.id()))
-                .allMatch(strategy -> acceptedLogons.contains(new Logon(strategy, primary, primary.getPrimaryEpoch())));
+                .allMatch(strategy ->
+                        acceptedLogons.contains(new Logon(strategy, primary.getGroupId(), primary.getPrimaryEpoch())));
     }
 }

@@ -41,7 +41,7 @@ public final class MemoryNetwork {
         this.socketCapacity = socketCapacity;
     }
 
-    /** Sets what creates, from its source and destination hosts, the observer of each later stream. */
+    /** Sets what creates, from the initiator's and the acceptor's hosts, the observer of each later connection. */
     public void setObserverFactory(BiFunction<String, String, StreamObserver> observerFactory) {
         this.observerFactory = observerFactory;
     }
@@ -87,13 +87,6 @@ public final class MemoryNetwork {
     /** Removes a host's sockets and listeners without notice. A peer sees a reset only after it writes. */
     public void powerOffHost(String host) {
         stopHost(host, MemorySocket::closeSilently);
-    }
-
-    private Pipe createPipe(String sourceHost, String destinationHost) {
-        return new Pipe(
-                getLink(sourceHost, destinationHost),
-                socketCapacity,
-                observerFactory.apply(sourceHost, destinationHost));
     }
 
     private void stopHost(String host, Consumer<MemorySocket> socketAction) {
@@ -143,8 +136,9 @@ public final class MemoryNetwork {
             if (listener == null || !listener.isOpen()) {
                 throw new SimulatedSocketException("Connection refused");
             }
-            Pipe forward = createPipe(name, listener.host);
-            Pipe backward = createPipe(listener.host, name);
+            StreamObserver observer = observerFactory.apply(name, listener.host);
+            Pipe forward = new Pipe(getLink(name, listener.host), socketCapacity, observer);
+            Pipe backward = new Pipe(getLink(listener.host, name), socketCapacity, observer.createReverseObserver());
             MemorySocket initiator = new MemorySocket(name, listener.host, backward, forward);
             MemorySocket acceptor = new MemorySocket(listener.host, name, forward, backward);
             sockets.removeIf(MemorySocket::isClosed);

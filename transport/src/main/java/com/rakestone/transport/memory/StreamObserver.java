@@ -4,6 +4,11 @@ package com.rakestone.transport.memory;
 public interface StreamObserver {
     StreamObserver NONE = new StreamObserver() {};
 
+    /** Returns the observer of the direction from the acceptor, given that of the direction from the initiator. */
+    default StreamObserver createReverseObserver() {
+        return NONE;
+    }
+
     /** The source host has written these bytes to its socket. */
     default void onWrite(byte[] bytes) {}
 

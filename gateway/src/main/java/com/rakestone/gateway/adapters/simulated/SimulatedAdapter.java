@@ -82,7 +82,7 @@ public final class SimulatedAdapter implements VenueAdapter {
         if (logon != null && logon.isOutdated()) {
             endLogon();
         }
-        connection = link.poll(nowNs);
+        connection = link.poll(nowNs, servingEpoch != 0);
         if (connection == null) {
             logon = null;
             return;
@@ -120,6 +120,11 @@ public final class SimulatedAdapter implements VenueAdapter {
     @Override
     public boolean isReachable() {
         return link.isReachable();
+    }
+
+    @Override
+    public boolean isRelayed() {
+        return connection != null && connection.isRelayed();
     }
 
     @Override

@@ -1,0 +1,99 @@
+package com.rakestone.client;
+
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selects the link that carries the logon, among the direct link to the primary and the links that standbys relay to it,
+ * and decides when the relayed links are open. See journal/partial-partitions.md.
+ */
+final class PathSelector {
+    /** Relayed links stay open this long after their last use, because handshakes are slow under packet loss. */
+    private static final long RELAY_RETENTION_NS = TimeUnit.SECONDS.toNanos(10);
+
+    /** The time that a new client gives its direct handshakes, which are slow when many clients start together. */
+    private static final long STARTUP_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** Longer than TCP's first retransmission timeout, and than a request's wait for an allocation. */
+    private static final long MIN_ANSWER_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(300);
+
+    private static final long MAX_ANSWER_TIMEOUT_NS = TimeUnit.MINUTES.toNanos(1);
+
+    private final ReplicaLink[] links;
+    private final boolean isObserver;
+    private long highestEpoch;
+    private long unreachableNs;
+    private long unansweredNs;
+    private long remainingRetentionNs;
+
+    /** Doubles with each change of link, so that a request that is slow on any link completes. */
+    private long answerTimeoutNs = MIN_ANSWER_TIMEOUT_NS;
+
+    PathSelector(ReplicaLink[] links, boolean isObserver) {
+        this.links = links;
+        this.isObserver = isObserver;
+    }
+
+    /** A takeover explains the preceding silence, so the relays are no longer needed for it. */
+    void onPrimaryEpoch(ReplicaLink link, long epoch) {
+        if (epoch > highestEpoch) {
+            highestEpoch = epoch;
+            remainingRetentionNs = link.isRelayed() ? RELAY_RETENTION_NS : 0;
+            onAnswer();
+        }
+    }
+
+    void onAnswer() {
+        unansweredNs = 0;
+        answerTimeoutNs = MIN_ANSWER_TIMEOUT_NS;
+    }
+
+    /** Returns a link to the primary of the highest epoch seen so far. One that announces a lower one is deposed. */
+    @Nullable
+    ReplicaLink selectLink(@Nullable ReplicaLink current) {
+        if (current == null || !reachesPrimary(current)) {
+            unansweredNs = 0;
+            return findAlternative(null);
+        }
+        boolean isStalled = current.isSilent() || unansweredNs > answerTimeoutNs;
+        // A second logon of an observer would count toward the strategy's limit of observers.
+        ReplicaLink alternative = !isObserver && (isStalled || current.isRelayed()) ? findAlternative(current) : null;
+        if (alternative == null || !(isStalled || (!alternative.isRelayed() && alternative.isStable()))) {
+            return current;
+        }
+        if (unansweredNs > answerTimeoutNs) {
+            answerTimeoutNs = Math.min(2 * answerTimeoutNs, MAX_ANSWER_TIMEOUT_NS);
+        }
+        unansweredNs = 0;
+        current.markAbandoned();
+        return alternative;
+    }
+
+    /** {@code isAnswerDue} is whether a Logon or a request on {@code current} has no answer. */
+    void advanceTimers(long elapsedNs, @Nullable ReplicaLink current, boolean isAnswerDue) {
+        unreachableNs = current == null ? unreachableNs + elapsedNs : 0;
+        unansweredNs = isAnswerDue && !isObserver ? unansweredNs + elapsedNs : 0;
+        long timeoutNs = highestEpoch == 0 ? STARTUP_TIMEOUT_NS : ReplicaLink.STALL_TIMEOUT_NS;
+        boolean needsRelay = Math.max(unreachableNs, unansweredNs) > timeoutNs
+                || (current != null && (current.isRelayed() || current.isSilent()));
+        remainingRetentionNs = needsRelay ? RELAY_RETENTION_NS : Math.max(0, remainingRetentionNs - elapsedNs);
+    }
+
+    boolean areRelaysEnabled() {
+        return remainingRetentionNs > 0;
+    }
+
+    /** The direct links precede the relayed ones. */
+    private @Nullable ReplicaLink findAlternative(@Nullable ReplicaLink current) {
+        for (ReplicaLink link : links) {
+            if (link != current && reachesPrimary(link) && !link.isSilent() && !link.isAbandoned()) {
+                return link;
+            }
+        }
+        return null;
+    }
+
+    private boolean reachesPrimary(ReplicaLink link) {
+        return highestEpoch > 0 && link.getPrimaryEpoch() == highestEpoch;
+    }
+}

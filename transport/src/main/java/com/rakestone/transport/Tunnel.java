@@ -1,0 +1,104 @@
+package com.rakestone.transport;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
+
+/** Copies bytes between an initiator and its target. A full buffer stops the reads of its direction. */
+final class Tunnel implements AutoCloseable {
+    /** Longer than the silence timeouts of both ends, so it only releases a tunnel whose ends are both gone. */
+    static final long IDLE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
+
+    final Principal principal;
+
+    private final TransportContext context;
+    private final Socket initiator;
+    private final CompletableFuture<Optional<InetSocketAddress>> targetAddress;
+    private final BufferPool bufferPool;
+    private BufferPool.@Nullable Buffers buffers;
+    private @Nullable Socket target;
+    private long deadlineNs;
+    private boolean isOpen = true;
+
+    Tunnel(
+            TransportContext context,
+            Principal principal,
+            Socket initiator,
+            CompletableFuture<Optional<InetSocketAddress>> targetAddress,
+            BufferPool bufferPool) {
+        this.context = context;
+        this.principal = principal;
+        this.initiator = initiator;
+        this.targetAddress = targetAddress.exceptionally(failure -> Optional.empty());
+        this.bufferPool = bufferPool;
+        deadlineNs = context.clock().nanoTime() + Dialer.CONNECT_TIMEOUT_NS;
+        initiator.attach(context.poller());
+    }
+
+    boolean isOpen() {
+        return isOpen;
+    }
+
+    /** Returns the number of bytes forwarded. */
+    int forwardBytes(long nowNs) {
+        int byteCount = 0;
+        try {
+            if (target != null && buffers != null) {
+                byteCount = copyBytes(target, buffers.send(), initiator);
+                byteCount += copyBytes(initiator, buffers.receive(), target);
+            } else if (tryConnect()) {
+                buffers = bufferPool.acquire();
+                buffers.receive().clear();
+                buffers.send().clear();
+                deadlineNs = nowNs + IDLE_TIMEOUT_NS;
+                return forwardBytes(nowNs);
+            }
+        } catch (IOException failure) {
+            isOpen = false;
+        }
+        if (byteCount > 0) {
+            deadlineNs = nowNs + IDLE_TIMEOUT_NS;
+        }
+        isOpen &= nowNs - deadlineNs <= 0;
+        return byteCount;
+    }
+
+    @Override
+    public void close() {
+        CloseHelper.closeAll(initiator, target);
+        if (buffers != null) {
+            bufferPool.release(buffers);
+            buffers = null;
+        }
+    }
+
+    private boolean tryConnect() throws IOException {
+        if (target == null && targetAddress.isDone()) {
+            Optional<InetSocketAddress> address = targetAddress.join();
+            isOpen = address.isPresent();
+            if (isOpen) {
+                target = context.network().connect(address.orElseThrow());
+                target.attach(context.poller());
+            }
+        }
+        return target != null && target.finishConnect();
+    }
+
+    /** The end of a stream ends the tunnel once the bytes before it are written. */
+    private int copyBytes(Socket source, ByteBuffer buffer, Socket destination) throws IOException {
+        if (buffer.hasRemaining() && source.isReadable() && source.read(buffer) < 0 && buffer.position() == 0) {
+            isOpen = false;
+        }
+        if (buffer.position() == 0) {
+            return 0;
+        }
+        int byteCount = destination.write(buffer.flip());
+        buffer.compact();
+        return byteCount;
+    }
+}
