@@ -11,10 +11,11 @@ public enum FaultAction {
     WIPE_DISK,
     ROLL_BACK_DISK,
     TERMINATE,
-    TRANSFER_PRIMARY;
+    TRANSFER_PRIMARY,
+    ISOLATE_FROM_STRATEGIES;
 
     /** Returns whether the target cannot count toward a quorum until it has rejoined. */
     boolean removesReplica() {
-        return this != ISOLATE_FROM_VENUE && this != TRANSFER_PRIMARY;
+        return this != ISOLATE_FROM_VENUE && this != ISOLATE_FROM_STRATEGIES && this != TRANSFER_PRIMARY;
     }
 }

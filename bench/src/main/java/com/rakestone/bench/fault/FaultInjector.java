@@ -45,6 +45,8 @@ public final class FaultInjector implements AutoCloseable {
             case PARTITION -> cutLinks(collectLinks(targets, network::getPeerLinks));
             case ISOLATE_FROM_VENUE ->
                 cutLinks(collectLinks(targets, target -> network.getVenueLinks(target, fault.target()::includesVenue)));
+            case ISOLATE_FROM_STRATEGIES ->
+                cutLinks(targets.stream().map(network::getStrategyLink).toList());
             case STALL_THEN_PAUSE -> stallThenPause(targets);
             case WIPE_DISK -> killAndChangeDisks(targets, DiskCopies::wipeDirectory);
             case ROLL_BACK_DISK -> killAndChangeDisks(targets, DiskCopies::rollBackDirectory);

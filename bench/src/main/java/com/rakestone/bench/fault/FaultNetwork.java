@@ -2,6 +2,7 @@ package com.rakestone.bench.fault;
 
 import com.rakestone.bench.cluster.BenchCluster;
 import com.rakestone.bench.cluster.GatewayNode;
+import com.rakestone.bench.load.StrategyProcess;
 import com.rakestone.bench.proxy.ProxyLink;
 import com.rakestone.config.Address;
 import com.rakestone.config.ClusterConfiguration;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
@@ -26,9 +28,11 @@ import java.util.function.Predicate;
 final class FaultNetwork implements AutoCloseable {
     private final List<PeerLink> peerLinks = new ArrayList<>();
     private final List<VenueLink> venueLinks = new ArrayList<>();
+    private final Map<GatewayNode, ProxyLink> strategyLinks = new HashMap<>();
 
     /** Opens the proxies. Call it before the gateways start. */
     FaultNetwork(BenchCluster cluster, List<Fault> faults) {
+        openStrategyLinks(cluster, faults);
         for (GatewayNode gateway : cluster.getGateways()) {
             Map<Address, ProxyLink> proxies = new HashMap<>();
             openPeerLinks(gateway, cluster, faults, proxies);
@@ -36,14 +40,7 @@ final class FaultNetwork implements AutoCloseable {
             if (!proxies.isEmpty()) {
                 Path file = cluster.getConfigurationFile()
                         .resolveSibling(gateway.getNode().getName() + ".toml");
-                cluster.getConfiguration()
-                        .mapAddresses(address -> {
-                            ProxyLink proxy = proxies.get(address);
-                            return proxy == null
-                                    ? address
-                                    : Address.ofLoopback(proxy.getAddress().getPort());
-                        })
-                        .write(file);
+                writeConfiguration(cluster.getConfiguration(), proxies, file);
                 gateway.getNode().setConfigurationFile(file);
             }
         }
@@ -64,10 +61,39 @@ final class FaultNetwork implements AutoCloseable {
                 .toList();
     }
 
+    /** Returns the link from the odd-numbered strategies to {@code gateway}. */
+    ProxyLink getStrategyLink(GatewayNode gateway) {
+        return Objects.requireNonNull(strategyLinks.get(gateway));
+    }
+
     @Override
     public void close() {
+        strategyLinks.values().forEach(ProxyLink::close);
         peerLinks.forEach(link -> link.proxy().close());
         venueLinks.forEach(link -> link.proxy().close());
+    }
+
+    private void openStrategyLinks(BenchCluster cluster, List<Fault> faults) {
+        Map<Address, ProxyLink> proxies = new HashMap<>();
+        for (GatewayNode gateway : cluster.getGateways()) {
+            if (faults.stream()
+                    .anyMatch(fault -> fault.action() == FaultAction.ISOLATE_FROM_STRATEGIES
+                            && fault.target().includesGroup(gateway.getGroupId()))) {
+                Address address = cluster.getConfiguration()
+                        .getGroup(gateway.getGroupId())
+                        .getReplica(gateway.getReplicaId())
+                        .strategyAddress();
+                ProxyLink proxy = openProxy(address, frameType -> false);
+                proxies.put(address, proxy);
+                strategyLinks.put(gateway, proxy);
+            }
+        }
+        if (!proxies.isEmpty()) {
+            writeConfiguration(
+                    cluster.getConfiguration(),
+                    proxies,
+                    StrategyProcess.getOddStrategyConfigurationFile(cluster.getConfigurationFile()));
+        }
     }
 
     private void openPeerLinks(
@@ -97,6 +123,18 @@ final class FaultNetwork implements AutoCloseable {
                 venueLinks.add(new VenueLink(gateway, venue.name(), proxy));
             }
         }
+    }
+
+    private static void writeConfiguration(
+            ClusterConfiguration configuration, Map<Address, ProxyLink> proxies, Path file) {
+        configuration
+                .mapAddresses(address -> {
+                    ProxyLink proxy = proxies.get(address);
+                    return proxy == null
+                            ? address
+                            : Address.ofLoopback(proxy.getAddress().getPort());
+                })
+                .write(file);
     }
 
     private static ProxyLink openProxy(Address destination, IntPredicate isWithholdable) {

@@ -12,6 +12,7 @@ import com.rakestone.client.GatewayClient;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.StrategyClients;
 import com.rakestone.transport.TransportContext;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -29,6 +30,7 @@ public final class StrategyProcess {
     private final StrategyJob job;
     private final Spool spool;
     private final ClusterConfiguration configuration;
+    private final ClusterConfiguration oddStrategyConfiguration;
     private final ControlFile control;
     private final FilePump pump = new FilePump();
     private final LatencyHistogram sendLag = new LatencyHistogram();
@@ -37,7 +39,15 @@ public final class StrategyProcess {
         job = StrategyJob.read(jobFile);
         spool = new Spool(jobFile.resolveSibling(""));
         configuration = ClusterConfiguration.read(Path.of(job.configurationFile()));
+        Path oddStrategyFile = getOddStrategyConfigurationFile(Path.of(job.configurationFile()));
+        oddStrategyConfiguration =
+                Files.exists(oddStrategyFile) ? ClusterConfiguration.read(oddStrategyFile) : configuration;
         control = ControlFile.open(spool.directory());
+    }
+
+    /** Returns the file that, if it exists, gives the odd-numbered strategies other addresses of the gateways. */
+    public static Path getOddStrategyConfigurationFile(Path configurationFile) {
+        return configurationFile.resolveSibling("odd-strategies.toml");
     }
 
     public static void main(String[] arguments) {
@@ -78,7 +88,8 @@ public final class StrategyProcess {
     private StrategyReplay createReplay(TraceSummary.Strategy strategy, TransportContext context) {
         long rate = job.getRate(strategy);
         long bufferLength = rate * BUFFERED_BYTES_PER_REQUEST;
-        ClientOptions.Builder options = StrategyClients.buildOptions(configuration, strategy.id())
+        ClientOptions.Builder options = StrategyClients.buildOptions(
+                        strategy.id() % 2 == 0 ? configuration : oddStrategyConfiguration, strategy.id())
                 .maxPendingRequests((int) Math.min(MAX_PENDING_REQUESTS, Math.max(MIN_PENDING_REQUESTS, rate)));
         if (!hasEarlierRequests(strategy.id())) {
             // A SESSION_DOWN can precede the first logon. Without it the day is partial, which disables checks.
