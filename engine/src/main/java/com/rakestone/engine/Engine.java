@@ -15,7 +15,6 @@ import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.engine.order.Components;
-import com.rakestone.engine.order.FastPaths;
 import com.rakestone.engine.order.StateImages;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
@@ -39,7 +38,6 @@ import java.util.function.Consumer;
  * One thread at a time may use it.
  */
 public final class Engine {
-    private final FastPaths fastPaths;
     private final Components components;
     private final State state;
     private final EntryContext context;
@@ -68,7 +66,6 @@ public final class Engine {
         context = components.context();
         context.maxVersion = maxVersion;
         dispatcher = new EntryDispatcher(components);
-        fastPaths = new FastPaths(state, components.events(), components.images(), context);
         prefetcher = new EntryPrefetcher(state);
         queries = new Queries(components);
         images = components.images();
@@ -92,27 +89,18 @@ public final class Engine {
     public void applyEntries(long firstIndex, byte[] bytes, int firstFrameOffset, int length) {
 
         long index = firstIndex;
-        boolean isFast = fastPaths.isApplicable();
         int offset = firstFrameOffset;
         while (offset < firstFrameOffset + length) {
             int header = LittleEndian.getInt(bytes, offset);
             beginEntry(index++);
-            if (!isFast || !fastPaths.tryApplyEntry(header, bytes, offset + Frame.HEADER_LENGTH)) {
-                dispatcher.dispatchEntry(bytes, offset);
-                isFast = fastPaths.isApplicable();
-            }
-            offset += Frame.HEADER_LENGTH + (header & Frame.MAX_BODY_LENGTH);
+            dispatcher.dispatchEntry(header, bytes, offset);
+            offset += Frame.HEADER_LENGTH + Frame.getBodyLength(header);
         }
     }
 
     /** For audits: {@code observer} gets each venue report just before it is applied, and may query this engine. */
     public void setReportObserver(Consumer<VenueReport> observer) {
         dispatcher.setReportObserver(observer);
-    }
-
-    /** Leaves every entry to the general handlers, which changes no result. Tests compare the two. */
-    public void disableFastPaths() {
-        context.areFastPathsDisabled = true;
     }
 
     public EntryPrefetcher getPrefetcher() {

@@ -101,8 +101,8 @@ final class EntryDispatcher implements RequestProcessor {
     }
 
     /** Decodes a request or a report in place, unless it may have to wait. */
-    void dispatchEntry(byte[] bytes, int frameOffset) {
-        if (!group.isSet(GroupTable.HAS_SHARED_ACCOUNTS) && tryDispatchInPlace(bytes, frameOffset)) {
+    void dispatchEntry(int header, byte[] bytes, int frameOffset) {
+        if (!group.isSet(GroupTable.HAS_SHARED_ACCOUNTS) && tryDispatchInPlace(header, bytes, frameOffset)) {
             timers.fireDueTimers();
         } else {
             frames.wrap(bytes);
@@ -110,9 +110,9 @@ final class EntryDispatcher implements RequestProcessor {
         }
     }
 
-    private boolean tryDispatchInPlace(byte[] bytes, int frameOffset) {
-        int type = Frame.getType(bytes, frameOffset);
-        int length = Frame.getBodyLength(bytes, frameOffset);
+    private boolean tryDispatchInPlace(int header, byte[] bytes, int frameOffset) {
+        int type = Frame.getType(header);
+        int length = Frame.getBodyLength(header);
         if (type == ReportRunEntryDecoder.TEMPLATE_ID && length >= ReportRunEntryDecoder.BLOCK_LENGTH) {
             applyReportRun(bytes, frameOffset + Frame.HEADER_LENGTH, length);
             return true;

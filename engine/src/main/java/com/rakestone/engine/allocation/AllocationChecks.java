@@ -69,7 +69,7 @@ final class AllocationChecks implements SharedLimitChecks {
 
     @Override
     public boolean checkCandidate(Candidate candidate, long addedQuantity, long addedNotional, Outcome outcome) {
-        LimitType positionType = candidate.isSell ? LimitType.MAX_SHORT_POSITION : LimitType.MAX_LONG_POSITION;
+        LimitType positionType = candidate.isSell() ? LimitType.MAX_SHORT_POSITION : LimitType.MAX_LONG_POSITION;
         int lowRowCount = lowRows.size();
         boolean isAdmissible = checkLimit(candidate, positionType, addedQuantity, outcome)
                 && (checkLimit(candidate, LimitType.MAX_GROSS_NOTIONAL, addedNotional, outcome)

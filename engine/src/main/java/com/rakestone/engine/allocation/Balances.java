@@ -42,12 +42,23 @@ final class Balances {
     }
 
     long getAllocation(int accountId, LimitType type, int symbolId) {
-        long amount = allocations.get(allocations.findAllocation(accountId, type, NO_SYMBOL), AMOUNT);
+        return sumAllocation(
+                accountId,
+                type,
+                allocations.findAllocation(accountId, type, NO_SYMBOL),
+                symbolId,
+                findPosition(accountId, symbolId));
+    }
+
+    private long sumAllocation(int accountId, LimitType type, int baseRow, int symbolId, int position) {
+        long amount = allocations.get(baseRow, AMOUNT);
         if (symbolId != NO_SYMBOL) {
             amount = addSaturated(
                     amount, allocations.get(allocations.findAllocation(accountId, type, symbolId), AMOUNT));
         }
-        return isHome(accountId) ? addSaturated(amount, toAllocatable(getLimit(accountId, type, symbolId))) : amount;
+        return isHome(accountId)
+                ? addSaturated(amount, toAllocatable(state.limits.getPositionLimit(accountId, position, type)))
+                : amount;
     }
 
     long getUsage(int accountId, LimitType type, int symbolId) {
@@ -95,17 +106,35 @@ final class Balances {
         IntStream positionSymbols = state.positions
                 .streamPositions(allocations.getAccountId(baseRow))
                 .map(position -> state.positions.getInt(position, PositionTable.SYMBOL_ID));
-        IntStream otherSymbols = allocations
+        return IntStream.concat(positionSymbols, streamSymbolsWithoutPosition(baseRow));
+    }
+
+    private IntStream streamSymbolsWithoutPosition(int baseRow) {
+        return allocations
                 .streamSymbolRows(baseRow)
                 .map(allocations::getSymbolId)
                 .filter(symbolId -> findPosition(allocations.getAccountId(baseRow), symbolId) == NO_ROW);
-        return IntStream.concat(positionSymbols, otherSymbols);
     }
 
     IntStream streamSymbolIdsBelow(int baseRow, long minUnused) {
         int accountId = allocations.getAccountId(baseRow);
         LimitType type = allocations.getType(baseRow);
-        return streamSymbolIds(baseRow).filter(symbolId -> getUnused(accountId, type, symbolId) < minUnused);
+        IntStream.Builder symbolIds = IntStream.builder();
+        for (int position = state.accounts.getInt(accountId, AccountTable.FIRST_POSITION);
+                position != NO_ROW;
+                position = state.positions.getInt(position, PositionTable.NEXT_POSITION)) {
+            int symbolId = state.positions.getInt(position, PositionTable.SYMBOL_ID);
+            if (addSaturated(
+                            sumAllocation(accountId, type, baseRow, symbolId, position),
+                            -exposure.getPositionUsage(position, type))
+                    < minUnused) {
+                symbolIds.add(symbolId);
+            }
+        }
+        streamSymbolsWithoutPosition(baseRow)
+                .filter(symbolId -> getUnused(accountId, type, symbolId) < minUnused)
+                .forEach(symbolIds);
+        return symbolIds.build();
     }
 
     /** Returns the rows, added if necessary, of a base row's symbols with less than {@code minUnused} unused. */

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Sequences strategy events and appends them to {@link EngineOutput#getEventRecords}. */
 public final class EventPublisher {
+    public static final int NO_REASON = Reason.NONE.value();
+
     private final StrategyTable strategies;
     private final GroupTable group;
     private final EntryContext context;

@@ -1,5 +1,9 @@
 package com.rakestone.engine.order;
 
+import static com.rakestone.engine.state.Strides.ORDERS;
+import static com.rakestone.engine.state.Strides.REQUESTS;
+import static com.rakestone.engine.state.Strides.SESSIONS;
+import static com.rakestone.engine.state.Strides.STRATEGIES;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.risk.Amounts;
@@ -11,8 +15,8 @@ import com.rakestone.engine.state.RequestTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
-import com.rakestone.protocol.Event;
-import com.rakestone.protocol.OrderTerms;
+import com.rakestone.protocol.EventHistory;
+import com.rakestone.protocol.EventRecord;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
@@ -46,12 +50,11 @@ public final class OrderLifecycle {
         int order = orders.insertOrder(orderId, candidate);
         state.indexOpenOrder(order);
         images.excludeOrder(order);
-        strategies.add(candidate.strategyId, StrategyTable.OPEN_ORDER_COUNT, 1);
-        group.add(GroupTable.OPEN_ORDER_COUNT, 1);
+        countOpenOrder(candidate.strategyId, 1);
         exposure.addReservation(
                 candidate.accountId,
                 candidate.position,
-                candidate.isSell,
+                candidate.attributes,
                 candidate.quantity,
                 candidate.quantity * candidate.valuationPrice);
         queueRequest(order, RequestTable.NEW, sendDeadlineNs);
@@ -130,11 +133,13 @@ public final class OrderLifecycle {
 
     /** Finishes an open order with a CANCELED or REJECTED event. */
     public void endOrder(int order, EventType type, Reason reason) {
-        Event event = events.prepareEvent(type, orders.getCurrentId(order), reason);
-        if (type == EventType.CANCELED) {
-            event.quantity = orders.getOpenQuantity(order);
-        }
-        events.publishEvent(orders.getInt(order, OrderTable.STRATEGY_ID), event);
+        events.publishRecord(
+                EventRecord.createHeader(orders.getInt(order, OrderTable.STRATEGY_ID), type.value(), reason.value()),
+                orders.getCurrentId(order),
+                type == EventType.CANCELED ? orders.getOpenQuantity(order) : 0,
+                0,
+                0,
+                EventHistory.NOT_FOUND);
         finishOrder(order);
     }
 
@@ -142,15 +147,14 @@ public final class OrderLifecycle {
     public void finishOrder(int order) {
         images.preserveOrder(order);
         long[] words = orders.getWords();
-        long offset = orders.getOffset(order);
+        long offset = ORDERS.getOffset(order);
         long quantity = OrderTable.RESERVED_QUANTITY.get(words, offset);
-        strategies.add(OrderTable.STRATEGY_ID.getInt(words, offset), StrategyTable.OPEN_ORDER_COUNT, -1);
-        group.add(GroupTable.OPEN_ORDER_COUNT, -1);
+        countOpenOrder(OrderTable.STRATEGY_ID.getInt(words, offset), -1);
         state.orderScopes.removeOrder(order);
         exposure.addReservation(
                 OrderTable.ACCOUNT_ID.getInt(words, offset),
                 OrderTable.POSITION.getInt(words, offset),
-                OrderTerms.isSell(OrderTable.ATTRIBUTES.get(words, offset)),
+                OrderTable.ATTRIBUTES.get(words, offset),
                 -quantity,
                 -quantity * OrderTable.VALUATION_PRICE.get(words, offset));
         if (OrderTable.UNANSWERED_COUNT.isSet(words, offset)) {
@@ -170,8 +174,8 @@ public final class OrderLifecycle {
 
     /** Removes a request that was answered or will never be sent. A replace stops counting toward the reservation. */
     public void retireRequest(int request) {
-        int order = requests.getInt(request, RequestTable.ORDER);
-        int kind = requests.getInt(request, RequestTable.KIND);
+        int order = RequestTable.ORDER.getInt(requests.getWords(), REQUESTS.getOffset(request));
+        int kind = RequestTable.KIND.getInt(requests.getWords(), REQUESTS.getOffset(request));
         if (kind == RequestTable.REPLACE) {
             state.replaceChains.settleAlias(requests.getInt(request, RequestTable.ARGUMENT));
             if (orders.isSet(order, OrderTable.IS_OPEN)) {
@@ -181,7 +185,7 @@ public final class OrderLifecycle {
         requests.removeRequest(request);
         if (order != NO_ROW) {
             countRequest(order, kind, -1);
-            if (orders.add(order, OrderTable.UNANSWERED_COUNT, -1) == 0 && !orders.isSet(order, OrderTable.IS_OPEN)) {
+            if (!orders.removeUnansweredRequest(order)) {
                 deleteOrder(order);
             }
         }
@@ -217,22 +221,29 @@ public final class OrderLifecycle {
         exposure.addReservation(
                 orders.getInt(order, OrderTable.ACCOUNT_ID),
                 orders.getInt(order, OrderTable.POSITION),
-                orders.isSell(order),
+                orders.getAttributes(order),
                 quantity - oldQuantity,
                 quantity * valuationPrice - oldQuantity * orders.get(order, OrderTable.VALUATION_PRICE));
         orders.setReservation(order, quantity, valuationPrice);
+    }
+
+    private void countOpenOrder(int strategyId, int increment) {
+        StrategyTable.OPEN_ORDER_COUNT.add(strategies.getWords(), STRATEGIES.getOffset(strategyId), increment);
+        group.add(GroupTable.OPEN_ORDER_COUNT, increment);
     }
 
     private void countRequest(int order, int kind, int increment) {
         if (!group.isVersionActive(Versions.V2)) {
             return;
         }
+        long[] words = orders.getWords();
+        long offset = ORDERS.getOffset(order);
         if (kind == RequestTable.CANCEL) {
-            state.sessions.add(
-                    orders.getInt(order, OrderTable.SESSION_ID), SessionTable.UNANSWERED_CANCEL_COUNT, increment);
+            long session = SESSIONS.getOffset(OrderTable.SESSION_ID.getInt(words, offset));
+            SessionTable.UNANSWERED_CANCEL_COUNT.add(state.sessions.getWords(), session, increment);
         } else {
-            strategies.add(
-                    orders.getInt(order, OrderTable.STRATEGY_ID), StrategyTable.UNANSWERED_ADMISSION_COUNT, increment);
+            long strategy = STRATEGIES.getOffset(OrderTable.STRATEGY_ID.getInt(words, offset));
+            StrategyTable.UNANSWERED_ADMISSION_COUNT.add(strategies.getWords(), strategy, increment);
         }
     }
 

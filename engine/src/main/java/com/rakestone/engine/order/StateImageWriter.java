@@ -7,6 +7,8 @@ import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.LittleEndian;
+import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.sbe.ImageEndEncoder;
 import com.rakestone.protocol.sbe.ImageOrderEncoder;
 import com.rakestone.protocol.sbe.ImagePositionEncoder;
@@ -36,10 +38,9 @@ final class StateImageWriter {
                 .clientOrderId(orders.getCurrentId(order))
                 .quantity(orders.get(order, OrderTable.QUANTITY))
                 .filledQuantity(orders.getFilledQuantity(order))
-                .price(orders.get(order, OrderTable.PRICE))
-                .venueId(state.getVenueId(order))
-                .side(orders.getSide(order))
-                .timeInForce(orders.getTimeInForce(order));
+                .price(orders.get(order, OrderTable.PRICE));
+        LittleEndian.putInt(frame.byteArray(), HEADER_LENGTH + ImageOrderEncoder.venueIdEncodingOffset(), (int)
+                OrderTerms.removeSymbolId(orders.getAttributes(order)));
         state.putNames(
                 orders.getInt(order, OrderTable.POSITION),
                 frame.byteArray(),

@@ -61,10 +61,6 @@ public final class StateImages implements ImageSource {
         images.removeIf(image -> image.connectionToken == connectionToken);
     }
 
-    boolean hasImages() {
-        return !images.isEmpty();
-    }
-
     public void discardImages() {
         images.clear();
     }

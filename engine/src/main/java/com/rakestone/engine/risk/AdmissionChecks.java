@@ -1,5 +1,8 @@
 package com.rakestone.engine.risk;
 
+import static com.rakestone.engine.state.Strides.SESSIONS;
+import static com.rakestone.engine.state.Strides.STRATEGIES;
+import static com.rakestone.engine.state.Strides.SYMBOLS;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.state.AccountTable;
@@ -37,7 +40,7 @@ public final class AdmissionChecks {
             return outcome.deny(Reason.NOT_PERMITTED);
         }
         long[] words = state.symbols.getWords();
-        long symbol = state.symbols.getOffset(candidate.symbolId);
+        long symbol = SYMBOLS.getOffset(candidate.symbolId);
         long lotSize = SymbolTable.LOT_SIZE.get(words, symbol);
         if (candidate.quantity <= candidate.filledQuantity || candidate.quantity % lotSize != 0) {
             return outcome.deny(Reason.INVALID_ORDER, lotSize, candidate.filledQuantity, candidate.quantity);
@@ -57,7 +60,7 @@ public final class AdmissionChecks {
 
     private boolean checkSession(Candidate candidate) {
         long[] words = state.sessions.getWords();
-        long session = state.sessions.getOffset(candidate.sessionId);
+        long session = SESSIONS.getOffset(candidate.sessionId);
         // In a reopened day, the venue's answer to the close would end an order that was admitted before it.
         if (!group.isSet(GroupTable.IS_DAY_OPEN) || SessionTable.IS_CLOSING.isSet(words, session)) {
             return outcome.deny(Reason.DAY_CLOSED);
@@ -75,7 +78,8 @@ public final class AdmissionChecks {
         }
         long unansweredCount = SessionTable.UNANSWERED_COUNT.get(words, session);
         long requestsPerSecond = SessionTable.MAX_REQUESTS_PER_SECOND.get(words, session);
-        long ownCount = state.strategies.get(candidate.strategyId, StrategyTable.UNANSWERED_ADMISSION_COUNT);
+        long ownCount = StrategyTable.UNANSWERED_ADMISSION_COUNT.get(
+                state.strategies.getWords(), STRATEGIES.getOffset(candidate.strategyId));
         long admissionCount = unansweredCount - SessionTable.UNANSWERED_CANCEL_COUNT.get(words, session);
         long capacity = group.get(GroupTable.MAX_UNANSWERED_REQUESTS);
         return (requestsPerSecond == 0 || checkThrottle(requestsPerSecond, unansweredCount, ownCount))

@@ -20,7 +20,7 @@ public final class CapacityShares {
     }
 
     /** Returns false if no strategy can be denied at a total usage of {@code used}. */
-    public static boolean isScarce(long capacity, long used) {
+    static boolean isScarce(long capacity, long used) {
         return (capacity - used) * RESERVE_DIVISOR <= capacity;
     }
 }

@@ -3,6 +3,8 @@ package com.rakestone.engine.risk;
 import static com.rakestone.engine.risk.Amounts.addSaturated;
 import static com.rakestone.engine.state.AccountTable.FILLED_NOTIONAL;
 import static com.rakestone.engine.state.AccountTable.WORKING_NOTIONAL;
+import static com.rakestone.engine.state.Strides.ACCOUNTS;
+import static com.rakestone.engine.state.Strides.POSITIONS;
 
 import com.rakestone.engine.api.LimitType;
 import com.rakestone.engine.state.AccountTable;
@@ -40,17 +42,23 @@ public final class Exposure {
 
     /** Returns how much of the long or the short position limit is in use. {@code position} may be {@code NO_ROW}. */
     public long getPositionUsage(int position, LimitType type) {
-        long netQuantity = positions.get(position, PositionTable.NET_QUANTITY);
-        return type == LimitType.MAX_LONG_POSITION
-                ? addSaturated(positions.get(position, PositionTable.WORKING_BUYS), netQuantity)
-                : addSaturated(positions.get(position, PositionTable.WORKING_SELLS), -netQuantity);
+        return getPositionUsage(position, type == LimitType.MAX_LONG_POSITION ? 0 : -1);
+    }
+
+    /** {@code sellMask} is 0 for the long limit and -1 for the short one. */
+    long getPositionUsage(int position, long sellMask) {
+        long[] words = positions.getWords();
+        long offset = POSITIONS.getOffset(position);
+        long workingQuantity = (PositionTable.WORKING_BUYS.get(words, offset) & ~sellMask)
+                | (PositionTable.WORKING_SELLS.get(words, offset) & sellMask);
+        return addSaturated(workingQuantity, PositionTable.NET_QUANTITY.get(words, offset) * (sellMask | 1));
     }
 
     /** Changes the working totals. The caller has checked that an increase does not overflow the working notional. */
-    public void addReservation(int accountId, int position, boolean isSell, long quantity, long notional) {
-        accounts.add(accountId, WORKING_NOTIONAL, notional);
-        positions.addWorkingQuantity(position, isSell, quantity);
-        if (accounts.isSet(accountId, AccountTable.IS_OVER_LIMIT)) {
+    public void addReservation(int accountId, int position, long attributes, long quantity, long notional) {
+        accounts.addWorkingNotional(accountId, notional);
+        positions.addWorkingQuantity(position, attributes, quantity);
+        if (AccountTable.IS_OVER_LIMIT.isSet(accounts.getWords(), ACCOUNTS.getOffset(accountId))) {
             reviewPosition(position);
             reviewAccount(accountId);
         }

@@ -1,6 +1,8 @@
 package com.rakestone.engine.risk;
 
 import static com.rakestone.engine.risk.Amounts.multiplySaturated;
+import static com.rakestone.engine.state.Strides.ACCOUNTS;
+import static com.rakestone.engine.state.Strides.POSITIONS;
 
 import com.rakestone.engine.api.LimitType;
 import com.rakestone.engine.api.LimitValues;
@@ -8,7 +10,9 @@ import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.Candidate;
 import com.rakestone.engine.state.LimitColumn;
 import com.rakestone.engine.state.Limits;
+import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.State;
+import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.sbe.Reason;
 
 /**
@@ -20,6 +24,9 @@ public final class LimitChecks {
     private static final LimitColumn MAX_ORDER_NOTIONAL = LimitColumn.of(LimitType.MAX_ORDER_NOTIONAL);
     private static final LimitColumn MAX_GROSS_NOTIONAL = LimitColumn.of(LimitType.MAX_GROSS_NOTIONAL);
     private static final LimitColumn MAX_ORDERS_PER_SECOND = LimitColumn.of(LimitType.MAX_ORDERS_PER_SECOND);
+
+    private static final LimitColumn MAX_LONG_POSITION = LimitColumn.of(LimitType.MAX_LONG_POSITION);
+    private static final LimitColumn MAX_SHORT_POSITION = LimitColumn.of(LimitType.MAX_SHORT_POSITION);
 
     private final State state;
     private final Limits limits;
@@ -46,7 +53,7 @@ public final class LimitChecks {
         long newPrice = Math.max(oldPrice, candidate.valuationPrice);
         long addedNotional = multiplySaturated(newQuantity, newPrice) - oldQuantity * oldPrice;
         long[] words = state.accounts.getWords();
-        long account = state.accounts.getOffset(accountId);
+        long account = ACCOUNTS.getOffset(accountId);
         if (!outcome.checkLimit(Reason.ORDER_LIMIT, MAX_ORDER_QUANTITY.get(words, account), 0, candidate.quantity)) {
             return false;
         }
@@ -60,11 +67,14 @@ public final class LimitChecks {
         if (AccountTable.IS_SHARED.isSet(words, account)) {
             return sharedChecks.checkCandidate(candidate, newQuantity - oldQuantity, addedNotional, outcome);
         }
-        LimitType type = candidate.isSell ? LimitType.MAX_SHORT_POSITION : LimitType.MAX_LONG_POSITION;
+        long positionLimit = PositionTable.mayHaveOverride(
+                        state.positions.getWords(), POSITIONS.getOffset(candidate.position))
+                ? getOverriddenLimit(candidate)
+                : candidate.selectBySide(MAX_LONG_POSITION.get(words, account), MAX_SHORT_POSITION.get(words, account));
         if (!outcome.checkLimit(
                 Reason.POSITION_LIMIT,
-                limits.getPositionLimit(accountId, candidate.position, type),
-                exposure.getPositionUsage(candidate.position, type),
+                positionLimit,
+                exposure.getPositionUsage(candidate.position, OrderTerms.getSellMask(candidate.attributes)),
                 newQuantity - oldQuantity)) {
             return false;
         }
@@ -85,7 +95,7 @@ public final class LimitChecks {
         }
         return state.accounts.isSet(candidate.accountId, AccountTable.IS_SHARED)
                 ? sharedChecks.checkCandidate(candidate, 0, 0, outcome)
-                : checkOrderRate(state.accounts.getWords(), state.accounts.getOffset(candidate.accountId));
+                : checkOrderRate(state.accounts.getWords(), ACCOUNTS.getOffset(candidate.accountId));
     }
 
     private boolean checkOrderRate(long[] words, long account) {
@@ -94,5 +104,12 @@ public final class LimitChecks {
                 MAX_ORDERS_PER_SECOND.get(words, account),
                 AccountTable.ORDERS_IN_WINDOW.get(words, account),
                 1);
+    }
+
+    private long getOverriddenLimit(Candidate candidate) {
+        return limits.getPositionLimit(
+                candidate.accountId,
+                candidate.position,
+                candidate.isSell() ? LimitType.MAX_SHORT_POSITION : LimitType.MAX_LONG_POSITION);
     }
 }

@@ -7,17 +7,25 @@ import com.rakestone.protocol.sbe.Reason;
 
 /** The outcome of the request being applied: ACKED until a check denies it. One instance is reused. */
 public final class Outcome {
-    private final Event event = new Event();
+    private final Event denial = new Event();
+    private long clientOrderId;
+    private boolean isDenied;
 
     private boolean isDeferred;
 
     public void reset(long clientOrderId) {
         isDeferred = false;
-        event.reset(EventType.ACKED, clientOrderId);
+        isDenied = false;
+        this.clientOrderId = clientOrderId;
     }
 
-    public Event getEvent() {
-        return event;
+    public boolean isDenied() {
+        return isDenied;
+    }
+
+    /** Requires {@link #isDenied}. */
+    public Event getDenial() {
+        return denial;
     }
 
     /** Leaves the request without an outcome, to be applied again later. Returns false. */
@@ -37,17 +45,17 @@ public final class Outcome {
 
     /** Returns false. */
     public boolean deny(Reason reason, long limit, long used, long requested) {
-        event.type = EventType.DENIED;
-        event.reason = reason;
-        event.limitAmount = limit;
-        event.usedAmount = used;
-        event.requestedAmount = requested;
+        isDenied = true;
+        denial.reset(EventType.DENIED, clientOrderId, reason);
+        denial.limitAmount = limit;
+        denial.usedAmount = used;
+        denial.requestedAmount = requested;
         return false;
     }
 
     /** Marks the amounts of a denial as notional, unless they are a capacity. Returns false. */
     public boolean markNotional() {
-        event.isNotional = event.reason != Reason.CAPACITY;
+        denial.isNotional = denial.reason != Reason.CAPACITY;
         return false;
     }
 

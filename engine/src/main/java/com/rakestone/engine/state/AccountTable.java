@@ -1,5 +1,7 @@
 package com.rakestone.engine.state;
 
+import static com.rakestone.engine.state.Strides.ACCOUNTS;
+
 import com.rakestone.engine.api.LimitType;
 import com.rakestone.engine.table.BytesColumn;
 import com.rakestone.engine.table.Column;
@@ -57,8 +59,13 @@ public final class AccountTable extends NamedTable {
         super(LAYOUT, NAME, NAME_HASH, initialCapacity);
     }
 
-    void removeAdmission(int accountId) {
-        long offset = beginWrite(accountId);
-        endWrite(accountId, ORDERS_IN_WINDOW.add(getWords(), offset, -1));
+    public void addWorkingNotional(int accountId, long notional) {
+        preserveRow(accountId);
+        endWrite(accountId, WORKING_NOTIONAL.add(getWords(), ACCOUNTS.getOffset(accountId), notional));
+    }
+
+    void addAdmissions(int accountId, int count) {
+        preserveRow(accountId);
+        endWrite(accountId, ORDERS_IN_WINDOW.add(getWords(), ACCOUNTS.getOffset(accountId), count));
     }
 }

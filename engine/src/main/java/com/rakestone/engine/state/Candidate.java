@@ -1,5 +1,7 @@
 package com.rakestone.engine.state;
 
+import com.rakestone.protocol.OrderTerms;
+
 /** The new order or replace that is being checked. One instance is reused. */
 public final class Candidate {
     /** For a replace, the row of its order; {@code NO_ROW} for a new order. */
@@ -19,7 +21,6 @@ public final class Candidate {
     /** {@code NO_ROW} if the account has no row for the symbol yet. */
     public int position;
 
-    public boolean isSell;
     public long quantity;
     public long price;
     public long attributes;
@@ -29,4 +30,13 @@ public final class Candidate {
 
     /** A replace that only lowers the quantity of its order's newest version. */
     public boolean isReducing;
+
+    public boolean isSell() {
+        return OrderTerms.isSell(attributes);
+    }
+
+    /** Has no branch; see {@link OrderTerms#getSellMask}. */
+    public long selectBySide(long buyValue, long sellValue) {
+        return buyValue ^ ((buyValue ^ sellValue) & OrderTerms.getSellMask(attributes));
+    }
 }

@@ -9,6 +9,4 @@ public final class EntryContext {
 
     /** The highest version that this build can apply. */
     public int maxVersion;
-
-    public boolean areFastPathsDisabled;
 }

@@ -8,7 +8,7 @@ public final class HeapEstimate {
     private static final int BYTES_PER_NAME = 256;
 
     /** Supplies the row sizes. It is never modified. */
-    private static final State SAMPLE = new State(Capacities.MINIMAL);
+    static final State SAMPLE = new State(Capacities.MINIMAL);
 
     private HeapEstimate() {}
 

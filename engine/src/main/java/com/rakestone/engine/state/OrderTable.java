@@ -1,9 +1,10 @@
 package com.rakestone.engine.state;
 
+import static com.rakestone.engine.state.Strides.ORDERS;
+
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.KeyedTable;
 import com.rakestone.engine.table.RowLayout;
-import com.rakestone.engine.table.RowStride;
 import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.Side;
@@ -44,8 +45,6 @@ public final class OrderTable extends KeyedTable {
     /** The code of the {@link Reason} for the pending cancel; 0 if no cancel is pending. */
     public static final Column CANCEL_REASON = LAYOUT.addBits("cancel_reason", Byte.SIZE);
 
-    private static final RowStride STRIDE = LAYOUT.createStride();
-
     public final OrderExtensionTable extensions;
 
     OrderTable(int initialCapacity) {
@@ -58,7 +57,7 @@ public final class OrderTable extends KeyedTable {
         int row = reserveIndexedRow(order.strategyId, orderId);
         extensions.ensureRow(row);
         preserveRow(row);
-        long offset = STRIDE.getOffset(row);
+        long offset = ORDERS.getOffset(row);
         long[] words = getWords();
         STRATEGY_ID.setWord(
                 words,
@@ -86,7 +85,7 @@ public final class OrderTable extends KeyedTable {
         }
         releaseIndexedRow(order);
         preserveRow(order);
-        long offset = STRIDE.getOffset(order);
+        long offset = ORDERS.getOffset(order);
         long[] words = getWords();
         endWrite(order, -sumDigestTerms(words, offset));
         STRATEGY_ID.setWord(words, offset, 0);
@@ -100,7 +99,8 @@ public final class OrderTable extends KeyedTable {
     }
 
     public void setReservation(int order, long quantity, long valuationPrice) {
-        long offset = beginWrite(order);
+        preserveRow(order);
+        long offset = ORDERS.getOffset(order);
         long[] words = getWords();
         endWrite(
                 order,
@@ -109,7 +109,8 @@ public final class OrderTable extends KeyedTable {
 
     /** Marks an open order as finished, with no reservation. */
     public void closeOrder(int order) {
-        long offset = beginWrite(order);
+        preserveRow(order);
+        long offset = ORDERS.getOffset(order);
         long[] words = getWords();
         endWrite(
                 order,
@@ -118,9 +119,19 @@ public final class OrderTable extends KeyedTable {
                         + IS_OPEN.add(words, offset, -1));
     }
 
+    /** Returns whether the order still needs its row. */
+    public boolean removeUnansweredRequest(int order) {
+        preserveRow(order);
+        long offset = ORDERS.getOffset(order);
+        long[] words = getWords();
+        endWrite(order, UNANSWERED_COUNT.add(words, offset, -1));
+        return IS_OPEN.isSet(words, offset) || UNANSWERED_COUNT.isSet(words, offset);
+    }
+
     /** The order must be cancelable. */
     public void addPendingCancel(int order, int reasonCode) {
-        long offset = beginWrite(order);
+        preserveRow(order);
+        long offset = ORDERS.getOffset(order);
         long[] words = getWords();
         endWrite(order, CANCEL_REASON.add(words, offset, reasonCode) + UNANSWERED_COUNT.add(words, offset, 1));
     }
@@ -128,7 +139,8 @@ public final class OrderTable extends KeyedTable {
     /** The order must have an extension. */
     public void setVersion(int order, long clientOrderId, long quantity, long price) {
         extensions.set(order, OrderExtensionTable.CURRENT_ID, clientOrderId);
-        long offset = beginWrite(order);
+        preserveRow(order);
+        long offset = ORDERS.getOffset(order);
         long[] words = getWords();
         endWrite(order, QUANTITY.set(words, offset, quantity) + PRICE.set(words, offset, price));
     }
@@ -186,10 +198,6 @@ public final class OrderTable extends KeyedTable {
 
     public Side getSide(int order) {
         return OrderTerms.getSide(getAttributes(order));
-    }
-
-    public TimeInForce getTimeInForce(int order) {
-        return OrderTerms.getTimeInForce(getAttributes(order));
     }
 
     public Reason getCancelReason(int order) {

@@ -5,8 +5,7 @@ import com.rakestone.engine.table.RowLayout;
 
 /** The groups with which this one exchanges allocation messages, by group ID. */
 public final class PeerTable extends TopologyTable {
-    private static final RowLayout LAYOUT = new RowLayout();
-    private static final Column IS_CONFIGURED = LAYOUT.addFlag("is_configured");
+    private static final RowLayout LAYOUT = createTopologyLayout();
 
     /** The number of the last message to the peer. */
     public static final Column LAST_NUMBER = LAYOUT.addLong("last_number");
@@ -24,6 +23,6 @@ public final class PeerTable extends TopologyTable {
     public static final Column RECEIVED_NUMBER = LAYOUT.addLong("received_number");
 
     PeerTable() {
-        super(LAYOUT, IS_CONFIGURED, 1);
+        super(LAYOUT, 1);
     }
 }

@@ -1,8 +1,11 @@
 package com.rakestone.engine.state;
 
+import static com.rakestone.engine.state.Strides.POSITIONS;
+
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.KeyedTable;
 import com.rakestone.engine.table.RowLayout;
+import com.rakestone.protocol.OrderTerms;
 import java.util.stream.IntStream;
 
 /** Positions and working quantities, keyed by (account ID, symbol ID). */
@@ -43,9 +46,10 @@ public final class PositionTable extends KeyedTable {
     }
 
     /** Writes both sides, because a branch on the side would be mispredicted half of the time. */
-    public void addWorkingQuantity(int position, boolean isSell, long quantity) {
-        long sellQuantity = quantity * (isSell ? 1 : 0);
-        long offset = beginWrite(position);
+    public void addWorkingQuantity(int position, long attributes, long quantity) {
+        long sellQuantity = quantity & OrderTerms.getSellMask(attributes);
+        preserveRow(position);
+        long offset = POSITIONS.getOffset(position);
         long[] words = getWords();
         endWrite(
                 position,

@@ -51,7 +51,7 @@ public final class RateWindowTable extends SlotTable {
         return group.get(ADMITTED_COUNT) - group.get(EXPIRED_COUNT);
     }
 
-    /** The caller increments the account's count. {@link #expireAdmissions} must have been called with {@code journalTimeNs}, which bounds the stored interval. */
+    /** {@link #expireAdmissions} must have been called with {@code journalTimeNs}, which bounds the stored interval. */
     public void recordAdmission(int accountId, long journalTimeNs) {
         if (getAdmissionCount() == 0) {
             group.set(LAST_ADMITTED_NS, journalTimeNs);
@@ -64,6 +64,7 @@ public final class RateWindowTable extends SlotTable {
         long intervalNs = Math.max(0, journalTimeNs - group.get(LAST_ADMITTED_NS));
         group.add(LAST_ADMITTED_NS, intervalNs);
         setElement(group.getInt(NEWEST_ADMISSION_ROW), ADMISSIONS, slot, (intervalNs << Integer.SIZE) | accountId);
+        accounts.addAdmissions(accountId, 1);
     }
 
     /** Returns when a tick is due, so that the first batch after a pause does not expire a large window at once. */
@@ -89,7 +90,7 @@ public final class RateWindowTable extends SlotTable {
                 freeRow(row);
                 row = nextRow;
             }
-            accounts.removeAdmission((int) admission);
+            accounts.addAdmissions((int) admission, -1);
         }
         group.set(EXPIRED_COUNT, expiredCount);
         group.set(LAST_EXPIRED_NS, lastExpiredNs);

@@ -63,12 +63,6 @@ public final class ReplaceChains {
         return orders.findRow(strategyId, aliases.get(alias, ReplaceChainTable.ORDER_ID));
     }
 
-    /** As {@link #resolveAlias}, but with no effect: an evictable alias gives {@code NO_ROW}. */
-    public int resolvePinnedAlias(int strategyId, long clientOrderId) {
-        int alias = aliases.findRow(strategyId, clientOrderId);
-        return aliases.isSet(alias, IS_EVICTABLE) ? NO_ROW : aliases.getInt(alias, ORDER);
-    }
-
     public int addPendingAlias(int order, long clientOrderId, long quantity, long price) {
         int alias = insertAlias(order, clientOrderId, quantity, price);
         pending.addAlias(alias);

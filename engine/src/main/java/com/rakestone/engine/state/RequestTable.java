@@ -3,13 +3,13 @@ package com.rakestone.engine.state;
 import static com.rakestone.engine.state.SessionTable.FIRST_UNANSWERED_NUMBER;
 import static com.rakestone.engine.state.SessionTable.LAST_UNANSWERED_NUMBER;
 import static com.rakestone.engine.state.SessionTable.UNANSWERED_COUNT;
+import static com.rakestone.engine.state.Strides.REQUESTS;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.KeyedTable;
 import com.rakestone.engine.table.RowLayout;
-import com.rakestone.engine.table.RowStride;
 import com.rakestone.engine.table.RowTable;
 import com.rakestone.protocol.sbe.VenueCancelOrderEncoder;
 import com.rakestone.protocol.sbe.VenueEndOfDayEncoder;
@@ -47,8 +47,6 @@ public final class RequestTable extends RowTable {
     /** NEW: the send deadline. CANCEL: the client order ID. REPLACE: the row in the {@link ReplaceChainTable}. */
     public static final Column ARGUMENT = LAYOUT.addLong("argument");
 
-    public static final RowStride STRIDE = LAYOUT.createStride();
-
     /** The pages that have a request, keyed by (session ID, request number without its slot bits). */
     final KeyedTable pages;
 
@@ -76,7 +74,7 @@ public final class RequestTable extends RowTable {
     /** Returns {@code NO_ROW} unless the request is unanswered. */
     public int findRow(int sessionId, long number) {
         int request = toRow(findPage(sessionId, number), number);
-        return KIND.isSet(getWords(), STRIDE.getOffset(request)) ? request : NO_ROW;
+        return KIND.isSet(getWords(), REQUESTS.getOffset(request)) ? request : NO_ROW;
     }
 
     public static boolean isExpired(long sendDeadlineNs, long wallClockNs) {
@@ -101,18 +99,14 @@ public final class RequestTable extends RowTable {
         int page = request >>> PAGE_SHIFT;
         int sessionId = pages.getInt(page, KeyedTable.OWNER);
         long number = (pages.get(page, KeyedTable.KEY) << PAGE_SHIFT) | (request & SLOT_MASK);
-        removeRequest(request, sessionId, number);
-    }
 
-    /** {@code request} must be the result of {@link #findRow} for the other arguments. */
-    public void removeRequest(int request, int sessionId, long number) {
         long[] sessionWords = sessions.getWords();
         long session = sessions.getOffset(sessionId);
         writeRequest(request, 0, NO_ROW, 0);
         // Answers come in order, so the request is usually the first, and its successor is in the same page.
         if (number == FIRST_UNANSWERED_NUMBER.get(sessionWords, session)
                 && (request & SLOT_MASK) != SLOT_MASK
-                && KIND.isSet(getWords(), STRIDE.getOffset(request + 1))) {
+                && KIND.isSet(getWords(), REQUESTS.getOffset(request + 1))) {
             FIRST_UNANSWERED_NUMBER.add(sessionWords, session, 1);
         } else {
             trimQueue(sessionId, request >>> PAGE_SHIFT, number);
@@ -179,7 +173,7 @@ public final class RequestTable extends RowTable {
 
     private void writeRequest(int request, int kind, int order, long argument) {
         preserveRow(request);
-        long offset = STRIDE.getOffset(request);
+        long offset = REQUESTS.getOffset(request);
         long[] words = getWords();
         endWrite(
                 request,

@@ -10,8 +10,7 @@ import java.util.stream.IntStream;
 
 /** Venue sessions, by session ID. */
 public final class SessionTable extends TopologyTable {
-    private static final RowLayout LAYOUT = new RowLayout();
-    private static final Column IS_CONFIGURED = LAYOUT.addFlag("is_configured");
+    private static final RowLayout LAYOUT = createTopologyLayout();
 
     public static final Column VENUE_ID = LAYOUT.addBits("venue_id", Short.SIZE);
     public static final Column IS_DOWN = LAYOUT.addFlag("is_down");
@@ -56,7 +55,7 @@ public final class SessionTable extends TopologyTable {
     public final SessionAddressTable addresses = new SessionAddressTable();
 
     SessionTable() {
-        super(LAYOUT, IS_CONFIGURED, 0);
+        super(LAYOUT, 0);
     }
 
     public IntStream streamUncheckedIds() {

@@ -8,8 +8,7 @@ import java.util.stream.IntStream;
 
 /** Strategies, by strategy ID. */
 public final class StrategyTable extends TopologyTable {
-    private static final RowLayout LAYOUT = new RowLayout();
-    private static final Column IS_CONFIGURED = LAYOUT.addFlag("is_configured");
+    private static final RowLayout LAYOUT = createTopologyLayout();
 
     public static final Column IS_LOGGED_ON = LAYOUT.addFlag("is_logged_on");
 
@@ -78,21 +77,13 @@ public final class StrategyTable extends TopologyTable {
     public static final Column SEND_DEADLINE_MS = LAYOUT.addBits("send_deadline_ms", Integer.SIZE);
 
     StrategyTable(int initialCapacity) {
-        super(LAYOUT, IS_CONFIGURED, initialCapacity + 1);
+        super(LAYOUT, initialCapacity + 1);
     }
 
     public boolean isCurrentLogon(int strategyId, int logonNumber) {
         return isConfigured(strategyId)
                 && isSet(strategyId, IS_LOGGED_ON)
                 && get(strategyId, LOGON_NUMBER) == logonNumber;
-    }
-
-    /** As {@link #isCurrentLogon}, for an instance that has sent a request before. */
-    public static boolean isConfirmedLogon(long[] words, long offset, int logonNumber) {
-        return IS_CONFIGURED.isSet(words, offset)
-                && IS_LOGGED_ON.isSet(words, offset)
-                && IS_INSTANCE_CONFIRMED.isSet(words, offset)
-                && LOGON_NUMBER.get(words, offset) == logonNumber;
     }
 
     /** Returns {@code sendDeadlineNs} or, if that is 0, the strategy's default for an admission at {@code wallClockNs}. */

@@ -7,15 +7,20 @@ import java.util.stream.IntStream;
 
 /** A table whose row number is an ID from the topology. A removed ID keeps its row, so its counters never restart. */
 public class TopologyTable extends SmallTable {
-    private final Column isConfigured;
+    private static final RowLayout HEADER = new RowLayout();
+    private static final Column IS_CONFIGURED = HEADER.addFlag("is_configured");
 
-    TopologyTable(RowLayout layout, Column isConfigured, int initialCapacity) {
+    /** {@code layout} must come from {@link #createTopologyLayout}. */
+    TopologyTable(RowLayout layout, int initialCapacity) {
         super(layout, initialCapacity);
-        this.isConfigured = isConfigured;
+    }
+
+    static RowLayout createTopologyLayout() {
+        return HEADER.copy();
     }
 
     public final boolean isConfigured(int id) {
-        return id > 0 && id < getRowLimit() && isSet(id, isConfigured);
+        return id > 0 && id < getRowLimit() && isSet(id, IS_CONFIGURED);
     }
 
     public final IntStream streamIds() {
@@ -24,10 +29,10 @@ public class TopologyTable extends SmallTable {
 
     public final void addId(int id) {
         ensureRow(id);
-        setFlag(id, isConfigured, true);
+        setFlag(id, IS_CONFIGURED, true);
     }
 
     public final void removeId(int id) {
-        setFlag(id, isConfigured, false);
+        setFlag(id, IS_CONFIGURED, false);
     }
 }

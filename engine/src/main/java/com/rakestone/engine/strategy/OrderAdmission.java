@@ -1,5 +1,6 @@
 package com.rakestone.engine.strategy;
 
+import static com.rakestone.engine.state.Strides.SYMBOLS;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.order.Components;
@@ -7,7 +8,6 @@ import com.rakestone.engine.order.OrderLifecycle;
 import com.rakestone.engine.risk.AdmissionChecks;
 import com.rakestone.engine.risk.LimitChecks;
 import com.rakestone.engine.risk.Outcome;
-import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.Candidate;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.OrderTable;
@@ -118,7 +118,6 @@ final class OrderAdmission {
         if (!admissionChecks.checkCandidate(candidate) || !limitChecks.checkCandidate(candidate)) {
             return false;
         }
-        state.accounts.add(candidate.accountId, AccountTable.ORDERS_IN_WINDOW, 1);
         state.rateWindow.recordAdmission(candidate.accountId, context.journalTimeNs);
         return true;
     }
@@ -128,9 +127,9 @@ final class OrderAdmission {
         candidate.price = entry.price;
         candidate.attributes = attributes;
         candidate.symbolId = OrderTerms.getSymbolId(attributes);
-        candidate.isSell = OrderTerms.isSell(attributes);
-        long sellPrice = state.symbols.get(candidate.symbolId, SymbolTable.SELL_VALUATION_PRICE);
-        candidate.valuationPrice = candidate.isSell ? sellPrice : entry.price;
+        candidate.valuationPrice = candidate.selectBySide(
+                entry.price,
+                SymbolTable.SELL_VALUATION_PRICE.get(state.symbols.getWords(), SYMBOLS.getOffset(candidate.symbolId)));
     }
 
     private int addPosition() {

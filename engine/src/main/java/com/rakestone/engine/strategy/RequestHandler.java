@@ -1,6 +1,7 @@
 package com.rakestone.engine.strategy;
 
 import static com.rakestone.engine.state.StrategyTable.HIGHEST_CLIENT_ORDER_ID;
+import static com.rakestone.engine.state.Strides.STRATEGIES;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.order.BulkCancels;
@@ -13,6 +14,7 @@ import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventHistory;
+import com.rakestone.protocol.EventRecord;
 import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.EventType;
@@ -53,14 +55,14 @@ public final class RequestHandler {
             alarms.raiseMalformedEntry("accountId " + entry.accountId + " or symbolId " + symbolId + " is unassigned");
         } else if (beginRequest(entry, hashNewOrder(entry), isIdKnownUnused)) {
             admission.admitNewOrder(entry);
-            publishOutcome(entry.strategyId);
+            publishOutcome(entry);
         }
     }
 
     public void applyCancel(RequestEntry entry) {
         if (beginRequest(entry, Fingerprints.hashCancel(entry.origClientOrderId), false)) {
             amendment.cancelOrder(entry);
-            publishOutcome(entry.strategyId);
+            publishOutcome(entry);
         }
     }
 
@@ -68,14 +70,14 @@ public final class RequestHandler {
         long hash = Fingerprints.hashReplace(entry.origClientOrderId, entry.quantity, entry.price);
         if (beginRequest(entry, hash, isIdKnownUnused)) {
             amendment.replaceOrder(entry);
-            publishOutcome(entry.strategyId);
+            publishOutcome(entry);
         }
     }
 
     public void applyCancelAll(RequestEntry entry) {
         if (beginRequest(entry, Fingerprints.CANCEL_ALL, false)) {
             bulkCancels.startCancel(entry.strategyId, Reason.CANCEL_ALL);
-            publishOutcome(entry.strategyId);
+            publishOutcome(entry);
         }
     }
 
@@ -102,12 +104,12 @@ public final class RequestHandler {
         if (!strategies.isCurrentLogon(strategyId, entry.logonNumber)) {
             return false;
         }
-        if (!strategies.isSet(strategyId, StrategyTable.IS_INSTANCE_CONFIRMED)) {
-            strategies.setFlag(strategyId, StrategyTable.IS_INSTANCE_CONFIRMED, true);
-        }
+        long[] words = strategies.getWords();
+        long strategy = STRATEGIES.getOffset(strategyId);
+        StrategyTable.IS_INSTANCE_CONFIRMED.set(words, strategy, 1);
         fingerprint = requestFingerprint;
-        if (clientOrderId > strategies.get(strategyId, HIGHEST_CLIENT_ORDER_ID)) {
-            strategies.set(strategyId, HIGHEST_CLIENT_ORDER_ID, clientOrderId);
+        if (clientOrderId > HIGHEST_CLIENT_ORDER_ID.get(words, strategy)) {
+            HIGHEST_CLIENT_ORDER_ID.set(words, strategy, clientOrderId);
         } else if (!isIdKnownUnused && answerUnusableId(strategyId, clientOrderId)) {
             return false;
         }
@@ -150,12 +152,23 @@ public final class RequestHandler {
         events.publishUnsequenced(strategyId, events.prepareEvent(EventType.ID_CONFLICT, clientOrderId, Reason.NONE));
     }
 
-    private void publishOutcome(int strategyId) {
+    private void publishOutcome(RequestEntry entry) {
         if (outcome.isDeferred()) {
             return;
         }
-        state.counters.countOutcome(outcome.getEvent().reason);
-        events.publishEvent(strategyId, outcome.getEvent(), fingerprint);
+        if (outcome.isDenied()) {
+            state.counters.countOutcome(outcome.getDenial().reason);
+            events.publishEvent(entry.strategyId, outcome.getDenial(), fingerprint);
+        } else {
+            state.counters.incrementCounter(EventPublisher.NO_REASON);
+            events.publishRecord(
+                    EventRecord.createHeader(entry.strategyId, EventRecord.ACKED, EventPublisher.NO_REASON),
+                    entry.clientOrderId,
+                    0,
+                    0,
+                    0,
+                    fingerprint);
+        }
     }
 
     private long hashNewOrder(RequestEntry entry) {

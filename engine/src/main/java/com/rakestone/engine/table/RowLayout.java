@@ -25,18 +25,11 @@ public final class RowLayout {
     private final IntArrayList usedBitsByWord = new IntArrayList();
     private final Map<String, Column> columnsByName = new LinkedHashMap<>();
     private boolean isCacheLine;
-    private boolean isComplete;
 
     /** Makes each row exactly one cache line. */
     public RowLayout padToCacheLine() {
         isCacheLine = true;
         return this;
-    }
-
-    /** Must follow the last column. */
-    public RowStride createStride() {
-        isComplete = true;
-        return new RowStride((long) getStride() * Long.BYTES);
     }
 
     public Column addLong(String name) {
@@ -85,7 +78,7 @@ public final class RowLayout {
         return description.toString();
     }
 
-    RowLayout copy() {
+    public RowLayout copy() {
         return parseDescription(describeColumns());
     }
 
@@ -127,9 +120,7 @@ public final class RowLayout {
     }
 
     private void registerColumn(String name, Column column) {
-        if (isComplete) {
-            throw new IllegalStateException("column " + name + " is defined after createStride");
-        }
+
         if (columnsByName.put(name, column) != null) {
             throw new IllegalArgumentException("duplicate column name " + name);
         }

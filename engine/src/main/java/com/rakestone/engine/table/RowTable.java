@@ -197,7 +197,7 @@ public class RowTable {
     }
 
     /** {@code termChange} is the sum of the changes of the row's digest terms. */
-    public final void endWrite(int row, long termChange) {
+    protected final void endWrite(int row, long termChange) {
         digest += termChange * getRowFactor(row);
     }
 
@@ -260,7 +260,7 @@ public class RowTable {
     }
 
     /** Writes {@code row} to the snapshot, unless it is there already or is all zeros. */
-    public final void preserveRow(int row) {
+    protected final void preserveRow(int row) {
         if (row < snapshotRowLimit && (preservedRowBits[row / Long.SIZE] & (1L << row)) == 0) {
             writeRowToSnapshot(row);
         }

@@ -1,6 +1,8 @@
 package com.rakestone.engine.venue;
 
+import static com.rakestone.engine.order.EventPublisher.NO_REASON;
 import static com.rakestone.engine.state.OrderTable.IS_OPEN;
+import static com.rakestone.engine.state.Strides.SESSIONS;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.api.VenueQueue;
@@ -13,7 +15,8 @@ import com.rakestone.engine.state.ReplaceChainTable;
 import com.rakestone.engine.state.RequestTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
-import com.rakestone.protocol.Event;
+import com.rakestone.protocol.EventHistory;
+import com.rakestone.protocol.EventRecord;
 import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.BreakCause;
@@ -120,7 +123,8 @@ public final class OrderReportHandler {
                 || getAnsweredKind(type) != requests.getInt(request, RequestTable.KIND)) {
             return false;
         }
-        long lastAnsweredNumber = state.sessions.get(sessionId, SessionTable.LAST_ANSWERED_NUMBER);
+        long[] sessionWords = state.sessions.getWords();
+        long lastAnsweredNumber = SessionTable.LAST_ANSWERED_NUMBER.get(sessionWords, SESSIONS.getOffset(sessionId));
         boolean isInRequestOrder = !report.hasOrderedAnswers
                 || number == lastAnsweredNumber + 1
                 || number == requests.findNextNumber(sessionId, lastAnsweredNumber);
@@ -132,15 +136,22 @@ public final class OrderReportHandler {
             case REPLACED -> confirmReplace(requests.getInt(request, RequestTable.ARGUMENT), order);
             default -> confirmEndOfDay(sessionId, number);
         };
-        state.sessions.set(sessionId, SessionTable.LAST_ANSWERED_NUMBER, Math.max(number, lastAnsweredNumber));
+        SessionTable.LAST_ANSWERED_NUMBER.set(
+                sessionWords, SESSIONS.getOffset(sessionId), Math.max(number, lastAnsweredNumber));
         lifecycle.retireRequest(request);
         return isConsistent && isInRequestOrder;
     }
 
     private boolean publishAnswer(VenueReport report, int request) {
-        events.publishEvent(
-                report.strategyId,
-                events.prepareEvent(report.getType(), state.getRequestId(request), report.getReason()));
+        int reasonCode =
+                report.reasonCode == NO_REASON ? NO_REASON : report.getReason().value();
+        events.publishRecord(
+                EventRecord.createHeader(report.strategyId, report.typeCode, reasonCode),
+                state.getRequestId(request),
+                0,
+                0,
+                0,
+                EventHistory.NOT_FOUND);
         return true;
     }
 
@@ -164,13 +175,17 @@ public final class OrderReportHandler {
         if (!orders.isSet(order, IS_OPEN)) {
             return false;
         }
-        Event event = events.prepareEvent(
-                EventType.REPLACED, state.aliases.get(alias, ReplaceChainTable.CLIENT_ORDER_ID), Reason.NONE);
-        event.orderId = orders.get(order, OrderTable.ORDER_ID);
-        event.quantity = state.aliases.get(alias, ReplaceChainTable.QUANTITY);
-        event.price = state.aliases.get(alias, ReplaceChainTable.PRICE);
-        lifecycle.confirmReplace(order, event.clientOrderId, event.quantity, event.price);
-        events.publishEvent(orders.getInt(order, OrderTable.STRATEGY_ID), event);
+        long clientOrderId = state.aliases.get(alias, ReplaceChainTable.CLIENT_ORDER_ID);
+        long quantity = state.aliases.get(alias, ReplaceChainTable.QUANTITY);
+        long price = state.aliases.get(alias, ReplaceChainTable.PRICE);
+        lifecycle.confirmReplace(order, clientOrderId, quantity, price);
+        events.publishRecord(
+                EventRecord.createHeader(orders.getInt(order, OrderTable.STRATEGY_ID), EventRecord.REPLACED, NO_REASON),
+                clientOrderId,
+                quantity,
+                price,
+                orders.get(order, OrderTable.ORDER_ID),
+                EventHistory.NOT_FOUND);
         return true;
     }
 

@@ -2,9 +2,7 @@ package com.rakestone.engine.venue;
 
 import static com.rakestone.protocol.LittleEndian.getUnsignedShort;
 
-import com.rakestone.engine.order.AnswerPath;
 import com.rakestone.engine.order.Components;
-import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.ReportRunReader;
 import com.rakestone.protocol.VenueReport;
@@ -18,8 +16,6 @@ public final class ReportEntries {
     private final VenueReport singleReport = new VenueReport();
     private final ReportRunReader runReader = new ReportRunReader();
     private final State state;
-    private final EntryContext context;
-    private final AnswerPath answerPath;
     private final SessionHandler sessionHandler;
     private final OrderReportHandler orderReports;
     private final ExecutionHandler executions;
@@ -28,8 +24,6 @@ public final class ReportEntries {
     public ReportEntries(Components components, SessionHandler sessionHandler) {
         this.sessionHandler = sessionHandler;
         state = components.state();
-        context = components.context();
-        answerPath = new AnswerPath(state, components.events(), components.images());
         orderReports = new OrderReportHandler(components, sessionHandler);
         executions = new ExecutionHandler(components);
     }
@@ -73,12 +67,7 @@ public final class ReportEntries {
         if (observer != null) {
             observer.accept(report);
         }
-        if (context.areFastPathsDisabled || !answerPath.tryBookAnswer(report)) {
-            dispatchReport(report);
-        }
-    }
 
-    private void dispatchReport(VenueReport report) {
         if (!sessionHandler.acceptReport(report.sessionId, report.sequence)) {
             return;
         }

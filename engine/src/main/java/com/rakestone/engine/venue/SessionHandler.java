@@ -3,6 +3,7 @@ package com.rakestone.engine.venue;
 import static com.rakestone.engine.state.SessionTable.IS_DOWN;
 import static com.rakestone.engine.state.SessionTable.LAST_REPORT_SEQUENCE;
 import static com.rakestone.engine.state.SessionTable.LAST_REQUEST_NUMBER;
+import static com.rakestone.engine.state.Strides.SESSIONS;
 
 import com.rakestone.engine.api.Attribution;
 import com.rakestone.engine.api.VenueQueue;
@@ -145,9 +146,9 @@ public final class SessionHandler {
             }
             return false;
         }
-        long expectedSequence = sessions.get(sessionId, LAST_REPORT_SEQUENCE) + 1;
+        long expectedSequence = LAST_REPORT_SEQUENCE.get(sessions.getWords(), SESSIONS.getOffset(sessionId)) + 1;
         if (sequence == expectedSequence) {
-            sessions.set(sessionId, LAST_REPORT_SEQUENCE, sequence);
+            LAST_REPORT_SEQUENCE.set(sessions.getWords(), SESSIONS.getOffset(sessionId), sequence);
         } else if (sequence > expectedSequence) {
             alarms.raiseBreak(sessionId, BreakCause.REPORT_GAP, expectedSequence);
         }

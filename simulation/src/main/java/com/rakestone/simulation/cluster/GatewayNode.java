@@ -142,10 +142,6 @@ public final class GatewayNode extends Node {
             GatewayOptions options = cluster.getOptions().createGatewayOptions(identity);
             options.replica().versions(versions);
             gateway = Gateway.open(identity, options, createEnvironment());
-            if (identity.replicaId() == 2) {
-                // The comparison of the replicas' digests then checks the fast paths against the general handlers.
-                gateway.getEngine().disableFastPaths();
-            }
             agents = gateway.getAgents().stream()
                     .sorted(Comparator.comparing(StageAgent::stage))
                     .toList();
