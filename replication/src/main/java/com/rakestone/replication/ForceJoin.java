@@ -2,8 +2,10 @@ package com.rakestone.replication;
 
 import com.rakestone.storage.Position;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /** Tells an operator what a recovery outside the fault model may lose. */
@@ -15,11 +17,7 @@ final class ForceJoin {
         if (reachablePeers.isEmpty()) {
             return new CommandReply(false, "no peer is reachable, and one replica is not a quorum");
         }
-        Position highestPosition = Stream.concat(
-                        Stream.of(core.journal.getLastPosition()),
-                        reachablePeers.stream().map(Peer::getLastPosition))
-                .max(Comparator.naturalOrder())
-                .orElseThrow();
+        Position highestPosition = findHighestPosition(core, reachablePeers);
         if (highestPosition.index() == 0
                 && core.durableState.isFaulty()
                 && reachablePeers.stream().allMatch(ForceJoin::isFaulty)) {
@@ -41,6 +39,57 @@ final class ForceJoin {
                         + highestPosition.index()
                         + ". Later entries that it committed together with " + String.join(" or ", missingCopies)
                         + " may be lost, including acknowledged orders and fills. Reconcile with every venue afterwards.");
+    }
+
+    static DiskComparison compareDisks(ReplicaCore core) {
+        List<Peer> reachablePeers =
+                Arrays.stream(core.peers).filter(Peer::isResponsive).toList();
+        List<Peer> intactPeers = reachablePeers.stream()
+                .filter(peer -> !isFaulty(peer) && peer.heartbeat.flags().healthy())
+                .toList();
+        DiskComparison.Result result;
+        if (core.roles.getCurrent().getActiveEpoch() != 0
+                || reachablePeers.stream().anyMatch(peer -> peer.heartbeat.activeEpoch() != 0)) {
+            result = DiskComparison.Result.GROUP_HAS_PRIMARY;
+        } else if (core.durableState.isFaulty() || core.journal.getDamage() != null) {
+            result = DiskComparison.Result.LOCAL_DATA_LOST;
+        } else if (intactPeers.isEmpty()) {
+            result = DiskComparison.Result.NO_INTACT_PEER;
+        } else {
+            OptionalLong peerIndex = intactPeers.stream()
+                    .filter(peer -> hasSameLatestEpoch(core, peer))
+                    .mapToLong(peer -> peer.heartbeat.syncedIndex())
+                    .max();
+            peerIndex.ifPresent(index -> commitCommonEntries(core, index));
+            result = peerIndex.isPresent() ? DiskComparison.Result.CONSISTENT : DiskComparison.Result.DIFFERENT_EPOCHS;
+        }
+        return new DiskComparison(result, findHighestPosition(core, reachablePeers), core.applier.getCommitIndex());
+    }
+
+    /**
+     * An entry of the latest epoch is committed if two replicas synced it before they voted in a later one: every later
+     * election needs one of their votes.
+     */
+    private static void commitCommonEntries(ReplicaCore core, long peerSyncedIndex) {
+        long commonIndex = Math.min(peerSyncedIndex, core.journal.getSyncedIndex());
+        if (core.journal.getEpochAt(commonIndex) == core.journal.getLastEpoch()) {
+            core.applier.advanceCommitIndex(commonIndex);
+        }
+    }
+
+    private static boolean hasSameLatestEpoch(ReplicaCore core, Peer peer) {
+        long epoch = core.journal.getLastEpoch();
+        return core.durableState.getPromisedEpoch() == epoch
+                && peer.heartbeat.lastEpoch() == epoch
+                && peer.heartbeat.highestEpoch() == epoch;
+    }
+
+    private static Position findHighestPosition(ReplicaCore core, List<Peer> reachablePeers) {
+        return Stream.concat(
+                        Stream.of(core.journal.getLastPosition()),
+                        reachablePeers.stream().map(Peer::getLastPosition))
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
     }
 
     private static boolean isFaulty(Peer peer) {

@@ -35,7 +35,7 @@ final class RecoveringRole extends RoleState {
     private final Deadline nextAttempt;
     private Step step = Step.CONNECTING;
 
-    /** Both peers, unless an operator has forced the join. */
+    /** Both peers, unless the join was forced. */
     private List<Peer> requiredPeers;
 
     private boolean isForced;
@@ -186,7 +186,7 @@ final class RecoveringRole extends RoleState {
             moveToStep(Step.SYNCING_METADATA);
         }
         if (step == Step.SYNCING_METADATA && core.durableState.isEverythingSynced()) {
-            core.roles.completeRecovery(isForced ? "an operator forced the join" : "recovery is complete");
+            core.roles.completeRecovery(isForced ? "the join was forced" : "recovery is complete");
         }
     }
 

@@ -155,6 +155,11 @@ public final class Replica implements AutoCloseable {
                 : new CommandReply(false, "replica " + core.replicaId + " is not recovering");
     }
 
+    /** Compares this disk with the reachable peers' disks, and delivers the entries that they prove to be committed. */
+    public DiskComparison compareDisks() {
+        return ForceJoin.compareDisks(core);
+    }
+
     /** Connects to a peer at {@code address} from now on, and refuses its processes that have another address. */
     public CommandReply setPeerAddress(int replicaId, InetSocketAddress address) {
         for (Peer peer : core.peers) {

@@ -48,6 +48,34 @@ class ForceJoinTest extends GroupFixture {
         assertThat(standbyA.replica.forceJoin(false).message()).contains("no peer is reachable");
     }
 
+    @Test
+    void comparisonCommitsOnlyEntriesOnBothDisks() {
+        long commonIndex = group.commitEntry();
+        group.awaitConvergence();
+        long lastIndex = commitWithoutStandbyB();
+        group.nodes.forEach(TestNode::losePower);
+        standbyA.start();
+        standbyB.start();
+        group.runFor(500);
+
+        for (TestNode node : List.of(standbyA, standbyB)) {
+            DiskComparison comparison = node.replica.compareDisks();
+            assertThat(comparison.result()).isEqualTo(DiskComparison.Result.CONSISTENT);
+            assertThat(comparison.commitIndex()).isEqualTo(commonIndex);
+            assertThat(comparison.highestPosition().index()).isEqualTo(lastIndex);
+        }
+    }
+
+    @Test
+    void comparisonNeedsTwoIntactDisksAndNoPrimary() {
+        assertThat(standbyA.replica.compareDisks().result()).isEqualTo(DiskComparison.Result.GROUP_HAS_PRIMARY);
+        primary.kill();
+        wipeAndRestart(List.of(standbyA));
+
+        assertThat(standbyA.replica.compareDisks().result()).isEqualTo(DiskComparison.Result.LOCAL_DATA_LOST);
+        assertThat(standbyB.replica.compareDisks().result()).isEqualTo(DiskComparison.Result.NO_INTACT_PEER);
+    }
+
     private void wipeAndRestart(List<TestNode> nodes) {
         nodes.forEach(TestNode::wipeDisk);
         nodes.forEach(TestNode::start);
