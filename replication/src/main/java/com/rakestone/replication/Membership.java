@@ -1,6 +1,7 @@
 package com.rakestone.replication;
 
 import com.rakestone.protocol.sbe.Role;
+import com.rakestone.replication.peer.FrameDecoders;
 import com.rakestone.transport.ClusterSecret;
 import com.rakestone.transport.Credential;
 import com.rakestone.transport.Principal;
@@ -39,7 +40,7 @@ public record Membership(
     }
 
     /** The principal includes the group, so the transport handshake refuses a replica of another group. */
-    Credential deriveCredential(int memberId) {
+    public Credential deriveCredential(int memberId) {
         return secret.deriveCredential(new Principal(Role.REPLICA, groupId * REPLICA_COUNT + memberId, KEY_GENERATION));
     }
 }

@@ -23,6 +23,13 @@ import com.rakestone.protocol.sbe.StreamRequestDecoder;
 import com.rakestone.protocol.sbe.VoteGrantDecoder;
 import com.rakestone.protocol.sbe.VoteRefusalDecoder;
 import com.rakestone.protocol.sbe.VoteRequestDecoder;
+import com.rakestone.replication.election.RoleState;
+import com.rakestone.replication.election.RoleTransitions;
+import com.rakestone.replication.log.JournalReceiver;
+import com.rakestone.replication.log.ReplicatedLog;
+import com.rakestone.replication.peer.FrameDecoders;
+import com.rakestone.replication.peer.Peer;
+import com.rakestone.replication.recovery.MemberRegistry;
 import com.rakestone.storage.Position;
 import com.rakestone.storage.journal.Batch;
 import com.rakestone.transport.Connection;
@@ -36,12 +43,29 @@ import org.jspecify.annotations.Nullable;
 final class PeerReader implements FrameHandler {
     private final FrameDecoders decoders = new FrameDecoders();
     private final Batch batch = new Batch();
-    private final ReplicaCore core;
+    private final Membership membership;
+    private final ReplicaOptions options;
+    private final ReplicatedLog log;
+    private final MemberRegistry members;
+    private final RoleTransitions roles;
+    private final StateReporter reporter;
     private final Peer peer;
     private int workCount;
 
-    PeerReader(ReplicaCore core, Peer peer) {
-        this.core = core;
+    PeerReader(
+            Membership membership,
+            ReplicaOptions options,
+            ReplicatedLog log,
+            MemberRegistry members,
+            RoleTransitions roles,
+            StateReporter reporter,
+            Peer peer) {
+        this.membership = membership;
+        this.options = options;
+        this.log = log;
+        this.members = members;
+        this.roles = roles;
+        this.reporter = reporter;
         this.peer = peer;
     }
 
@@ -78,12 +102,12 @@ final class PeerReader implements FrameHandler {
     private boolean dispatchFrame(MessageDecoderFlyweight message, int payloadLength) {
         return switch (message.sbeTemplateId()) {
             case StreamBatchDecoder.TEMPLATE_ID -> onStreamBatch((StreamBatchDecoder) message, payloadLength);
-            case StreamAckDecoder.TEMPLATE_ID -> peer.journalSender.onAck((StreamAckDecoder) message);
+            case StreamAckDecoder.TEMPLATE_ID -> log.getSender(peer).onAck((StreamAckDecoder) message);
             case StreamReplyDecoder.TEMPLATE_ID -> onStreamReply((StreamReplyDecoder) message);
             case SnapshotChunkRequestDecoder.TEMPLATE_ID ->
-                peer.snapshotUpload.onRequest((SnapshotChunkRequestDecoder) message);
+                log.getUpload(peer).onRequest((SnapshotChunkRequestDecoder) message);
             case SnapshotChunkDecoder.TEMPLATE_ID ->
-                core.snapshotDownload.onChunk((SnapshotChunkDecoder) message, payloadLength);
+                log.snapshotDownload.onChunk((SnapshotChunkDecoder) message, payloadLength);
             case PeerHeartbeatDecoder.TEMPLATE_ID -> onHeartbeat((PeerHeartbeatDecoder) message);
             case VoteRequestDecoder.TEMPLATE_ID -> onVoteRequest((VoteRequestDecoder) message);
             default -> {
@@ -95,43 +119,43 @@ final class PeerReader implements FrameHandler {
 
     /** Handles the types for which every well-formed frame is valid. */
     private void dispatchValidFrame(MessageDecoderFlyweight message) {
-        RoleState role = core.roles.getCurrent();
+        RoleState role = roles.getCurrent();
         switch (message.sbeTemplateId()) {
-            case MemberReportDecoder.TEMPLATE_ID -> core.members.onReport(peer, (MemberReportDecoder) message);
+            case MemberReportDecoder.TEMPLATE_ID -> members.onReport(peer, (MemberReportDecoder) message);
             case PositionRequestDecoder.TEMPLATE_ID ->
-                peer.writer.sendPositionReply(((PositionRequestDecoder) message).requestId());
+                reporter.sendPositionReply(peer, ((PositionRequestDecoder) message).requestId());
             case PositionReplyDecoder.TEMPLATE_ID -> role.onPositionReply(peer, (PositionReplyDecoder) message);
             case PreVoteRequestDecoder.TEMPLATE_ID -> role.onPreVoteRequest(peer, (PreVoteRequestDecoder) message);
             case PreVoteGrantDecoder.TEMPLATE_ID -> role.onPreVoteGrant((PreVoteGrantDecoder) message);
             case VoteGrantDecoder.TEMPLATE_ID -> role.onVoteGrant((VoteGrantDecoder) message);
             case VoteRefusalDecoder.TEMPLATE_ID -> role.onVoteRefusal((VoteRefusalDecoder) message);
             case HandoverRequestDecoder.TEMPLATE_ID -> role.onHandoverRequest(peer, (HandoverRequestDecoder) message);
-            case StreamRequestDecoder.TEMPLATE_ID -> peer.journalSender.onRequest((StreamRequestDecoder) message);
-            case StreamCancelDecoder.TEMPLATE_ID -> peer.journalSender.onCancel((StreamCancelDecoder) message);
-            case SnapshotCancelDecoder.TEMPLATE_ID -> peer.snapshotUpload.onCancel((SnapshotCancelDecoder) message);
+            case StreamRequestDecoder.TEMPLATE_ID -> log.getSender(peer).onRequest((StreamRequestDecoder) message);
+            case StreamCancelDecoder.TEMPLATE_ID -> log.getSender(peer).onCancel((StreamCancelDecoder) message);
+            case SnapshotCancelDecoder.TEMPLATE_ID -> log.getUpload(peer).onCancel((SnapshotCancelDecoder) message);
             case SnapshotUnavailableDecoder.TEMPLATE_ID ->
-                core.snapshotDownload.onUnavailable((SnapshotUnavailableDecoder) message);
+                log.snapshotDownload.onUnavailable((SnapshotUnavailableDecoder) message);
             case StateDigestReportDecoder.TEMPLATE_ID ->
-                core.digests.onPeerDigest(peer, (StateDigestReportDecoder) message);
+                log.digests.onPeerDigest(peer, (StateDigestReportDecoder) message);
             default ->
                 throw new IllegalStateException("Validated frame type " + message.sbeTemplateId() + " has no handler");
         }
     }
 
     private void onHello(Connection connection, PeerHelloDecoder hello) {
-        String expected = describeMember(core.membership.groupId(), peer.id, core.options.memoryDurability());
+        String expected = describeMember(membership.groupId(), peer.id, options.memoryDurability());
         String actual =
                 describeMember(hello.groupId(), hello.replicaId(), hello.flags().memoryDurability());
         peer.addressHash = hello.addressHash();
         VersionRange versions = new VersionRange(hello.minVersion(), hello.maxVersion());
         if (!actual.equals(expected)) {
             connection.refuse(RefusalReason.WRONG_CLUSTER, "expected " + expected + ", got " + actual);
-        } else if (!versions.overlaps(core.options.versions())) {
+        } else if (!versions.overlaps(options.versions())) {
             connection.refuse(
                     RefusalReason.UNSUPPORTED_VERSION,
                     "replica %d supports versions %s, but replica %d supports %s"
-                            .formatted(peer.id, versions, core.replicaId, core.options.versions()));
-        } else if (core.members.checkPlacement(peer)) {
+                            .formatted(peer.id, versions, membership.replicaId(), options.versions()));
+        } else if (members.checkPlacement(peer)) {
             peer.onHello(hello.incarnation(), versions);
         }
     }
@@ -149,8 +173,8 @@ final class PeerReader implements FrameHandler {
         };
         if (isValid) {
             peer.recordHeartbeat(heartbeat.buffer(), heartbeat.offset());
-            core.durableState.observeEpoch(heartbeat.highestEpoch());
-            core.roles.getCurrent().onHeartbeat(peer);
+            log.durableState.observeEpoch(heartbeat.highestEpoch());
+            roles.getCurrent().onHeartbeat(peer);
         }
         return isValid;
     }
@@ -159,9 +183,7 @@ final class PeerReader implements FrameHandler {
         if (!isOwnedByPeer(request.epoch())) {
             return false;
         }
-        core.roles
-                .getCurrent()
-                .onVoteRequest(peer, request.epoch(), new Position(request.lastEpoch(), request.lastIndex()));
+        roles.getCurrent().onVoteRequest(peer, request.epoch(), new Position(request.lastEpoch(), request.lastIndex()));
         return true;
     }
 
@@ -175,7 +197,7 @@ final class PeerReader implements FrameHandler {
     }
 
     private boolean onStreamBatch(StreamBatchDecoder frame, int batchLength) {
-        if (batchLength > core.maxBatchLength
+        if (batchLength > log.maxBatchLength
                 || !batch.wrapAndValidate(
                         frame.buffer(), frame.offset() + StreamBatchDecoder.BLOCK_LENGTH, batchLength)) {
             return false;
@@ -186,7 +208,7 @@ final class PeerReader implements FrameHandler {
 
     /** Returns null for a stream that was closed while its frames were in flight. */
     private @Nullable JournalReceiver findReceiver(long streamId) {
-        JournalReceiver receiver = core.roles.getCurrent().getReceiver();
+        JournalReceiver receiver = roles.getCurrent().getReceiver();
         return receiver != null && receiver.isCurrentStream(peer, streamId) ? receiver : null;
     }
 }

@@ -1,9 +1,29 @@
 package com.rakestone.replication;
 
+import com.rakestone.replication.election.CurrentRole;
+import com.rakestone.replication.election.ElectionContext;
+import com.rakestone.replication.election.ExcludedRole;
+import com.rakestone.replication.election.Health;
+import com.rakestone.replication.election.PrimaryRole;
+import com.rakestone.replication.election.RoleState;
+import com.rakestone.replication.election.RoleTransitions;
+import com.rakestone.replication.election.StoppedRole;
+import com.rakestone.replication.log.LocalRole;
+import com.rakestone.replication.log.ReplicatedLog;
+import com.rakestone.replication.peer.FrameDecoders;
+import com.rakestone.replication.peer.Peer;
+import com.rakestone.replication.peer.PeerListener;
+import com.rakestone.replication.peer.PeerNetwork;
+import com.rakestone.replication.peer.Peers;
+import com.rakestone.replication.peer.TimeoutClock;
+import com.rakestone.replication.recovery.ForceJoin;
+import com.rakestone.replication.recovery.MemberRegistry;
+import com.rakestone.replication.recovery.RecoveringRole;
 import com.rakestone.storage.journal.ArchiveProgress;
 import com.rakestone.transport.Connection;
 import com.rakestone.transport.CredentialSource;
 import com.rakestone.transport.Principal;
+import com.rakestone.transport.TransportContext;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.Objects;
@@ -24,7 +44,18 @@ public final class Replica implements AutoCloseable {
 
     public static final int NO_REPLICA = -1;
 
-    private final ReplicaCore core;
+    private final Membership membership;
+    private final ReplicaOptions options;
+    private final int replicaId;
+    private final long incarnation;
+    private final TimeoutClock clock;
+    private final Peers peers;
+    private final ReplicatedLog log;
+    private final Health health;
+    private final MemberRegistry members;
+    private final RoleTransitions roles;
+    private final StateReporter reporter;
+    private final PeerReader[] readers;
     private final PeerNetwork network;
 
     /** {@code restoredIndex} is the index of the snapshot that the application loaded, or 0. */
@@ -35,10 +66,31 @@ public final class Replica implements AutoCloseable {
             Application application,
             long restoredIndex) {
         options.validate();
-        core = new ReplicaCore(context, membership, options, application, restoredIndex);
-        core.durableState.requireNotExcluded(core.replicaId);
-        network = new PeerNetwork(core, context.transport());
-        core.roles.start();
+        this.membership = membership;
+        this.options = options;
+        replicaId = membership.replicaId();
+        TransportContext transport = context.transport();
+        incarnation = transport.random().nextLong(1, FrameDecoders.FIELD_LIMIT);
+        int maxBatchLength = context.storage().getJournal().getMaxBatchLength();
+        int chunkLength = options.limitChunkLength(maxBatchLength);
+        clock = new TimeoutClock(transport.clock(), 2 * options.heartbeatIntervalNs());
+        peers = new Peers(replicaId, options, clock, chunkLength, new ConnectionListener());
+        LocalRole localRole = new CurrentRole(this::getRoles);
+        log = new ReplicatedLog(context, options, clock, peers, localRole, application, restoredIndex);
+        log.durableState.requireNotExcluded(replicaId);
+        health = new Health(clock, log.journal, log.snapshotDownload);
+        members = new MemberRegistry(replicaId, peers, log.durableState, localRole, transport.random());
+        roles = new RoleTransitions(
+                new ElectionContext(options, clock, peers, log, health),
+                application,
+                context.wallClock(),
+                this::createRecoveringRole);
+        reporter = new StateReporter(options, clock, log, health);
+        readers = Arrays.stream(peers.getAll())
+                .map(peer -> new PeerReader(membership, options, log, members, roles, reporter, peer))
+                .toArray(PeerReader[]::new);
+        network = new PeerNetwork(membership, options, clock, peers, maxBatchLength, chunkLength, transport);
+        roles.start();
     }
 
     /** Also accepts the principals of {@code credentials} on the replication port, and passes them to {@code handler}. */
@@ -48,29 +100,32 @@ public final class Replica implements AutoCloseable {
 
     /** Runs one duty cycle and returns the amount of work done, which excludes heartbeats. */
     public int doWork() {
-        if (core.roles.getCurrent() instanceof ExcludedRole excluded) {
+        if (roles.getCurrent() instanceof ExcludedRole excluded) {
             excluded.doWork();
             return 0;
         }
         int workCount = sealBatch();
-        core.clock.update();
-        workCount += network.receive();
-        workCount += core.durableState.poll();
-        core.health.update();
-        core.lag.update();
-        workCount += core.snapshotDownload.doWork();
-        core.roles.doWork();
-        workCount += core.applier.deliverCommittedBatches();
-        return workCount + network.send();
+        clock.update();
+        workCount += network.pollConnections();
+        for (PeerReader reader : readers) {
+            workCount += reader.poll();
+        }
+        workCount += log.durableState.poll();
+        health.update();
+        log.lag.update();
+        workCount += log.snapshotDownload.doWork();
+        roles.doWork();
+        workCount += log.deliverCommittedBatches();
+        return workCount + sendFrames();
     }
 
     public boolean isPrimary() {
-        return core.roles.getPrimaryRole() != null;
+        return roles.getPrimaryRole() != null;
     }
 
     /** Returns the epoch that this replica leads, or 0. */
     public long getPrimaryEpoch() {
-        return core.roles.getPrimaryEpoch();
+        return roles.getPrimaryEpoch();
     }
 
     /**
@@ -79,39 +134,39 @@ public final class Replica implements AutoCloseable {
      * entries, and leaves {@code reservedEntryCount} entries of the window for more urgent input.
      */
     public int appendFrames(DirectBuffer frames, int startOffset, int endOffset, long reservedEntryCount) {
-        PrimaryRole primary = core.roles.getPrimaryRole();
+        PrimaryRole primary = roles.getPrimaryRole();
         return primary == null ? startOffset : primary.appendFrames(frames, startOffset, endOffset, reservedEntryCount);
     }
 
     /** Returns the index of the last entry, including those of the open batch. */
     public long getLastIndex() {
-        return core.getLastClaimedIndex();
+        return log.getLastClaimedIndex();
     }
 
     /** Returns how many more entries the window admits. */
     public long getWindowSpace() {
-        return core.getWindowSpace();
+        return log.getWindowSpace();
     }
 
     /** Passes the open batch to the journal writer, then writes it to both standbys. Returns its entry count. */
     public int sealBatch() {
-        PrimaryRole primary = core.roles.getPrimaryRole();
+        PrimaryRole primary = roles.getPrimaryRole();
         return primary == null ? 0 : primary.sealBatch();
     }
 
     /** While its pipeline is stuck, a primary sends no heartbeat and accepts no entry, and a standby does not campaign. */
     public void setPipelineStuck(boolean isStuck) {
-        core.health.setPipelineStuck(isStuck);
+        health.setPipelineStuck(isStuck);
     }
 
     /** Reports what this replica reaches. A primary hands over to a standby that reaches strictly more. */
     public void setReachability(int venueCount, boolean areStrategiesConnected) {
-        core.health.reachability.set(venueCount, areStrategiesConnected);
+        health.reachability.set(venueCount, areStrategiesConnected);
     }
 
     /** An impaired primary hands over to a standby that is not impaired. Unlike an unhealthy one, it still campaigns. */
     public void setImpaired(boolean isImpaired) {
-        core.health.reachability.setImpaired(isImpaired);
+        health.reachability.setImpaired(isImpaired);
     }
 
     /**
@@ -120,28 +175,28 @@ public final class Replica implements AutoCloseable {
      * reported the same digest. If both peers report another, {@link #doWork} throws {@link ReplicaExcludedException}.
      */
     public void reportStateDigest(long index, long digest) {
-        core.digests.onLocalDigest(index, digest);
+        log.digests.onLocalDigest(index, digest);
     }
 
     /** Returns the highest index at which a peer had the same state digest, or 0. */
     public long getConfirmedIndex() {
-        return core.digests.getConfirmedIndex();
+        return log.digests.getConfirmedIndex();
     }
 
     /** Makes the next election use at least {@code minimumNextEpoch}. The primary of a lower epoch steps down. */
     public void stepDown(long minimumNextEpoch, String reason) {
         sealBatch();
-        core.durableState.observeEpoch(minimumNextEpoch - 1);
+        log.durableState.observeEpoch(minimumNextEpoch - 1);
         if (isPrimary() && getPrimaryEpoch() < minimumNextEpoch) {
-            core.roles.becomeStandby(reason);
+            roles.becomeStandby(reason);
         }
     }
 
     /** Starts a handover to {@code targetId}, or to the best standby if it is {@link #NO_REPLICA}. */
     public CommandReply transferPrimary(int targetId, String reason) {
-        PrimaryRole primary = core.roles.getPrimaryRole();
+        PrimaryRole primary = roles.getPrimaryRole();
         return primary == null
-                ? new CommandReply(false, "replica " + core.replicaId + " is not the primary")
+                ? new CommandReply(false, "replica " + replicaId + " is not the primary")
                 : primary.handover.start(targetId, reason);
     }
 
@@ -150,39 +205,40 @@ public final class Replica implements AutoCloseable {
      * states what may be lost. With {@code isDryRun} nothing changes.
      */
     public CommandReply forceJoin(boolean isDryRun) {
-        return core.roles.getCurrent() instanceof RecoveringRole recovery
+        return roles.getCurrent() instanceof RecoveringRole recovery
                 ? recovery.forceJoin(isDryRun)
-                : new CommandReply(false, "replica " + core.replicaId + " is not recovering");
+                : new CommandReply(false, "replica " + replicaId + " is not recovering");
     }
 
     /** Compares this disk with the reachable peers' disks, and delivers the entries that they prove to be committed. */
     public DiskComparison compareDisks() {
-        return ForceJoin.compareDisks(core);
+        return new ForceJoin(peers, log).compareDisks(roles.getCurrent().getActiveEpoch());
     }
 
     /** Connects to a peer at {@code address} from now on, and refuses its processes that have another address. */
     public CommandReply setPeerAddress(int replicaId, InetSocketAddress address) {
-        for (Peer peer : core.peers) {
+        for (Peer peer : peers.getAll()) {
             if (peer.id == replicaId) {
-                CommandReply reply = core.members.movePeer(peer, address);
+                CommandReply reply =
+                        members.movePeer(peer, address, roles.getCurrent().getRole());
                 if (reply.isAccepted()) {
                     network.setPeerAddress(replicaId, address);
                 }
                 return reply;
             }
         }
-        return new CommandReply(false, "replica " + replicaId + " is not a peer of replica " + core.replicaId);
+        return new CommandReply(false, "replica " + replicaId + " is not a peer of replica " + replicaId);
     }
 
     /** Starts to archive the committed entries. The reply is accepted once those through {@code index} are archived. */
     public CommandReply archiveJournal(long index) {
-        ArchiveProgress progress = core.journal.getArchiveProgress();
+        ArchiveProgress progress = log.journal.getArchiveProgress();
         if (progress == null) {
             return new CommandReply(true, "this replica is configured to discard its archives");
         }
         long archivedIndex = progress.getArchivedIndex();
-        if (archivedIndex < index && core.applier.getCommitIndex() >= index) {
-            progress.requestArchive(core.applier.getCommitIndex());
+        if (archivedIndex < index && log.applier.getCommitIndex() >= index) {
+            progress.requestArchive(log.applier.getCommitIndex());
         }
         long gapIndex = progress.getLastGapIndex();
         return new CommandReply(
@@ -193,48 +249,92 @@ public final class Replica implements AutoCloseable {
 
     /** Starts a clean stop, with a handover if this is the primary. Call {@link #doWork} until it is complete. */
     public void beginShutdown() {
-        core.roles.beginShutdown();
+        roles.beginShutdown();
     }
 
     /** Returns whether the replica has left the group and its journal and metadata are synced. */
     public boolean isShutdownComplete() {
-        return core.roles.getCurrent() instanceof StoppedRole stopped && stopped.isComplete();
+        return roles.getCurrent() instanceof StoppedRole stopped && stopped.isComplete();
     }
 
     /** Allocates. */
     public ReplicaStatus getStatus() {
-        RoleState role = core.roles.getCurrent();
+        RoleState role = roles.getCurrent();
         String detail = role.describeWait();
-        core.lag.sampleLag();
+        log.lag.sampleLag();
         return new ReplicaStatus(
-                core.replicaId,
-                core.incarnation,
+                replicaId,
+                incarnation,
                 role.getRole(),
-                core.durableState.getPromisedEpoch(),
+                log.durableState.getPromisedEpoch(),
                 role.getPrimaryId(),
-                core.journal.getLastPosition(),
-                core.journal.getSyncedIndex(),
-                core.applier.getCommitIndex(),
-                core.applier.getAppliedIndex(),
-                core.lag.getLagNs(),
+                log.journal.getLastPosition(),
+                log.journal.getSyncedIndex(),
+                log.applier.getCommitIndex(),
+                log.applier.getAppliedIndex(),
+                log.lag.getLagNs(),
                 role.getPrimaryId() != NO_REPLICA
-                        && core.applier.getAppliedEpoch() == role.getActiveEpoch()
-                        && !core.lag.isLagging()
-                        && core.digests.isConfirmed(),
+                        && log.applier.getAppliedEpoch() == role.getActiveEpoch()
+                        && !log.lag.isLagging()
+                        && log.digests.isConfirmed(),
                 detail.isEmpty()
-                        ? Objects.requireNonNullElse(core.health.findProblem(), core.digests.describeProblem())
+                        ? Objects.requireNonNullElse(health.findProblem(), log.digests.describeProblem())
                         : detail,
-                Arrays.stream(core.peers).map(Peer::getStatus).toList());
+                Arrays.stream(peers.getAll())
+                        .map(peer -> peer.getStatus(log.applier.getCommitIndex()))
+                        .toList());
     }
 
     /** Returns whether the state machine is more than {@link ReplicaOptions#maxLagNs} behind the committed entries. */
     public boolean isLagging() {
-        return core.lag.isLagging();
+        return log.lag.isLagging();
     }
 
     /** Closes the listener and the connections. */
     @Override
     public void close() {
         network.close();
+    }
+
+    /** Any frame counts as a heartbeat, so a replica that withholds heartbeats withholds payloads too. */
+    private int sendFrames() {
+        int workCount = 0;
+        for (Peer peer : peers.getAll()) {
+            if (peer.isConnected() && roles.getCurrent().isHeartbeatEnabled()) {
+                peer.writer.sendMembersIfChanged(log.durableState.getSyncedMembers());
+                workCount +=
+                        log.getSender(peer).sendBatches() + log.getUpload(peer).sendChunk();
+                if (peer.nextHeartbeat.restartIfExpired()) {
+                    reporter.sendHeartbeat(peer, roles.getCurrent());
+                    log.digests.resendUnconfirmedDigest(peer);
+                }
+            }
+            peer.writer.flush();
+        }
+        return workCount;
+    }
+
+    private RoleTransitions getRoles() {
+        return roles;
+    }
+
+    private RoleState createRecoveringRole(String reason) {
+        return new RecoveringRole(options, clock, peers, log, members, roles, reason);
+    }
+
+    private final class ConnectionListener implements PeerListener {
+        @Override
+        public void onConnectionOpened(Peer peer) {
+            reporter.sendHello(peer, membership, incarnation);
+            peer.writer.sendMembers(log.durableState.getSyncedMembers());
+        }
+
+        @Override
+        public void onDisconnected(Peer peer) {
+            log.getSender(peer).reset();
+            log.getUpload(peer).reset();
+            log.snapshotDownload.onDisconnected(peer);
+            roles.getCurrent().onDisconnected(peer);
+        }
     }
 }

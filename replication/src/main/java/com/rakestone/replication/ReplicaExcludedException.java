@@ -6,7 +6,7 @@ import com.rakestone.storage.metadata.Exclusion;
 public final class ReplicaExcludedException extends IllegalStateException {
     private static final long serialVersionUID = 1;
 
-    ReplicaExcludedException(int replicaId, Exclusion exclusion) {
+    public ReplicaExcludedException(int replicaId, Exclusion exclusion) {
         super(
                 "Replica %d is excluded from its group because %s. To rebuild it here, move the contents of its data directory elsewhere and start it again."
                         .formatted(

@@ -108,17 +108,22 @@ public final class ReplicaOptions {
     }
 
     /** How long a primary continues once no responsive standby follows it. Standbys do not wait for this. */
-    long quorumTimeoutNs() {
+    public long quorumTimeoutNs() {
         return 2 * failureTimeoutNs;
     }
 
     /** The silence after which a connection is replaced, rather than left to TCP's retransmission backoff. */
-    long connectionTimeoutNs() {
+    public long connectionTimeoutNs() {
         return 10 * failureTimeoutNs;
     }
 
-    long reconnectIntervalNs() {
+    public long reconnectIntervalNs() {
         return 2 * heartbeatIntervalNs;
+    }
+
+    /** Returns {@link #chunkLength}, or {@code maxBatchLength} if that is lower. */
+    public int limitChunkLength(int maxBatchLength) {
+        return Math.min(chunkLength, maxBatchLength);
     }
 
     void validate() {

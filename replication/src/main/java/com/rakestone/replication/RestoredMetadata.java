@@ -1,5 +1,6 @@
 package com.rakestone.replication;
 
+import com.rakestone.replication.recovery.MemberRegistry;
 import com.rakestone.storage.Position;
 import com.rakestone.storage.metadata.MemberTable;
 import com.rakestone.storage.metadata.ReplicaMetadata;

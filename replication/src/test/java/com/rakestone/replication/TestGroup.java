@@ -1,6 +1,7 @@
 package com.rakestone.replication;
 
 import com.rakestone.protocol.Frame;
+import com.rakestone.replication.election.Handover;
 import com.rakestone.storage.Position;
 import com.rakestone.transport.ClusterSecret;
 import com.rakestone.transport.memory.MemoryNetwork;

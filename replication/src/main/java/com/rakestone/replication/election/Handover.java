@@ -1,0 +1,160 @@
+package com.rakestone.replication.election;
+
+import com.rakestone.protocol.sbe.ReplicaRole;
+import com.rakestone.replication.CommandReply;
+import com.rakestone.replication.Replica;
+import com.rakestone.replication.ReplicaOptions;
+import com.rakestone.replication.Takeover;
+import com.rakestone.replication.log.LagMeter;
+import com.rakestone.replication.log.ReplicatedLog;
+import com.rakestone.replication.peer.Deadline;
+import com.rakestone.replication.peer.Peer;
+import com.rakestone.replication.peer.Peers;
+import com.rakestone.replication.peer.TimeoutClock;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Transfers the primary role to a standby. The primary stops accepting entries, sends the standby its last batch and
+ * asks it to campaign. It stays primary until the vote request arrives, and resumes if none does.
+ */
+public final class Handover {
+    /** How long the reason for an automatic handover must persist. */
+    private static final long CONDITION_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** The time after a handover, or a failed attempt, in which no automatic handover starts. */
+    public static final long HOLD_DOWN_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private static final Logger LOG = LoggerFactory.getLogger(Handover.class);
+
+    private final Peers peers;
+    private final ReplicatedLog log;
+    private final Health health;
+    private final long epoch;
+    private final Deadline attemptDeadline;
+
+    /** Filters out conditions that reach all replicas a moment apart, such as a venue restart. */
+    private final Deadline conditionDelay;
+
+    private final Deadline holdDown;
+    private @Nullable Peer target;
+    private boolean isRequestSent;
+
+    Handover(
+            ReplicaOptions options,
+            TimeoutClock clock,
+            Peers peers,
+            ReplicatedLog log,
+            Health health,
+            Takeover takeover) {
+        this.peers = peers;
+        this.log = log;
+        this.health = health;
+        epoch = takeover.epoch();
+        attemptDeadline = new Deadline(clock, options.failureTimeoutNs());
+        conditionDelay = new Deadline(clock, CONDITION_DELAY_NS);
+        holdDown = new Deadline(clock, HOLD_DOWN_NS);
+        conditionDelay.restart();
+        if (takeover.detection().isHandover()) {
+            holdDown.restart();
+        }
+    }
+
+    boolean isInProgress() {
+        return target != null;
+    }
+
+    /** {@code targetId} is a replica ID, or {@link Replica#NO_REPLICA} for the best standby. */
+    public CommandReply start(int targetId, String reason) {
+        if (target != null) {
+            return new CommandReply(target.id == targetId, "a handover to replica " + target.id + " is in progress");
+        }
+        if (targetId == peers.getLocalId()) {
+            return new CommandReply(true, "replica " + targetId + " is already the primary");
+        }
+        Peer standby = findBestStandby(targetId);
+        if (standby == null) {
+            String subject = targetId == Replica.NO_REPLICA ? "no replica is" : "replica " + targetId + " is not";
+            return new CommandReply(false, subject + " a healthy, caught-up standby");
+        }
+        startAttempt(standby, reason);
+        return new CommandReply(true, "handing over to replica " + standby.id);
+    }
+
+    public void doWork() {
+        if (target == null) {
+            startIfNeeded();
+        } else if (attemptDeadline.isExpired()) {
+            LOG.warn("Replica {} resumes: its handover to replica {} timed out", peers.getLocalId(), target.id);
+            target = null;
+            holdDown.restart();
+        }
+        if (target != null && !isRequestSent && log.getSender(target).hasSentAllBatches()) {
+            target.writer.sendHandoverRequest(epoch);
+            isRequestSent = true;
+        }
+    }
+
+    private void startIfNeeded() {
+        Peer standby = findBestStandby(Replica.NO_REPLICA);
+        String reason = standby == null ? null : findReason(standby);
+        if (standby == null || reason == null) {
+            conditionDelay.restart();
+        } else if (health.isShuttingDown() || (conditionDelay.isExpired() && holdDown.isExpired())) {
+            startAttempt(standby, reason);
+        }
+    }
+
+    private @Nullable String findReason(Peer standby) {
+        if (standby.reachability.isStrictlyMoreThan(health.reachability)) {
+            return health.reachability.isImpaired()
+                    ? "disk space is low, or the event file or admin thread is stalled"
+                    : "the standby reaches more venues or strategies";
+        }
+        return log.lag.isLagging() ? "the state machine is lagging" : health.findProblem();
+    }
+
+    private void startAttempt(Peer standby, String reason) {
+        LOG.info("Replica {} hands epoch {} over to replica {}: {}", peers.getLocalId(), epoch, standby.id, reason);
+        target = standby;
+        isRequestSent = false;
+        attemptDeadline.restart();
+    }
+
+    private @Nullable Peer findBestStandby(int targetId) {
+        Peer best = null;
+        for (Peer peer : peers.getAll()) {
+            if ((targetId == Replica.NO_REPLICA || targetId == peer.id)
+                    && isEligible(peer)
+                    && (best == null || isBetter(peer, best))) {
+                best = peer;
+            }
+        }
+        return best;
+    }
+
+    private boolean isEligible(Peer peer) {
+        return peer.isResponsive()
+                && peer.hasRole(ReplicaRole.STANDBY, epoch)
+                && log.getSender(peer).isStreamingInEpoch(epoch)
+                && peer.heartbeat.flags().healthy()
+                && peer.heartbeat.flags().stateConfirmed()
+                && !peer.heartbeat.flags().lagging();
+    }
+
+    /** Ranks by reachability, a significantly lower mean lag, and the acknowledged index, in that order. */
+    private boolean isBetter(Peer peer, Peer other) {
+        boolean reachesMore = peer.reachability.isStrictlyMoreThan(other.reachability);
+        if (reachesMore || other.reachability.isStrictlyMoreThan(peer.reachability)) {
+            return reachesMore;
+        }
+        boolean isFaster = LagMeter.isSignificantlyLower(peer.heartbeat.meanLagNs(), other.heartbeat.meanLagNs());
+        if (isFaster || LagMeter.isSignificantlyLower(other.heartbeat.meanLagNs(), peer.heartbeat.meanLagNs())) {
+            return isFaster;
+        }
+        return log.getSender(peer).getAcknowledgedIndex(epoch)
+                > log.getSender(other).getAcknowledgedIndex(epoch);
+    }
+}

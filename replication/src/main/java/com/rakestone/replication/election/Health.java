@@ -1,0 +1,72 @@
+package com.rakestone.replication.election;
+
+import com.rakestone.replication.log.EntryDelay;
+import com.rakestone.replication.log.SnapshotDownload;
+import com.rakestone.replication.peer.Reachability;
+import com.rakestone.replication.peer.TimeoutClock;
+import com.rakestone.storage.journal.Journal;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Whether this replica is able to lead. Only liveness depends on it. */
+public final class Health {
+    /** The duration of a journal write, or of an entry's wait for its sync, at which the disk counts as stalled. */
+    private static final long DISK_STALL_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    public final Reachability reachability = new Reachability();
+    private final TimeoutClock clock;
+    private final Journal journal;
+    private final SnapshotDownload snapshotDownload;
+    private final EntryDelay syncDelay = new EntryDelay();
+    private boolean isPipelineStuck;
+    private boolean isDiskStalled;
+    private boolean isShuttingDown;
+
+    public Health(TimeoutClock clock, Journal journal, SnapshotDownload snapshotDownload) {
+        this.clock = clock;
+        this.journal = journal;
+        this.snapshotDownload = snapshotDownload;
+    }
+
+    public void update() {
+        long nowNs = clock.getTimeNs();
+        long delayNs = Math.max(
+                journal.getWriteOutstandingNs(nowNs),
+                syncDelay.updateDelayNs(nowNs, journal.getSyncedIndex(), journal.getLastIndex()));
+        isDiskStalled = delayNs >= DISK_STALL_TIMEOUT_NS;
+    }
+
+    void markShuttingDown() {
+        isShuttingDown = true;
+    }
+
+    boolean isShuttingDown() {
+        return isShuttingDown;
+    }
+
+    public void setPipelineStuck(boolean isStuck) {
+        isPipelineStuck = isStuck;
+    }
+
+    boolean isPipelineStuck() {
+        return isPipelineStuck;
+    }
+
+    public boolean isHealthy() {
+        return findProblem() == null;
+    }
+
+    /** Returns why this replica should not lead, or null. */
+    public @Nullable String findProblem() {
+        if (isShuttingDown) {
+            return "the replica is shutting down";
+        } else if (isPipelineStuck) {
+            return "the pipeline is stuck";
+        } else if (isDiskStalled) {
+            return "the disk is stalled";
+        } else if (journal.getDamage() != null) {
+            return "the journal is damaged, and its repair needs both peers";
+        }
+        return snapshotDownload.isActive() ? "a snapshot is being copied" : null;
+    }
+}

@@ -1,0 +1,163 @@
+package com.rakestone.replication.election;
+
+import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.sbe.ReplicaRole;
+import com.rakestone.replication.Application;
+import com.rakestone.replication.Replica;
+import com.rakestone.replication.Takeover;
+import com.rakestone.replication.peer.Deadline;
+import com.rakestone.replication.peer.Peer;
+import com.rakestone.storage.journal.Batch;
+import com.rakestone.storage.journal.BatchBuilder;
+import com.rakestone.storage.journal.JournalDamage;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.EpochNanoClock;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Seals entries into batches, streams them to the standbys, and commits what two replicas hold. */
+public final class PrimaryRole extends VotingRole {
+    public final Handover handover;
+    private final Application application;
+    private final EpochNanoClock wallClock;
+    private final BatchBuilder batchBuilder;
+    private final long epochStartIndex;
+    private final Deadline quorumDeadline;
+    private final Takeover takeover;
+    private boolean isServing;
+
+    PrimaryRole(
+            ElectionContext context,
+            RoleTransitions roles,
+            Application application,
+            EpochNanoClock wallClock,
+            Takeover takeover) {
+        super(context, roles, takeover.epoch());
+        this.application = application;
+        this.wallClock = wallClock;
+        this.takeover = takeover;
+        batchBuilder = log.batchBuilder;
+        epochStartIndex = takeover.epochStartIndex();
+        handover = new Handover(context.options(), context.clock(), peers, log, context.health(), takeover);
+        quorumDeadline = new Deadline(context.clock(), context.options().quorumTimeoutNs());
+        quorumDeadline.restart();
+    }
+
+    @Override
+    public ReplicaRole getRole() {
+        return ReplicaRole.PRIMARY;
+    }
+
+    @Override
+    public int getPrimaryId() {
+        return peers.getLocalId();
+    }
+
+    @Override
+    public boolean isHeartbeatEnabled() {
+        return !context.health().isPipelineStuck();
+    }
+
+    @Override
+    public boolean isNeededByGroup() {
+        return true;
+    }
+
+    /** Until a peer has confirmed its state, a primary only replicates, which lets the peers compute their digests. */
+    void startServingIfConfirmed() {
+        if (!isServing && log.digests.isConfirmed()) {
+            isServing = true;
+            application.onBecamePrimary(takeover);
+        }
+    }
+
+    public int appendFrames(DirectBuffer frames, int startOffset, int endOffset, long reservedEntryCount) {
+        if (!isServing
+                || !hasStartedEpoch()
+                || handover.isInProgress()
+                || context.health().isPipelineStuck()) {
+            return startOffset;
+        }
+        if (!batchBuilder.hasCapacity(Frame.getBodyLength(frames, startOffset)) && sealBatch() == 0) {
+            throw new IllegalArgumentException("An entry of length %d exceeds maxBatchLength %d"
+                    .formatted(Frame.getFrameLength(frames, startOffset), log.maxBatchLength));
+        }
+        int batchLength = Math.min(log.maxBatchLength, batchBuilder.getLength() + endOffset - startOffset);
+        return log.journal.hasCapacity(batchLength)
+                ? batchBuilder.appendFrames(frames, startOffset, endOffset, log.getWindowSpace() - reservedEntryCount)
+                : startOffset;
+    }
+
+    /** The journal writer gets the batch first, so that the local sync overlaps the two socket writes. */
+    public int sealBatch() {
+        int entryCount = batchBuilder.getEntryCount();
+        if (entryCount == 0) {
+            return 0;
+        }
+        long nowNs = context.clock().readMonotonicNs();
+        long firstIndex = log.journal.getLastIndex() + 1;
+        Batch batch = batchBuilder.seal(
+                epoch, firstIndex, log.journalEditor.computeJournalTimeNs(nowNs), wallClock.nanoTime());
+        if (!log.journalEditor.append(batch, nowNs)) {
+            throw new IllegalStateException(
+                    "The journal had capacity but refused the batch at firstIndex " + firstIndex);
+        }
+        batchBuilder.reset();
+        for (Peer peer : peers.getAll()) {
+            if (log.getSender(peer).sendBatches() > 0) {
+                peer.writer.flush();
+            }
+        }
+        return entryCount;
+    }
+
+    @Override
+    public void doWork() {
+        if (!hasStartedEpoch() && log.journal.hasCapacity(Batch.HEADER_LENGTH + Frame.HEADER_LENGTH)) {
+            batchBuilder.append(Replica.EPOCH_STARTED_TYPE, new UnsafeBuffer(), 0, 0);
+            sealBatch();
+        }
+        advanceCommitIndex();
+        log.congestion.sampleLatency(
+                context.clock().getTimeNs(), log.applier.getCommitIndex(), log.journal.getLastIndex());
+        if (isFollowedBy(peers.getFirst()) || isFollowedBy(peers.getSecond())) {
+            quorumDeadline.restart();
+        }
+        if (quorumDeadline.isExpired()) {
+            roles.becomeStandby("no standby followed epoch " + epoch + " within the quorum timeout");
+        } else if (isServing && log.digests.isDisputed()) {
+            roles.becomeStandby("a peer has another state digest, and none confirms this one");
+        } else if (!stepDownIfSuperseded()) {
+            startServingIfConfirmed();
+            handover.doWork();
+        }
+    }
+
+    private boolean hasStartedEpoch() {
+        return log.journal.getLastIndex() >= epochStartIndex;
+    }
+
+    private boolean isFollowedBy(Peer peer) {
+        return peer.isResponsive() && peer.hasRole(ReplicaRole.STANDBY, epoch) && !needsDamagedEntry(peer);
+    }
+
+    /** Such a standby can neither complete a commit nor accept a handover, and a repair starts only after a step-down. */
+    private boolean needsDamagedEntry(Peer peer) {
+        JournalDamage damage = log.journal.getDamage();
+        return damage != null && log.getSender(peer).getAcknowledgedIndex(epoch) <= damage.lastIntactIndex();
+    }
+
+    /**
+     * Commits the median of the three durable indexes. Until a quorum holds {@code EpochStarted}, a replica with a
+     * higher position could still win an election and replace older entries, however many replicas hold them.
+     */
+    private void advanceCommitIndex() {
+        long localIndex = log.durableState.getDurableIndex();
+        long firstIndex = log.getSender(peers.getFirst()).getAcknowledgedIndex(epoch);
+        long secondIndex = log.getSender(peers.getSecond()).getAcknowledgedIndex(epoch);
+        long quorumIndex =
+                Math.max(Math.min(firstIndex, secondIndex), Math.min(localIndex, Math.max(firstIndex, secondIndex)));
+        if (quorumIndex >= epochStartIndex) {
+            log.applier.advanceCommitIndex(quorumIndex);
+        }
+    }
+}

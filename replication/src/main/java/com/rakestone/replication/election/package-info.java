@@ -1,0 +1,2 @@
+/** A replica's roles and their transitions: pre-votes, votes and handovers. */
+package com.rakestone.replication.election;

@@ -1,0 +1,62 @@
+package com.rakestone.replication.log;
+
+import com.rakestone.protocol.sbe.SnapshotChunkDecoder;
+import com.rakestone.replication.peer.Peer;
+import com.rakestone.replication.peer.Peers;
+import com.rakestone.storage.snapshot.SnapshotReceiver;
+import com.rakestone.storage.snapshot.SnapshotStore;
+
+/**
+ * Requests the chunks of one snapshot transfer and passes them to storage. It requests only what storage has buffer
+ * space for, so the transfer runs at storage's paced rate and never blocks the connection.
+ */
+final class ChunkFetcher {
+    private static final int MAX_OUTSTANDING_REQUESTS = 16;
+
+    final Peer source;
+    final long transferId;
+    final SnapshotReceiver receiver;
+    private final long minimumIndex;
+    private final int chunkLength;
+    private int outstandingCount;
+    private long receivedLength;
+    private long totalLength;
+
+    ChunkFetcher(Peers peers, SnapshotStore snapshots, Peer source, long minimumIndex, int maxChunkLength) {
+        this.source = source;
+        this.minimumIndex = minimumIndex;
+        transferId = peers.createRequestId();
+        receiver = snapshots.openReceiver();
+        chunkLength = Math.min(maxChunkLength, receiver.getWritableLength());
+    }
+
+    /** Returns whether storage has every byte, after which it installs the snapshot without the source. */
+    boolean isComplete() {
+        return receivedLength > 0 && receivedLength >= totalLength;
+    }
+
+    /** Returns false if the chunk was not requested or is too long. */
+    boolean onChunk(SnapshotChunkDecoder chunk, int length) {
+        if (outstandingCount == 0
+                || length > chunkLength
+                || !receiver.offer(chunk.buffer(), chunk.offset() + SnapshotChunkDecoder.BLOCK_LENGTH, length)) {
+            return false;
+        }
+        outstandingCount--;
+        receivedLength += length;
+        totalLength = chunk.totalLength();
+        return true;
+    }
+
+    void requestChunks() {
+        int requestLimit = Math.min(MAX_OUTSTANDING_REQUESTS, receiver.getWritableLength() / chunkLength);
+        while (!isComplete() && outstandingCount < requestLimit) {
+            source.writer.sendSnapshotChunkRequest(transferId, minimumIndex, chunkLength);
+            outstandingCount++;
+        }
+    }
+
+    String describeProgress() {
+        return "copying a snapshot from replica %d: %d of %d bytes".formatted(source.id, receivedLength, totalLength);
+    }
+}

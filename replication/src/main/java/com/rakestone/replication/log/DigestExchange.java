@@ -1,0 +1,130 @@
+package com.rakestone.replication.log;
+
+import com.rakestone.protocol.sbe.StateDigestReportDecoder;
+import com.rakestone.replication.log.DigestHistory.Comparison;
+import com.rakestone.replication.peer.Peer;
+import com.rakestone.replication.peer.Peers;
+import com.rakestone.storage.metadata.Exclusion;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Compares the state digests of the three replicas at equal indexes. Of two replicas, the one that reached an index
+ * first answers the other's report. See journal/exclusion.md.
+ *
+ * <pre>
+ * unconfirmed  no comparison since the state was loaded
+ * confirmed    a peer had the same digest in the latest comparison
+ * disputed     a peer had another digest, and none the same
+ * diverged     both peers had one other digest, so the replica is excluded
+ * </pre>
+ */
+public final class DigestExchange {
+    private static final Logger LOG = LoggerFactory.getLogger(DigestExchange.class);
+
+    private final int replicaId;
+    private final Peers peers;
+    private final LocalRole localRole;
+    private final DigestHistory history = new DigestHistory();
+    private long installedIndex;
+    private long confirmedIndex;
+    private long mismatchIndex;
+
+    DigestExchange(int replicaId, Peers peers, LocalRole localRole) {
+        this.replicaId = replicaId;
+        this.peers = peers;
+        this.localRole = localRole;
+    }
+
+    public boolean isConfirmed() {
+        return confirmedIndex > 0 && !isDisputed();
+    }
+
+    public boolean isDisputed() {
+        return mismatchIndex > confirmedIndex;
+    }
+
+    public long getConfirmedIndex() {
+        return confirmedIndex;
+    }
+
+    /** Returns an empty string if the state is confirmed. */
+    public String describeProblem() {
+        if (isDisputed()) {
+            return "its state at index " + mismatchIndex + " differs from a peer's, and the third replica must decide";
+        }
+        return isConfirmed() ? "" : "no peer has confirmed its state digest yet";
+    }
+
+    void onSnapshotInstalled(long index) {
+        history.clear();
+        installedIndex = index;
+        confirmedIndex = 0;
+        mismatchIndex = 0;
+    }
+
+    /** Called with each heartbeat, since the peer may have been disconnected or silent when the digest was new. */
+    public void resendUnconfirmedDigest(Peer peer) {
+        Comparison latest = history.findLatest();
+        if (latest != null && latest.index > confirmedIndex) {
+            sendDigest(peer, latest, false);
+        }
+    }
+
+    public void onLocalDigest(long index, long digest) {
+        if (index < installedIndex) {
+            // The application computed it from the state that the snapshot replaces.
+            return;
+        }
+        Comparison comparison = history.addComparison(index);
+        comparison.setDigest(replicaId, digest);
+        for (Peer peer : peers.getAll()) {
+            sendDigest(peer, comparison, false);
+        }
+    }
+
+    public void onPeerDigest(Peer peer, StateDigestReportDecoder report) {
+        Comparison comparison = history.findComparison(report.index());
+        if (comparison == null) {
+            return;
+        }
+        Peer otherPeer = peers.getOther(peer);
+        comparison.setDigest(peer.id, report.digest());
+        boolean isMatch = comparison.areEqual(replicaId, peer.id);
+        if (!isMatch && (report.isConfirmed() != 0 || comparison.areEqual(peer.id, otherPeer.id))) {
+            localRole.excludeReplica(
+                    Exclusion.DIVERGED,
+                    "State digest %016x at index %d differs from %016x of both peers"
+                            .formatted(comparison.getDigest(replicaId), comparison.index, report.digest()));
+            return;
+        }
+        recordResult(peer, comparison.index, isMatch);
+        if (report.isReply() == 0) {
+            sendDigest(peer, comparison, true);
+        }
+        if (isMatch && otherPeer.hasDigestMismatch) {
+            // That peer may be unable to reach the replica that decides against it.
+            sendDigest(otherPeer, comparison, true);
+        }
+    }
+
+    private void recordResult(Peer peer, long index, boolean isMatch) {
+        if (isMatch) {
+            confirmedIndex = Math.max(confirmedIndex, index);
+        } else {
+            mismatchIndex = Math.max(mismatchIndex, index);
+            if (!peer.hasDigestMismatch) {
+                LOG.error("Replicas {} and {} have different state at index {}", replicaId, peer.id, index);
+            }
+        }
+        peer.hasDigestMismatch = !isMatch;
+    }
+
+    /** Any frame counts as a heartbeat, so a replica that withholds heartbeats withholds digests too. */
+    private void sendDigest(Peer peer, Comparison comparison, boolean isReply) {
+        if (peer.isConnected() && localRole.isHeartbeatEnabled()) {
+            boolean isConfirmed = comparison.areEqual(replicaId, peers.getOther(peer).id);
+            peer.writer.sendStateDigest(comparison.index, comparison.getDigest(replicaId), isReply, isConfirmed);
+        }
+    }
+}

@@ -1,0 +1,190 @@
+package com.rakestone.replication.log;
+
+import com.rakestone.replication.ReplicaExcludedException;
+import com.rakestone.storage.Storage;
+import com.rakestone.storage.journal.Journal;
+import com.rakestone.storage.metadata.Exclusion;
+import com.rakestone.storage.metadata.MemberTable;
+import com.rakestone.storage.metadata.MetadataStore;
+import com.rakestone.storage.metadata.ReplicaMetadata;
+import com.rakestone.storage.metadata.Witness;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What this replica has promised and synced, and the witness of both.
+ *
+ * <p>{@link #poll} updates the witness before the new values become visible, so whatever a role acknowledges, votes for
+ * or counts is already in the witness.
+ */
+public final class DurableState {
+    private final Journal journal;
+    private final MetadataStore metadata;
+    private final Witness witness;
+    private final boolean isMemoryDurability;
+    private boolean isRecovered;
+
+    /** Whether an earlier process may have lost acknowledged entries that this one has not yet copied again. */
+    private boolean hasUncleanStop;
+
+    private long syncedPromisedEpoch;
+    private long syncedEpoch;
+    private long syncedIndex;
+    private long observedEpoch;
+    private MemberTable syncedMembers;
+
+    DurableState(Storage storage, Witness witness, boolean isMemoryDurability) {
+        this.witness = witness;
+        this.isMemoryDurability = isMemoryDurability;
+        journal = storage.getJournal();
+        metadata = storage.getMetadata();
+        hasUncleanStop = !metadata.get().cleanStop();
+        syncedMembers = metadata.getSynced().members();
+        // Metadata writes are not ordered with appends, so a crash can leave the journal in a later epoch.
+        promiseEpoch(journal.getLastEpoch());
+    }
+
+    /** Returns 1 if a sync has completed since the last call, and otherwise 0. */
+    public int poll() {
+        ReplicaMetadata synced = metadata.getSynced();
+        if (!synced.members().equals(syncedMembers)) {
+            syncedMembers = synced.members();
+            witness.setMembersRevision(syncedMembers.computeRevision());
+        }
+        long promisedEpoch = synced.promisedEpoch();
+        long index = journal.getSyncedIndex();
+        long epoch = journal.getEpochAt(index);
+        if (promisedEpoch == syncedPromisedEpoch && index == syncedIndex && epoch == syncedEpoch) {
+            return 0;
+        }
+        syncedPromisedEpoch = promisedEpoch;
+        syncedEpoch = epoch;
+        syncedIndex = index;
+        updateWitness();
+        return 1;
+    }
+
+    /** Returns the last index that this replica's copy counts for in a quorum. */
+    public long getDurableIndex() {
+        return isMemoryDurability ? journal.getLastIndex() : syncedIndex;
+    }
+
+    public long getPromisedEpoch() {
+        return metadata.get().promisedEpoch();
+    }
+
+    /** Refuses lower epochs from now on, and starts to sync the promise. */
+    public void promiseEpoch(long epoch) {
+        if (epoch > getPromisedEpoch()) {
+            metadata.update(metadata.get().withPromisedEpoch(epoch));
+        }
+    }
+
+    public boolean isPromiseSynced() {
+        return syncedPromisedEpoch == getPromisedEpoch();
+    }
+
+    /** Records an epoch that the next election must exceed. */
+    public void observeEpoch(long epoch) {
+        observedEpoch = Math.max(observedEpoch, epoch);
+    }
+
+    /** Excludes an unsynced promise, so that a candidate deposes no primary before it can request votes. */
+    public long getHighestEpoch() {
+        return Math.max(observedEpoch, syncedPromisedEpoch);
+    }
+
+    public boolean isEverythingSynced() {
+        return journal.isSynced() && metadata.isSynced();
+    }
+
+    /** Returns whether this replica is known to have lost entries that it may have acknowledged. */
+    public boolean isFaulty() {
+        return metadata.get().rebuilding() || hasUncleanStop;
+    }
+
+    /** Returns why the disk cannot be trusted without recovery, or null if the witness shows that it is current. */
+    public @Nullable String findRecoveryReason() {
+        if (isFaulty()) {
+            return metadata.get().rebuilding()
+                    ? "the disk is empty, damaged or partly rebuilt"
+                    : "the replica stopped uncleanly with memory durability";
+        }
+        if (isMemoryDurability) {
+            return "memory durability uses no witness";
+        }
+        if (!witness.isValid()) {
+            return "there is no witness, as after a host reboot or on the first start";
+        }
+        if (getMembers().computeRevision() > witness.getMembersRevision()) {
+            return "the witness is older than the member table";
+        }
+        return isOlderThanWitness() ? "the disk is older than the witness" : null;
+    }
+
+    /** Returns whether the witness proves that the disk has lost synced data. */
+    public boolean isOlderThanWitness() {
+        return witness.isValid()
+                && (getPromisedEpoch() < witness.getPromisedEpoch()
+                        || journal.getLastPosition().compareTo(witness.getSyncedPosition()) < 0
+                        || getMembers().computeRevision() < witness.getMembersRevision());
+    }
+
+    public MemberTable getMembers() {
+        return metadata.get().members();
+    }
+
+    public MemberTable getSyncedMembers() {
+        return syncedMembers;
+    }
+
+    public void updateMembers(MemberTable members) {
+        metadata.update(metadata.get().withMembers(members));
+    }
+
+    public void markExcluded(Exclusion exclusion) {
+        metadata.update(metadata.get().withExclusion(exclusion));
+    }
+
+    /** Throws {@link ReplicaExcludedException} if an exclusion is synced. */
+    public void requireNotExcluded(int replicaId) {
+        Exclusion exclusion = metadata.getSynced().exclusion();
+        if (exclusion != Exclusion.NONE) {
+            throw new ReplicaExcludedException(replicaId, exclusion);
+        }
+    }
+
+    public void beginRecovery() {
+        isRecovered = false;
+        witness.delete();
+    }
+
+    public void markRebuilding() {
+        metadata.update(metadata.get().withRebuilding(true));
+    }
+
+    /** With disk durability no stop loses an acknowledged entry, so {@code cleanStop} stays set while running. */
+    public void markRebuilt() {
+        hasUncleanStop = false;
+        metadata.update(metadata.get().withRebuilding(false).withCleanStop(!isMemoryDurability));
+    }
+
+    public void completeRecovery() {
+        poll();
+        isRecovered = true;
+        witness.setMembersRevision(syncedMembers.computeRevision());
+        updateWitness();
+    }
+
+    /** The journal must be synced, and the replica must acknowledge nothing afterwards. */
+    public void markCleanStop() {
+        if (!hasUncleanStop) {
+            metadata.update(metadata.get().withCleanStop(true));
+        }
+    }
+
+    private void updateWitness() {
+        if (isRecovered && !isMemoryDurability) {
+            witness.update(syncedPromisedEpoch, syncedEpoch, syncedIndex);
+        }
+    }
+}

@@ -1,0 +1,98 @@
+package com.rakestone.replication.log;
+
+import com.rakestone.storage.Position;
+import com.rakestone.storage.journal.Batch;
+import com.rakestone.storage.journal.Journal;
+import com.rakestone.storage.snapshot.Snapshot;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Makes every change to the local journal, and keeps journal time, the applier and outbound streams consistent. */
+public final class JournalEditor {
+    private static final Logger LOG = LoggerFactory.getLogger(JournalEditor.class);
+
+    private final int replicaId;
+    private final Journal journal;
+    private final DurableState durableState;
+    private final Applier applier;
+    private final Runnable removalListener;
+    private boolean hasReceiveTime;
+    private long receiveTimeNs;
+
+    JournalEditor(
+            int replicaId, Journal journal, DurableState durableState, Applier applier, Runnable removalListener) {
+        this.replicaId = replicaId;
+        this.journal = journal;
+        this.durableState = durableState;
+        this.applier = applier;
+        this.removalListener = removalListener;
+    }
+
+    /** Returns the last entry's time plus the time since it was received, which is zero after a restart. */
+    public long computeJournalTimeNs(long monotonicNs) {
+        return journal.getLastJournalTimeNs() + (hasReceiveTime ? monotonicNs - receiveTimeNs : 0);
+    }
+
+    /** Returns false if the journal's buffer is full. */
+    public boolean append(Batch batch, long monotonicNs) {
+        if (!journal.append(batch)) {
+            return false;
+        }
+        hasReceiveTime = true;
+        receiveTimeNs = monotonicNs;
+        durableState.promiseEpoch(batch.getEpoch());
+        return true;
+    }
+
+    /** Removes the entries after {@code matchIndex}, which differ from a source's. Returns false to be retried. */
+    boolean truncateDivergentEntries(long matchIndex) {
+        requireCommittedEntriesMatch(matchIndex);
+        return truncateAfter(matchIndex);
+    }
+
+    /** Removes a damaged entry and its successors, so that recovery copies them again. */
+    public void truncateDamagedEntries(long lastIntactIndex) {
+        if (truncateAfter(lastIntactIndex)) {
+            applier.limitCommitIndex(lastIntactIndex);
+        }
+    }
+
+    void requireCommittedEntriesMatch(long matchIndex) {
+        if (matchIndex < applier.getCommitIndex()) {
+            throw new IllegalStateException("The journal of replica " + replicaId
+                    + " differs from the group's at or below commitIndex " + applier.getCommitIndex()
+                    + ". After a force-join, keep its data directory for reconciliation and start on an empty one.");
+        }
+    }
+
+    /** Makes the journal continue {@code snapshot}. Returns false to be retried. */
+    boolean continueFromSnapshot(Snapshot snapshot) {
+        Position position = snapshot.position();
+        if (journal.getEpochAt(position.index()) == position.epoch()) {
+            // The later entries may have been acknowledged.
+            return true;
+        }
+        if (!journal.reset(position, snapshot.journalTimeNs(), applier.getCommitIndex())) {
+            return false;
+        }
+        durableState.promiseEpoch(position.epoch());
+        onEntriesRemoved();
+        return true;
+    }
+
+    private boolean truncateAfter(long index) {
+        long lastIndex = journal.getLastIndex();
+        if (!journal.truncateAfter(index)) {
+            return false;
+        }
+        LOG.info("Replica {} truncated entries {} to {}", replicaId, index + 1, lastIndex);
+        onEntriesRemoved();
+        return true;
+    }
+
+    private void onEntriesRemoved() {
+        hasReceiveTime = false;
+        durableState.poll();
+        removalListener.run();
+    }
+}

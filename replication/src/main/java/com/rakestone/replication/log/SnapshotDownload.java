@@ -1,0 +1,130 @@
+package com.rakestone.replication.log;
+
+import com.rakestone.protocol.sbe.ReplicaRole;
+import com.rakestone.protocol.sbe.SnapshotChunkDecoder;
+import com.rakestone.protocol.sbe.SnapshotUnavailableDecoder;
+import com.rakestone.replication.ReplicaOptions;
+import com.rakestone.replication.peer.Deadline;
+import com.rakestone.replication.peer.Peer;
+import com.rakestone.replication.peer.Peers;
+import com.rakestone.replication.peer.TimeoutClock;
+import com.rakestone.storage.snapshot.Snapshot;
+import com.rakestone.storage.snapshot.SnapshotStatus;
+import com.rakestone.storage.snapshot.SnapshotStore;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies and installs a snapshot when the entries that this replica lacks have been pruned. A snapshot holds only
+ * committed state, so any peer may supply it, and a transfer continues across elections.
+ */
+public final class SnapshotDownload {
+    private static final Logger LOG = LoggerFactory.getLogger(SnapshotDownload.class);
+
+    private final Peers peers;
+    private final SnapshotStore snapshots;
+    private final int chunkLength;
+    private final Predicate<Snapshot> installer;
+    private final Deadline retryDelay;
+    /** After a start, the other standby may connect a little later than the primary does. */
+    private final Deadline connectionWait;
+
+    private @Nullable ChunkFetcher fetcher;
+
+    /** {@code installer} returns false to be retried. */
+    SnapshotDownload(
+            ReplicaOptions options,
+            TimeoutClock clock,
+            Peers peers,
+            SnapshotStore snapshots,
+            int chunkLength,
+            Predicate<Snapshot> installer) {
+        this.installer = installer;
+        this.peers = peers;
+        this.snapshots = snapshots;
+        this.chunkLength = chunkLength;
+        retryDelay = new Deadline(clock, options.failureTimeoutNs());
+        connectionWait = new Deadline(clock, options.failureTimeoutNs());
+        connectionWait.restart();
+    }
+
+    public boolean isActive() {
+        return fetcher != null;
+    }
+
+    /** Returns whether no transfer is active or has just failed. */
+    boolean canStart() {
+        return fetcher == null && retryDelay.isExpired();
+    }
+
+    /** Obtains a snapshot at or after {@code minimumIndex}, from which {@code journalSource} can continue. The caller repeats the call if no transfer started. */
+    public void start(Peer journalSource, long minimumIndex) {
+        Snapshot localSnapshot = snapshots.getLatest();
+        if (localSnapshot != null && localSnapshot.position().index() >= minimumIndex) {
+            // The application completed this snapshot after a repair had truncated the journal.
+            boolean unused = installer.test(localSnapshot);
+            return;
+        }
+        // The journal source is usually the primary, which the transfer should not slow.
+        Peer otherPeer = peers.getOther(journalSource);
+        if (!otherPeer.isVoter() && !connectionWait.isExpired()) {
+            return;
+        }
+        boolean isOtherPeerSuitable = otherPeer.isResponsive()
+                && otherPeer.heartbeat.role() == ReplicaRole.STANDBY
+                && otherPeer.heartbeat.flags().stateConfirmed()
+                && otherPeer.heartbeat.snapshotIndex() >= minimumIndex;
+        fetcher = new ChunkFetcher(
+                peers, snapshots, isOtherPeerSuitable ? otherPeer : journalSource, minimumIndex, chunkLength);
+        LOG.info("Replica {} copies a snapshot from replica {}", peers.getLocalId(), fetcher.source.id);
+    }
+
+    /** Returns false if the chunk violates the protocol. */
+    public boolean onChunk(SnapshotChunkDecoder chunk, int length) {
+        return fetcher == null || chunk.transferId() != fetcher.transferId || fetcher.onChunk(chunk, length);
+    }
+
+    public void onUnavailable(SnapshotUnavailableDecoder reply) {
+        if (fetcher != null && reply.transferId() == fetcher.transferId && !fetcher.isComplete()) {
+            abortTransfer(fetcher, "the source has no intact snapshot");
+        }
+    }
+
+    public void onDisconnected(Peer peer) {
+        if (fetcher != null && peer.id == fetcher.source.id && !fetcher.isComplete()) {
+            abortTransfer(fetcher, "the source disconnected");
+        }
+    }
+
+    public int doWork() {
+        if (fetcher == null) {
+            return 0;
+        }
+        SnapshotStatus status = fetcher.receiver.getStatus();
+        if (status == SnapshotStatus.IN_PROGRESS) {
+            fetcher.requestChunks();
+        } else if (status == SnapshotStatus.FAILED) {
+            abortTransfer(fetcher, "the received snapshot is invalid");
+        } else if (installer.test(fetcher.receiver.getSnapshot())) {
+            fetcher = null;
+        }
+        return isActive() ? 0 : 1;
+    }
+
+    /** Returns an empty string if no transfer is active. */
+    public String describeProgress() {
+        return fetcher == null ? "" : fetcher.describeProgress();
+    }
+
+    private void abortTransfer(ChunkFetcher failedFetcher, String reason) {
+        LOG.warn("Replica {} aborted its snapshot transfer: {}", peers.getLocalId(), reason);
+        retryDelay.restart();
+        failedFetcher.receiver.abort();
+        if (!failedFetcher.isComplete()) {
+            failedFetcher.source.writer.sendSnapshotCancel(failedFetcher.transferId);
+        }
+        fetcher = null;
+    }
+}

@@ -1,0 +1,116 @@
+package com.rakestone.replication.log;
+
+import com.rakestone.protocol.sbe.SnapshotCancelDecoder;
+import com.rakestone.protocol.sbe.SnapshotChunkRequestDecoder;
+import com.rakestone.replication.peer.Peer;
+import com.rakestone.replication.peer.PeerWriter;
+import com.rakestone.storage.journal.Journal;
+import com.rakestone.storage.snapshot.SnapshotSender;
+import com.rakestone.storage.snapshot.SnapshotStatus;
+import com.rakestone.storage.snapshot.SnapshotStore;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Sends the latest local snapshot to one peer, a chunk per request. A storage agent does the disk reads. */
+public final class SnapshotUpload {
+    private final Journal journal;
+    private final SnapshotStore snapshots;
+    private final DigestExchange digests;
+    private final Peer otherPeer;
+    private final PeerWriter writer;
+    private final UnsafeBuffer chunk;
+    private @Nullable SnapshotSender sender;
+    private long transferId;
+    private int maxChunkLength;
+    private long requestedChunkCount;
+    private long sentLength;
+
+    SnapshotUpload(
+            Journal journal,
+            SnapshotStore snapshots,
+            DigestExchange digests,
+            int chunkLength,
+            Peer otherPeer,
+            PeerWriter writer) {
+        this.otherPeer = otherPeer;
+        this.journal = journal;
+        this.snapshots = snapshots;
+        this.digests = digests;
+        this.writer = writer;
+        chunk = new UnsafeBuffer(new byte[chunkLength]);
+    }
+
+    /** Returns false if the request violates the protocol. */
+    public boolean onRequest(SnapshotChunkRequestDecoder request) {
+        if (request.maxLength() <= 0) {
+            return false;
+        }
+        maxChunkLength = Math.min(request.maxLength(), chunk.capacity());
+        if (request.transferId() != transferId) {
+            reset();
+            transferId = request.transferId();
+            sender = isStateTrusted() ? snapshots.openSender() : null;
+            if (sender == null || sender.getSnapshot().position().index() < request.minimumIndex()) {
+                writer.sendSnapshotUnavailable(transferId);
+                closeSender();
+            }
+        }
+        requestedChunkCount++;
+        return true;
+    }
+
+    public void onCancel(SnapshotCancelDecoder cancel) {
+        if (cancel.transferId() == transferId) {
+            closeSender();
+        }
+    }
+
+    /** Returns the number of chunks queued: 0 or 1. */
+    public int sendChunk() {
+        if (sender == null || requestedChunkCount == 0 || !writer.hasPayloadSpace()) {
+            return 0;
+        }
+        if (sender.getStatus() == SnapshotStatus.FAILED) {
+            writer.sendSnapshotUnavailable(transferId);
+            closeSender();
+            return 0;
+        }
+        int length = sender.read(chunk, 0, maxChunkLength);
+        if (length == 0) {
+            return 0;
+        }
+        writer.sendSnapshotChunk(transferId, sender.getTotalLength(), chunk, length);
+        requestedChunkCount--;
+        sentLength += length;
+        if (sentLength == sender.getTotalLength()) {
+            closeSender();
+        }
+        return 1;
+    }
+
+    public void reset() {
+        closeSender();
+        transferId = 0;
+        requestedChunkCount = 0;
+        sentLength = 0;
+    }
+
+    /**
+     * A copy of a diverged state would confirm its source and outvote the correct replica. So an unconfirmed replica
+     * waits for the third one, unless that is absent or may need a snapshot itself.
+     */
+    private boolean isStateTrusted() {
+        boolean canOtherPeerConfirm = otherPeer.isResponsive()
+                && !otherPeer.heartbeat.flags().faulty()
+                && otherPeer.heartbeat.flags().healthy()
+                && otherPeer.heartbeat.commitIndex() >= journal.getFirstIndex() - 1;
+        return digests.isConfirmed() || !(digests.isDisputed() || canOtherPeerConfirm);
+    }
+
+    private void closeSender() {
+        if (sender != null) {
+            sender.abort();
+            sender = null;
+        }
+    }
+}

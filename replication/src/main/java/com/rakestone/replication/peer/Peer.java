@@ -1,0 +1,183 @@
+package com.rakestone.replication.peer;
+
+import com.rakestone.protocol.VersionRange;
+import com.rakestone.protocol.sbe.PeerHeartbeatDecoder;
+import com.rakestone.protocol.sbe.ReplicaRole;
+import com.rakestone.replication.PeerStatus;
+import com.rakestone.replication.ReplicaOptions;
+import com.rakestone.storage.Position;
+import com.rakestone.storage.metadata.MemberTable;
+import com.rakestone.transport.Connection;
+import java.util.Objects;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One other replica, and everything that this replica knows about it. All of it belongs to the current connection and
+ * is forgotten when that closes, so nothing from an earlier incarnation can count.
+ */
+public final class Peer {
+    private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
+
+    public final int id;
+    public final PeerWriter writer;
+    public final Reachability reachability = new Reachability();
+
+    public final Deadline nextHeartbeat;
+
+    /** The peer's last heartbeat. Every field is zero until the first one arrives. */
+    public final PeerHeartbeatDecoder heartbeat = new PeerHeartbeatDecoder();
+
+    public boolean hasDigestMismatch;
+    public long addressHash;
+
+    /** The peer's synced member table, or null until it has arrived. */
+    public @Nullable MemberTable members;
+
+    private final int replicaId;
+    private final TimeoutClock clock;
+    private final PeerListener listener;
+    private final UnsafeBuffer heartbeatBuffer = new UnsafeBuffer(new byte[PeerHeartbeatDecoder.BLOCK_LENGTH]);
+    private final FailureDetector failureDetector;
+    private final Deadline connectionDeadline;
+    private @Nullable Connection connection;
+
+    /** Zero until the peer's hello has arrived. */
+    private long incarnation;
+
+    private @Nullable VersionRange versions;
+    private long lastContactNs;
+    private String connectionFailure = "the peer has not connected";
+
+    Peer(int replicaId, ReplicaOptions options, TimeoutClock clock, int chunkLength, PeerListener listener, int id) {
+        this.replicaId = replicaId;
+        this.clock = clock;
+        this.listener = listener;
+        this.id = id;
+        writer = new PeerWriter(chunkLength, this);
+        nextHeartbeat = new Deadline(clock, options.heartbeatIntervalNs());
+        failureDetector = new FailureDetector(clock, options.failureTimeoutNs());
+        connectionDeadline = new Deadline(clock, options.connectionTimeoutNs());
+        heartbeat.wrap(heartbeatBuffer, 0, PeerHeartbeatDecoder.BLOCK_LENGTH, PeerHeartbeatDecoder.SCHEMA_VERSION);
+    }
+
+    public @Nullable Connection getConnection() {
+        return connection;
+    }
+
+    /** Returns whether the handshake is complete, which proves that the peer has dropped every earlier connection. */
+    public boolean isConnected() {
+        return incarnation != 0;
+    }
+
+    /** Returns whether the peer was heard within the failure timeout. */
+    public boolean isResponsive() {
+        return isConnected() && !failureDetector.hasTimedOut();
+    }
+
+    /** Returns whether the peer's last heartbeat shows that it has completed recovery. */
+    public boolean isVoter() {
+        ReplicaRole role = heartbeat.role();
+        return role == ReplicaRole.STANDBY || role == ReplicaRole.CANDIDATE || role == ReplicaRole.PRIMARY;
+    }
+
+    public boolean hasRole(ReplicaRole role, long epoch) {
+        return heartbeat.role() == role && heartbeat.activeEpoch() == epoch;
+    }
+
+    public Position getLastPosition() {
+        return new Position(heartbeat.lastEpoch(), heartbeat.lastIndex());
+    }
+
+    void adoptConnection(Connection newConnection) {
+        disconnect("replaced by a new connection");
+        connection = newConnection;
+        connectionDeadline.restart();
+        listener.onConnectionOpened(this);
+    }
+
+    public void onHello(long peerIncarnation, VersionRange peerVersions) {
+        versions = peerVersions;
+        incarnation = peerIncarnation;
+        nextHeartbeat.expire();
+        LOG.info("Replica {} connected to replica {}, incarnation {}", replicaId, id, incarnation);
+    }
+
+    /** Returns the monotonic time of the peer's last frame. */
+    public long getLastContactNs() {
+        return lastContactNs;
+    }
+
+    public void recordContact() {
+        lastContactNs = clock.getCycleStartNs();
+        failureDetector.recordContact();
+        connectionDeadline.restart();
+    }
+
+    public void recordHeartbeat(DirectBuffer buffer, int offset) {
+        heartbeatBuffer.putBytes(0, buffer, offset, PeerHeartbeatDecoder.BLOCK_LENGTH);
+        reachability.set(heartbeat.venueCount(), heartbeat.flags().strategiesConnected());
+        reachability.setImpaired(heartbeat.flags().impaired());
+    }
+
+    void recordConnectionFailure(String reason) {
+        connectionFailure = reason;
+    }
+
+    /** Drops a connection that has closed or timed out. */
+    public void checkConnection() {
+        if (connection != null && (!connection.isOpen() || connectionDeadline.isExpired())) {
+            disconnect("the connection timed out");
+        }
+    }
+
+    /** Closes the connection, unread bytes included, and forgets the peer's acknowledgements and requests. */
+    public void disconnect(String reason) {
+        if (connection == null) {
+            return;
+        }
+        connection.close(reason);
+        connectionFailure = Objects.requireNonNull(connection.getCloseReason());
+        connection = null;
+        failureDetector.recordDisconnect();
+        if (isConnected()) {
+            LOG.info("Replica {} disconnected from replica {}: {}", replicaId, id, connectionFailure);
+            incarnation = 0;
+            heartbeatBuffer.setMemory(0, heartbeatBuffer.capacity(), (byte) 0);
+            members = null;
+            hasDigestMismatch = false;
+            listener.onDisconnected(this);
+        }
+    }
+
+    /** Returns why the peer is not heard, or an empty string if it is. */
+    String describeConnectionProblem() {
+        if (isResponsive()) {
+            return "";
+        }
+        return isConnected() ? "no heartbeat within the failure timeout" : connectionFailure;
+    }
+
+    public String describeState() {
+        return isResponsive()
+                ? "replica " + id + " is " + heartbeat.role()
+                : "replica " + id + " is unreachable (" + describeConnectionProblem() + ")";
+    }
+
+    public PeerStatus getStatus(long commitIndex) {
+        boolean hasRole = isResponsive() && (isVoter() || heartbeat.role() == ReplicaRole.RECOVERING);
+        return new PeerStatus(
+                id,
+                incarnation,
+                hasRole ? heartbeat.role() : null,
+                isResponsive() ? versions : null,
+                getLastPosition(),
+                Math.max(0, commitIndex - heartbeat.appliedIndex()),
+                heartbeat.lagNs(),
+                hasDigestMismatch,
+                describeConnectionProblem());
+    }
+}

@@ -1,0 +1,2 @@
+/** Connections to the two other replicas: handshakes, frame encoding, timeouts and failure detection. */
+package com.rakestone.replication.peer;

@@ -1,0 +1,156 @@
+package com.rakestone.replication.recovery;
+
+import com.rakestone.protocol.sbe.MemberReportDecoder;
+import com.rakestone.protocol.sbe.RefusalReason;
+import com.rakestone.protocol.sbe.ReplicaRole;
+import com.rakestone.replication.CommandReply;
+import com.rakestone.replication.log.DurableState;
+import com.rakestone.replication.log.LocalRole;
+import com.rakestone.replication.peer.Peer;
+import com.rakestone.replication.peer.Peers;
+import com.rakestone.storage.metadata.Exclusion;
+import com.rakestone.storage.metadata.MemberTable;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import java.util.zip.CRC32C;
+
+/**
+ * Decides which process holds each replica ID. See journal/exclusion.md.
+ *
+ * <p>Every recovery takes a new generation, which both peers sync before they answer it. A peer's table is the first
+ * thing that a process reads on a connection, so a replaced one learns that before it can vote or acknowledge. After
+ * {@code move-replica}, the peers also refuse every process that is configured with another address.
+ *
+ * <p>A generation is a counter followed by random bits, and a placement is a counter followed by an address hash.
+ */
+public final class MemberRegistry {
+    private static final int SUFFIX_BITS = 28;
+    private static final long SUFFIX_MASK = (1L << SUFFIX_BITS) - 1;
+
+    /** A forced join cannot ask the missing peer, which may know of later recoveries. */
+    private static final long FORCED_COUNTER_STEP = 1024;
+
+    private final int replicaId;
+    private final Peers peers;
+    private final DurableState durableState;
+    private final LocalRole localRole;
+    private final RandomGenerator random;
+
+    /** The highest generation of this replica ID that a peer has reported. It is never merged into the local table. */
+    private long highestReportedGeneration;
+
+    public MemberRegistry(
+            int replicaId, Peers peers, DurableState durableState, LocalRole localRole, RandomGenerator random) {
+        this.replicaId = replicaId;
+        this.peers = peers;
+        this.durableState = durableState;
+        this.localRole = localRole;
+        this.random = random;
+    }
+
+    public static long hashAddress(InetSocketAddress address) {
+        CRC32C checksum = new CRC32C();
+        checksum.update((address.getHostString() + ":" + address.getPort()).getBytes(StandardCharsets.UTF_8));
+        return checksum.getValue() & SUFFIX_MASK;
+    }
+
+    public void onReport(Peer peer, MemberReportDecoder report) {
+        MemberTable reported = MemberTable.create(report::values);
+        if (!checkPlacement(peer, getTable().mergeWith(reported))) {
+            return;
+        }
+        peer.members = reported;
+        highestReportedGeneration = Math.max(highestReportedGeneration, peer.members.getGeneration(replicaId));
+        if (isSuperseded() && localRole.isVoter()) {
+            localRole.excludeReplica(Exclusion.REPLACED, "replica " + peer.id + " knows a later generation");
+            return;
+        }
+        if (isSuperseded()) {
+            durableState.markRebuilding();
+        }
+        updateTable(getTable().mergeWith(peer.members).withGeneration(replicaId, getGeneration()));
+    }
+
+    /** Returns whether a recovery of this replica ID is missing from the local disk. */
+    boolean isSuperseded() {
+        return highestReportedGeneration > getGeneration();
+    }
+
+    /** The peers learn the generation only after its local sync, so a crash never makes this disk look superseded. */
+    void startGeneration(boolean isForced) {
+        long generation = createSuccessor(
+                Math.max(getGeneration(), highestReportedGeneration),
+                isForced ? FORCED_COUNTER_STEP : 1,
+                random.nextLong(SUFFIX_MASK));
+        updateTable(getTable().withGeneration(replicaId, generation));
+    }
+
+    boolean isGenerationSyncedBy(Peer peer) {
+        return peer.members != null && peer.members.getGeneration(replicaId) == getGeneration();
+    }
+
+    /** Records that the epochs after the promised one continue a journal of unknown age. */
+    void recordColdStart() {
+        updateTable(getTable().withColdStartEpoch(durableState.getPromisedEpoch() + 1));
+    }
+
+    public CommandReply movePeer(Peer peer, InetSocketAddress address, ReplicaRole role) {
+        long addressHash = hashAddress(address);
+        Peer otherPeer = peers.getOther(peer);
+        boolean hasQuorumWithoutPeer = localRole.isVoter() && otherPeer.isResponsive() && otherPeer.isVoter();
+        if (peer.isResponsive() && peer.isVoter() && peer.addressHash != addressHash && !hasQuorumWithoutPeer) {
+            return new CommandReply(
+                    false,
+                    "the group still needs the running replica %d: replica %d is %s, and %s"
+                            .formatted(peer.id, replicaId, role, otherPeer.describeState()));
+        }
+        long placement = getTable().getPlacement(peer.id);
+        if (placement == 0 || (placement & SUFFIX_MASK) != addressHash) {
+            updateTable(getTable().withPlacement(peer.id, createSuccessor(placement, 1, addressHash)));
+        }
+        return new CommandReply(
+                true,
+                "replica %d accepts replica %d only at %s:%d"
+                        .formatted(replicaId, peer.id, address.getHostString(), address.getPort()));
+    }
+
+    /** A recovering replica's disk may predate a move, so it checks the address only when it has the peer's table. */
+    public boolean checkPlacement(Peer peer) {
+        return !localRole.isVoter() || checkPlacement(peer, getTable());
+    }
+
+    /** Refuses the peer's connection and returns false if the replica has moved away from the peer's address. */
+    private boolean checkPlacement(Peer peer, MemberTable table) {
+        long placement = table.getPlacement(peer.id);
+        if (placement == 0 || (placement & SUFFIX_MASK) == peer.addressHash) {
+            return true;
+        }
+        String reason = "the replication_address of replica " + peer.id + " is not the one that move-replica recorded";
+        Objects.requireNonNull(peer.getConnection()).refuse(RefusalReason.NOT_AUTHORIZED, reason);
+        peer.disconnect(reason);
+        return false;
+    }
+
+    public static long createSuccessor(long value, long counterStep, long suffix) {
+        return (((value >>> SUFFIX_BITS) + counterStep) << SUFFIX_BITS) | suffix;
+    }
+
+    private void updateTable(MemberTable table) {
+        durableState.updateMembers(table);
+        for (Peer peer : peers.getAll()) {
+            if (peer.isConnected()) {
+                checkPlacement(peer, table);
+            }
+        }
+    }
+
+    private MemberTable getTable() {
+        return durableState.getMembers();
+    }
+
+    private long getGeneration() {
+        return getTable().getGeneration(replicaId);
+    }
+}

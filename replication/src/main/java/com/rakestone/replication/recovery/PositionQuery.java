@@ -1,0 +1,66 @@
+package com.rakestone.replication.recovery;
+
+import com.rakestone.protocol.sbe.PositionReplyDecoder;
+import com.rakestone.replication.peer.Peer;
+import com.rakestone.storage.Position;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One round of asking peers for their promised epoch and position, and the highest values among the answers. */
+final class PositionQuery {
+    private final long requestId;
+    private final List<Peer> unansweredPeers;
+    private long highestEpoch;
+    private Position highestPosition = Position.NONE;
+    private @Nullable Peer highestPeer;
+    private @Nullable Peer faultyPeer;
+
+    /** The handshake with every one of {@code peers} must be complete. */
+    PositionQuery(long requestId, List<Peer> peers) {
+        this.requestId = requestId;
+        unansweredPeers = new ArrayList<>(peers);
+        peers.forEach(peer -> peer.writer.sendPositionRequest(requestId));
+    }
+
+    void onReply(Peer peer, PositionReplyDecoder reply) {
+        if (reply.requestId() != requestId || !unansweredPeers.remove(peer)) {
+            return;
+        }
+        highestEpoch = Math.max(highestEpoch, reply.promisedEpoch());
+        Position position = new Position(reply.lastEpoch(), reply.lastIndex());
+        int order = position.compareTo(highestPosition);
+        // Of two equal sources, an unhealthy one may be unable to read its journal.
+        if (order > 0 || (order == 0 && reply.flags().healthy())) {
+            highestPosition = position;
+            highestPeer = peer;
+        }
+        if (reply.flags().faulty()) {
+            faultyPeer = peer;
+        }
+    }
+
+    boolean isComplete() {
+        return unansweredPeers.isEmpty();
+    }
+
+    long getHighestEpoch() {
+        return highestEpoch;
+    }
+
+    Position getHighestPosition() {
+        return highestPosition;
+    }
+
+    /** Returns the peer to copy from, or null if no peer's position is strictly higher than {@code localPosition}. */
+    @Nullable
+    Peer findSource(Position localPosition) {
+        return highestPosition.compareTo(localPosition) > 0 ? highestPeer : null;
+    }
+
+    /** Returns a peer that has lost data and not yet recovered, or null. */
+    @Nullable
+    Peer findFaultyPeer() {
+        return faultyPeer;
+    }
+}

@@ -1,0 +1,242 @@
+package com.rakestone.replication.recovery;
+
+import com.rakestone.protocol.sbe.PositionReplyDecoder;
+import com.rakestone.protocol.sbe.ReplicaRole;
+import com.rakestone.replication.CommandReply;
+import com.rakestone.replication.ReplicaOptions;
+import com.rakestone.replication.election.RoleState;
+import com.rakestone.replication.election.RoleTransitions;
+import com.rakestone.replication.log.JournalReceiver;
+import com.rakestone.replication.log.ReplicatedLog;
+import com.rakestone.replication.peer.Deadline;
+import com.rakestone.replication.peer.Peer;
+import com.rakestone.replication.peer.Peers;
+import com.rakestone.replication.peer.TimeoutClock;
+import com.rakestone.storage.journal.JournalDamage;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes a disk of unknown age at least as current as everything that this replica may have acknowledged or promised.
+ * Until then the replica does not vote, campaign or acknowledge.
+ *
+ * <p>Each quorum that included this replica also included one of its peers, so the higher of both peers' answers covers
+ * it. The query starts only after both handshakes: before that, a peer could still complete a quorum with an
+ * acknowledgement from an earlier incarnation, after the other peer had answered. It also waits until both have
+ * synced a new generation, after which no other process with this replica ID can complete a quorum.
+ */
+public final class RecoveringRole extends RoleState {
+    private static final Logger LOG = LoggerFactory.getLogger(RecoveringRole.class);
+
+    private enum Step {
+        CONNECTING,
+        REGISTERING,
+        QUERYING,
+        COPYING,
+        SYNCING_COPY,
+        SYNCING_METADATA
+    }
+
+    private final Peers peers;
+    private final ReplicatedLog log;
+    private final MemberRegistry members;
+    private final RoleTransitions roles;
+    private final String reason;
+    private final Deadline nextAttempt;
+    private Step step = Step.CONNECTING;
+
+    /** Both peers, unless the join was forced. */
+    private List<Peer> requiredPeers;
+
+    private boolean isForced;
+    private boolean hasGeneration;
+    private @Nullable PositionQuery query;
+    private @Nullable JournalReceiver receiver;
+    private @Nullable Peer secondFaultyReplica;
+
+    public RecoveringRole(
+            ReplicaOptions options,
+            TimeoutClock clock,
+            Peers peers,
+            ReplicatedLog log,
+            MemberRegistry members,
+            RoleTransitions roles,
+            String reason) {
+        this.peers = peers;
+        this.log = log;
+        this.members = members;
+        this.roles = roles;
+        this.reason = reason;
+        nextAttempt = new Deadline(clock, options.heartbeatIntervalNs());
+        requiredPeers = List.of(peers.getAll());
+    }
+
+    @Override
+    public ReplicaRole getRole() {
+        return ReplicaRole.RECOVERING;
+    }
+
+    @Override
+    public @Nullable JournalReceiver getReceiver() {
+        return receiver;
+    }
+
+    @Override
+    public void doWork() {
+        JournalDamage damage = log.journal.getDamage();
+        if (damage != null && log.durableState.isFaulty()) {
+            removeDamage(damage);
+            return;
+        }
+        if (members.isSuperseded()) {
+            hasGeneration = false;
+            moveToStep(Step.CONNECTING);
+        }
+        switch (step) {
+            case CONNECTING -> startRegistration();
+            case REGISTERING -> startQuery();
+            case QUERYING -> startCopy(Objects.requireNonNull(query));
+            case COPYING -> continueCopy(Objects.requireNonNull(receiver), Objects.requireNonNull(query));
+            case SYNCING_COPY, SYNCING_METADATA -> finishAfterSync();
+        }
+    }
+
+    @Override
+    public void onPositionReply(Peer peer, PositionReplyDecoder reply) {
+        if (query != null) {
+            query.onReply(peer, reply);
+        }
+    }
+
+    @Override
+    public void onDisconnected(Peer peer) {
+        if (step == Step.QUERYING) {
+            moveToStep(Step.CONNECTING);
+        } else if (receiver != null) {
+            receiver.onDisconnected(peer);
+        }
+    }
+
+    @Override
+    public String describeWait() {
+        return "recovering because " + reason + "; " + describeStep();
+    }
+
+    public CommandReply forceJoin(boolean isDryRun) {
+        List<Peer> reachablePeers = peers.listResponsive();
+        CommandReply reply = new ForceJoin(peers, log).assessLoss(reachablePeers);
+        if (reply.isAccepted() && !isDryRun) {
+            LOG.warn("Force-join: {}", reply.message());
+            requiredPeers = reachablePeers;
+            isForced = true;
+            hasGeneration = false;
+            if (step == Step.REGISTERING || step == Step.QUERYING) {
+                moveToStep(Step.CONNECTING);
+            }
+        }
+        return reply;
+    }
+
+    /** The rebuilding mark must be synced first, or a crash would make the removed entries look never written. */
+    private void removeDamage(JournalDamage damage) {
+        moveToStep(Step.CONNECTING);
+        if (log.durableState.isEverythingSynced()) {
+            log.journalEditor.truncateDamagedEntries(damage.lastIntactIndex());
+        }
+    }
+
+    private void startRegistration() {
+        if (requiredPeers.stream().allMatch(peer -> peer.members != null)) {
+            if (!hasGeneration) {
+                members.startGeneration(isForced);
+                hasGeneration = true;
+            }
+            moveToStep(Step.REGISTERING);
+        }
+    }
+
+    private void startQuery() {
+        if (log.journal.isSynced()
+                && requiredPeers.stream().allMatch(members::isGenerationSyncedBy)
+                && nextAttempt.restartIfExpired()) {
+            query = new PositionQuery(peers.createRequestId(), requiredPeers);
+            moveToStep(Step.QUERYING);
+        }
+    }
+
+    private void startCopy(PositionQuery answers) {
+        if (!answers.isComplete()) {
+            return;
+        }
+        secondFaultyReplica = log.durableState.isFaulty() && !isForced ? answers.findFaultyPeer() : null;
+        if (secondFaultyReplica != null) {
+            moveToStep(Step.CONNECTING);
+            return;
+        }
+        log.durableState.promiseEpoch(answers.getHighestEpoch());
+        if (log.durableState.getPromisedEpoch() > 0
+                && (isForced || !requiredPeers.stream().allMatch(Peer::isVoter))) {
+            // Two disks of unknown age may both be old copies, which only the venues can show.
+
+            members.recordColdStart();
+        }
+        Peer source = answers.findSource(log.journal.getLastPosition());
+        moveToStep(source == null ? Step.SYNCING_COPY : Step.COPYING);
+        if (source != null) {
+            receiver = log.createRecoveryReceiver(source, answers.getHighestPosition());
+        }
+    }
+
+    private void continueCopy(JournalReceiver activeReceiver, PositionQuery answers) {
+        if (log.journal.getLastPosition().compareTo(answers.getHighestPosition()) >= 0) {
+            moveToStep(Step.SYNCING_COPY);
+        } else if (activeReceiver.hasEnded()) {
+            moveToStep(Step.CONNECTING);
+        } else {
+            activeReceiver.doWork();
+        }
+    }
+
+    /** Metadata writes are not ordered with journal writes, so the rebuilding mark is cleared after the copy's sync. */
+    private void finishAfterSync() {
+        if (step == Step.SYNCING_COPY && log.durableState.isEverythingSynced()) {
+            log.durableState.markRebuilt();
+            moveToStep(Step.SYNCING_METADATA);
+        }
+        if (step == Step.SYNCING_METADATA && log.durableState.isEverythingSynced()) {
+            roles.completeRecovery(isForced ? "the join was forced" : "recovery is complete");
+        }
+    }
+
+    private void moveToStep(Step nextStep) {
+        if (receiver != null) {
+            receiver.close();
+            receiver = null;
+        }
+        step = nextStep;
+    }
+
+    private String describeStep() {
+        if (log.snapshotDownload.isActive()) {
+            return log.snapshotDownload.describeProgress();
+        }
+        return switch (step) {
+            case CONNECTING, REGISTERING, QUERYING -> describePeers();
+            case COPYING ->
+                "copying the journal up to index "
+                        + Objects.requireNonNull(query).getHighestPosition().index();
+            case SYNCING_COPY, SYNCING_METADATA -> "syncing the copy";
+        };
+    }
+
+    private String describePeers() {
+        if (secondFaultyReplica != null && requiredPeers.stream().allMatch(Peer::isResponsive)) {
+            return "replica " + secondFaultyReplica.id + " has lost data too, so an operator must run force-join";
+        }
+        return "waiting for both peers: " + peers.getFirst().describeState() + ", "
+                + peers.getSecond().describeState();
+    }
+}

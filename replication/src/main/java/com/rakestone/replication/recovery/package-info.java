@@ -1,0 +1,2 @@
+/** Makes a disk of unknown age current, and decides which process holds each replica ID. */
+package com.rakestone.replication.recovery;
