@@ -129,6 +129,17 @@
     </group>
   </sbe:message>
 
+  <!-- Gateway to venue, without a logon. It changes nothing at the venue. -->
+  <sbe:message name="VenueSessionQuery" id="170">
+    <field name="sessionId" id="1" type="uint16"/>
+  </sbe:message>
+
+  <!-- Venue to gateway. One for each VenueSessionQuery. -->
+  <sbe:message name="VenueSessionReply" id="171">
+    <field name="epoch" id="1" type="int64" description="Of the latest accepted logon; 0 for none"/>
+    <field name="lastRequestNumber" id="2" type="int64"/>
+  </sbe:message>
+
   <!-- Venue to operator. -->
   <sbe:message name="VenueDirectCancelReply" id="25">
     <field name="canceledCount" id="1" type="int64"/>

@@ -12,6 +12,8 @@ import com.rakestone.protocol.sbe.VenueLogonDecoder;
 import com.rakestone.protocol.sbe.VenueLogonRefusedEncoder;
 import com.rakestone.protocol.sbe.VenueNewOrderDecoder;
 import com.rakestone.protocol.sbe.VenueReplaceOrderDecoder;
+import com.rakestone.protocol.sbe.VenueSessionQueryDecoder;
+import com.rakestone.protocol.sbe.VenueSessionReplyEncoder;
 import com.rakestone.protocol.sbe.VenueStatusQueryDecoder;
 import com.rakestone.transport.Connection;
 import com.rakestone.venue.ledger.LedgerField;
@@ -71,6 +73,11 @@ final class TradeConnection extends VenueConnection {
         if (type == VenueLogonDecoder.TEMPLATE_ID && isValidLogon(buffer, offset, length)) {
             return handleLogon(logonDecoder);
         }
+        if (type == VenueSessionQueryDecoder.TEMPLATE_ID && length >= VenueSessionQueryDecoder.BLOCK_LENGTH) {
+            return answerSessionQuery(new VenueSessionQueryDecoder()
+                    .wrap(buffer, offset, length, 0)
+                    .sessionId());
+        }
         if (session == null) {
             refuseFrame(type, length);
             return true;
@@ -115,6 +122,18 @@ final class TradeConnection extends VenueConnection {
         if (session != null && !isFenced(session)) {
             market.onDisconnect(session.getId());
         }
+    }
+
+    private boolean answerSessionQuery(int sessionId) {
+        if (connection.getSendSpace() < Frame.HEADER_LENGTH + VenueSessionReplyEncoder.BLOCK_LENGTH) {
+            return false;
+        }
+        Session queriedSession = state.findSession(sessionId);
+        connection
+                .claimMessage(new VenueSessionReplyEncoder())
+                .epoch(queriedSession == null ? 0 : queriedSession.getEpoch())
+                .lastRequestNumber(queriedSession == null ? 0 : queriedSession.getLastRequestNumber());
+        return true;
     }
 
     private boolean isFenced(Session ownSession) {

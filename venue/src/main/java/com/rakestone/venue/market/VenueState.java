@@ -11,6 +11,7 @@ import com.rakestone.venue.session.Incarnations;
 import com.rakestone.venue.session.Session;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that a venue remembers, and the only way to change it. A change is a ledger row: it is appended and then
@@ -71,6 +72,11 @@ public final class VenueState {
             sessions.put(sessionId, session);
         }
         return session;
+    }
+
+    /** Unlike {@link #getSession}, this creates no session. */
+    public @Nullable Session findSession(int sessionId) {
+        return sessions.get(sessionId);
     }
 
     /** Sets the time of the rows that follow. */
