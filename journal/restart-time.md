@@ -87,6 +87,18 @@ With the real 64 MiB tail, the prefetch limit made no measurable difference. A s
 2.8, 4.9 and 4.9 s with the new limit, and in 4.3, 4.0 and 4.0 s with the old one. Steal was 9, 385 and 887 ms/s against 442, 353 and 165.
 In three earlier pairs of runs the newer build was about 0.4 s slower each time, which prompted this comparison.
 
+## After a long absence
+
+One run of 58 s at 200,000 requests/s (seed 302, steal 410 ms/s) on an otherwise idle 32-vCPU machine. No order waited over 15 ms.
+
+| Standby | Entries in the day | Rejoin, s | Target, s | Snapshot copy, s | Load and replay, s |
+|---|---|---|---|---|---|
+| Down for 20 s | 7 million | **5.1** | 3 | 0.7 | 2.4 |
+| Empty disk | 10 million | 3.2 | 15 | 0.9 | 1.4 |
+
+The first replayed 2.2 million entries, because the other standby's snapshot was 1.3 million older than the primary's. Not tried: copying the newer
+one, which would load the primary's replication thread, and asking the standby for a new one.
+
 ## Not changed
 
 - **Pre-touching the heap** took 0.3 to 0.9 s. Without it, one thread would touch the tables' 719 MiB anyway.

@@ -109,9 +109,12 @@ public final class Handover {
 
     private @Nullable String findReason(Peer standby) {
         if (standby.reachability.isStrictlyMoreThan(health.reachability)) {
-            return health.reachability.isImpaired()
-                    ? "disk space is low, or the event file or admin thread is stalled"
-                    : "the standby reaches more venues or strategies";
+            if (health.reachability.isImpaired()) {
+                return "disk space is low, or the event file or admin thread is stalled";
+            }
+            return standby.reachability.getVenueCount() > health.reachability.getVenueCount()
+                    ? "the standby reaches more venues"
+                    : "the standby hears a strategy, and this replica hears none";
         }
         return log.lag.isLagging() ? "the state machine is lagging" : health.findProblem();
     }
