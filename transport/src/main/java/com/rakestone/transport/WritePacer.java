@@ -26,6 +26,7 @@ public final class WritePacer {
     private int remainingAnswerCount;
 
     private long timedRequestTimeNs;
+    private long lastLatencyNs;
     private long smoothedLatencyNs;
     private long nextWriteTimeNs;
 
@@ -36,6 +37,10 @@ public final class WritePacer {
 
     public int getInFlightCount() {
         return inFlightCount;
+    }
+
+    public long getLastLatencyNs() {
+        return lastLatencyNs;
     }
 
     /** Returns by how much the smoothed answer latency exceeds the threshold. */
@@ -64,8 +69,8 @@ public final class WritePacer {
     public void onAnswer() {
         inFlightCount = Math.max(0, inFlightCount - 1);
         if (remainingAnswerCount > 0 && --remainingAnswerCount == 0) {
-            long sampleNs = Math.min(clock.nanoTime() - timedRequestTimeNs, MAX_SAMPLE_NS);
-            smoothedLatencyNs += (sampleNs - smoothedLatencyNs) / SMOOTHING_DIVISOR;
+            lastLatencyNs = Math.min(clock.nanoTime() - timedRequestTimeNs, MAX_SAMPLE_NS);
+            smoothedLatencyNs += (lastLatencyNs - smoothedLatencyNs) / SMOOTHING_DIVISOR;
         }
     }
 

@@ -16,8 +16,8 @@ import java.util.Queue;
  * After this logon has ended, a found outcome is still right, and a journaled request is ignored.
  */
 final class RetryFilter {
-    /** Further requests wait in the socket. */
-    static final int MAX_QUEUED_REQUESTS = 512;
+    /** A busy logon's queue grows from this to the maximum in-flight limit. Further requests wait in the socket. */
+    static final int RESERVED_QUEUE_CAPACITY = 512;
 
     /** Receives the requests whose ID is unused. */
     interface Journal {
@@ -26,6 +26,7 @@ final class RetryFilter {
         void appendRequest(Request request);
     }
 
+    private final StageState stage;
     private final LogonScope scope;
     private final Journal journal;
     private final RetryResponder responder;
@@ -41,11 +42,13 @@ final class RetryFilter {
 
     private final Deque<QueuedRequest> freeRequests = new ArrayDeque<>();
     private int queuedCount;
+    private int queueCapacity = RESERVED_QUEUE_CAPACITY;
 
     /** A local high-water mark. Reading the event store's own would take its cache line from the engine thread. */
     private long highestId;
 
     RetryFilter(StageState stage, LogonScope scope, long highestId, Journal journal, RetryResponder responder) {
+        this.stage = stage;
         this.scope = scope;
         this.highestId = highestId;
         this.journal = journal;
@@ -55,7 +58,7 @@ final class RetryFilter {
     }
 
     boolean isFull() {
-        return queuedCount == MAX_QUEUED_REQUESTS;
+        return queuedCount == queueCapacity;
     }
 
     /** Returns whether a request that may be new is not journaled yet. */
@@ -104,7 +107,8 @@ final class RetryFilter {
     }
 
     /** Follows the end of the logon. The client resends the queued requests under its next one. */
-    void cancelLookups() {
+    void close() {
+        stage.spareQueueCapacity += queueCapacity - RESERVED_QUEUE_CAPACITY;
         orderedRequests.forEach(request -> request.lookup.cancel());
     }
 
@@ -143,6 +147,10 @@ final class RetryFilter {
 
     private QueuedRequest copyRequest(Request source) {
         queuedCount++;
+        if (isFull() && queueCapacity < stage.inFlightLimit.getMaxLimit() && stage.spareQueueCapacity > 0) {
+            stage.spareQueueCapacity--;
+            queueCapacity++;
+        }
         QueuedRequest request = freeRequests.isEmpty()
                 ? new QueuedRequest(lookups.createLookup(scope.tradingDay(), scope.strategyId()))
                 : freeRequests.pop();

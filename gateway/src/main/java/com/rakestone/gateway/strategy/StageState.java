@@ -29,6 +29,9 @@ final class StageState {
     @Nullable
     HistoryAccess history;
 
+    /** How many more requests the logons together may allocate beyond {@link RetryFilter#RESERVED_QUEUE_CAPACITY}. */
+    int spareQueueCapacity = 8192;
+
     private int logonSerial;
 
     StageState(Pipeline pipeline, StrategyChannel channel, NanoClock clock, InFlightLimit inFlightLimit) {

@@ -98,7 +98,7 @@ final class StrategyLogon implements RetryFilter.Journal {
     }
 
     void close() {
-        retryFilter.cancelLookups();
+        retryFilter.close();
         retryResponder.journalCounts();
     }
 
@@ -118,7 +118,7 @@ final class StrategyLogon implements RetryFilter.Journal {
         if (sequence == 0 || Event.isOutcome(eventFields.type())) {
             retryFilter.onAnswer(eventFields.clientOrderId());
             writePacer.onAnswer();
-            stage.inFlightLimit.setExcessLatency(writePacer.getExcessLatencyNs());
+            stage.inFlightLimit.onAnswer(writePacer.getLastLatencyNs(), writePacer.getExcessLatencyNs());
         }
     }
 

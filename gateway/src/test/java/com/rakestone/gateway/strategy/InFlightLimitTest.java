@@ -3,6 +3,7 @@ package com.rakestone.gateway.strategy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.gateway.pipeline.Pipeline;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class InFlightLimitTest {
@@ -11,9 +12,23 @@ class InFlightLimitTest {
     private final InFlightLimit limit = new InFlightLimit(MAX_LIMIT, 0);
     private long nowNs;
 
+    @BeforeEach
+    void reportSlowAnswer() {
+        limit.onAnswer(InFlightLimit.TARGET_LATENCY_NS + 1, 0);
+    }
+
+    @Test
+    void backlogWithFastAnswersKeepsLimit() {
+        limit.onAnswer(InFlightLimit.TARGET_LATENCY_NS, 0);
+
+        runIntervals(30, 0);
+
+        assertThat(limit.getLimit()).isEqualTo(MAX_LIMIT);
+    }
+
     @Test
     void sustainedBacklogLowersLimitUntilItEnds() {
-        runIntervals(10, 0);
+        runIntervals(30, 0);
         assertThat(limit.getLimit()).isEqualTo(InFlightLimit.MIN_LIMIT);
 
         runIntervals(20, Pipeline.NO_BACKLOG);
@@ -30,13 +45,13 @@ class InFlightLimitTest {
 
     @Test
     void backlogWithinBurstOfSlowCommitsKeepsLimit() {
-        limit.setExcessLatency(5 * InFlightLimit.ADJUSTMENT_INTERVAL_NS);
+        limit.onAnswer(2 * InFlightLimit.TARGET_LATENCY_NS, 5 * InFlightLimit.ADJUSTMENT_INTERVAL_NS);
 
         runIntervals(10, 0);
         assertThat(limit.getLimit()).isEqualTo(MAX_LIMIT);
 
         runIntervals(1, 0);
-        assertThat(limit.getLimit()).isEqualTo(MAX_LIMIT / 2);
+        assertThat(limit.getLimit()).isEqualTo(MAX_LIMIT * 7 / 8);
     }
 
     @Test
@@ -48,7 +63,7 @@ class InFlightLimitTest {
         assertThat(limit.getLimit()).isEqualTo(MAX_LIMIT);
 
         nowNs = InFlightLimit.TAKEOVER_DURATION_NS;
-        runIntervals(10, 0);
+        runIntervals(30, 0);
         assertThat(limit.getLimit()).isEqualTo(InFlightLimit.MIN_LIMIT);
     }
 

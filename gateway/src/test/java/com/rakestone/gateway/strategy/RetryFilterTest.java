@@ -92,7 +92,7 @@ class RetryFilterTest {
     @Test
     void frozenClientWithAFullQueueOfRetriesIsDisconnected() {
         freezeClientBeforeOutcome();
-        for (int count = 0; count <= RetryFilter.MAX_QUEUED_REQUESTS; count++) {
+        for (int count = 0; count <= RetryFilter.RESERVED_QUEUE_CAPACITY; count++) {
             fixture.sendCancelAlls(3_200);
             fixture.runCycles(1);
         }
