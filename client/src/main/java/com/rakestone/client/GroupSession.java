@@ -86,7 +86,9 @@ final class GroupSession implements AutoCloseable {
 
     /** As {@link #flush}, but leaves the requests that the {@link WritePacer} defers. */
     int flushPaced(long nowNs) {
-        return writePacer.isWriteDeferred(nowNs) ? replicas.flush() : flush(nowNs);
+        return writePacer.isWriteDeferred(nowNs, pendingRequests.estimateUnsentByteCount())
+                ? replicas.flush()
+                : flush(nowNs);
     }
 
     /** Later events only complete pending requests. They reach no listener, so they do not advance the resume point. */

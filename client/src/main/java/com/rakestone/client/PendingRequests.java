@@ -98,6 +98,11 @@ final class PendingRequests {
         sendPosition = oldestPosition;
     }
 
+    /** Counts each request as a new order. */
+    long estimateUnsentByteCount() {
+        return (endPosition - sendPosition) * SLOT_LENGTH;
+    }
+
     boolean hasUnsentRequest() {
         return sendPosition < endPosition;
     }

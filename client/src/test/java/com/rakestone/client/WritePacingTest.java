@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.protocol.sbe.EventType;
 import java.time.Duration;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class WritePacingTest {
@@ -46,6 +47,15 @@ class WritePacingTest {
         fixture.exchangeFrames();
 
         assertThat(primary.takeRequests()).isEqualTo(renderCancels(202));
+    }
+
+    @Test
+    void backlogOfSeveralPacketsIsNotDeferred() {
+        deferSecondRequest();
+
+        fixture.sendCancels(LongStream.range(203, 300).toArray());
+
+        assertThat(primary.takeRequests()).hasSize(98);
     }
 
     @Test

@@ -260,7 +260,8 @@ public final class Gateway implements AutoCloseable {
                     pipeline,
                     pipeline.strategyChannels.get(index),
                     environment.threads().getTransport(Stage.STRATEGY, index),
-                    options.maxInFlightRequests());
+                    options.maxInFlightRequests(),
+                    Duration.ofMillis(identity.configuration().gateway().maxOrderAgeMs()));
             agents.add(new StageAgent(Stage.STRATEGY, index, addResource(agent)));
         }
         InetSocketAddress address = identity.getBindAddress(ReplicaConfiguration::strategyAddress);

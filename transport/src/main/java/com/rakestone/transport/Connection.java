@@ -148,6 +148,11 @@ public final class Connection implements AutoCloseable {
         return frameCount;
     }
 
+    /** Returns whether handlers have consumed every byte that is known to have arrived. */
+    public boolean isDrained() {
+        return inbound.size() == 0 && !socket.isReadable();
+    }
+
     /** Returns the position in the inbound stream of the first frame that no handler has consumed. */
     public long getConsumedPosition() {
         return readPosition - inbound.size();

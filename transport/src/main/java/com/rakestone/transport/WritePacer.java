@@ -10,6 +10,9 @@ import org.agrona.concurrent.NanoClock;
  * <p>Like TCP, it times one request at a time and smooths the samples, so a single slow commit starts no pacing.
  */
 public final class WritePacer {
+    /** This much fills several packets, so a delay would save none, and would limit the rate to one buffer per interval. */
+    private static final int MAX_DEFERRED_BYTE_COUNT = 8 * 1024;
+
     /** No write is delayed while the smoothed answer latency is below this. */
     private static final long LATENCY_THRESHOLD_NS = TimeUnit.MILLISECONDS.toNanos(2);
 
@@ -49,8 +52,8 @@ public final class WritePacer {
     }
 
     /** Returns whether the next write waits. It never does unless an answer is due, which wakes the thread. */
-    public boolean isWriteDeferred(long nowNs) {
-        return inFlightCount > 0 && nowNs - nextWriteTimeNs < 0;
+    public boolean isWriteDeferred(long nowNs, long unsentByteCount) {
+        return inFlightCount > 0 && nowNs - nextWriteTimeNs < 0 && unsentByteCount < MAX_DEFERRED_BYTE_COUNT;
     }
 
     public void onWrite(long nowNs) {

@@ -6,6 +6,8 @@ import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.CancelAllEntryDecoder;
 import com.rakestone.protocol.sbe.CancelEntryDecoder;
 import com.rakestone.protocol.sbe.DeadlineOrderEntryDecoder;
+import com.rakestone.protocol.sbe.ExpiredOrderEntryDecoder;
+import com.rakestone.protocol.sbe.ExpiredReplaceEntryDecoder;
 import com.rakestone.protocol.sbe.NewOrderEntryDecoder;
 import com.rakestone.protocol.sbe.ReplaceEntryDecoder;
 import com.rakestone.protocol.sbe.UnknownNameOrderEntryDecoder;
@@ -33,7 +35,9 @@ final class RequestRecords {
 
     static boolean isRequest(int entryType) {
         return (entryType >= NewOrderEntryDecoder.TEMPLATE_ID && entryType <= CancelAllEntryDecoder.TEMPLATE_ID)
-                || entryType == UnknownNameOrderEntryDecoder.TEMPLATE_ID;
+                || entryType == UnknownNameOrderEntryDecoder.TEMPLATE_ID
+                || entryType == ExpiredOrderEntryDecoder.TEMPLATE_ID
+                || entryType == ExpiredReplaceEntryDecoder.TEMPLATE_ID;
     }
 
     int decodeStrategyId(DirectBuffer buffer, int frameOffset) {
@@ -44,7 +48,8 @@ final class RequestRecords {
         Replay.decodeEntry(header, buffer, frameOffset);
         return switch (Frame.getType(buffer, frameOffset)) {
             case CancelEntryDecoder.TEMPLATE_ID -> decodeCancel(buffer, frameOffset);
-            case ReplaceEntryDecoder.TEMPLATE_ID -> decodeReplace(buffer, frameOffset);
+            case ReplaceEntryDecoder.TEMPLATE_ID, ExpiredReplaceEntryDecoder.TEMPLATE_ID ->
+                decodeReplace(buffer, frameOffset);
             case CancelAllEntryDecoder.TEMPLATE_ID -> createRecord("CANCEL_ALL");
             default -> decodeNewOrder(buffer, frameOffset);
         };

@@ -66,16 +66,20 @@ final class FrameOutbox {
         }
     }
 
+    int getUnsentByteCount() {
+        return connection.getUnsentByteCount();
+    }
+
     int flush() {
         return connection.flush();
     }
 
     void drainBacklog() {
-        long previousBytes;
-        do {
+        long previousBytes = Long.MAX_VALUE;
+        while (hasBacklog() && getBacklogBytes() < previousBytes) {
             previousBytes = getBacklogBytes();
             backlog.consumeRecords(backlogSender);
-        } while (getBacklogBytes() < previousBytes);
+        }
     }
 
     /** Also releases the backlog's memory. */

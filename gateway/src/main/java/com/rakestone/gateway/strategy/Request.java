@@ -16,6 +16,9 @@ class Request {
     final DirectBuffer body = new UnsafeBuffer(bytes);
     int type;
 
+    /** On the gateway's clock. */
+    long creationTimeNs;
+
     /** Returns whether a frame is a request with all of its required fields. */
     static boolean isRequest(int type, int bodyLength) {
         return switch (type) {
@@ -34,7 +37,21 @@ class Request {
 
     final void copyFrom(Request source) {
         type = source.type;
+        creationTimeNs = source.creationTimeNs;
         System.arraycopy(source.bytes, 0, bytes, 0, NewOrderDecoder.BLOCK_LENGTH);
+    }
+
+    /** A cancel is valid at any age. */
+    final boolean canExpire() {
+        return type == NewOrderDecoder.TEMPLATE_ID || type == ReplaceOrderDecoder.TEMPLATE_ID;
+    }
+
+    /** Returns the creation time on the client's clock, or 0 if a body of {@code bodyLength} has none. */
+    final long decodeClientTime(int bodyLength) {
+        int offset = type == NewOrderDecoder.TEMPLATE_ID
+                ? NewOrderDecoder.creationTimeNsEncodingOffset()
+                : ReplaceOrderDecoder.creationTimeNsEncodingOffset();
+        return canExpire() && bodyLength >= offset + Long.BYTES ? getLong(offset) : 0;
     }
 
     /** Every request starts with its client order ID. */

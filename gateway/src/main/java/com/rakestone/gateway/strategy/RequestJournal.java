@@ -4,6 +4,7 @@ import static com.rakestone.protocol.LittleEndian.getInt;
 import static com.rakestone.protocol.LittleEndian.putInt;
 import static com.rakestone.protocol.LittleEndian.putLong;
 import static com.rakestone.protocol.LittleEndian.putShort;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.gateway.pipeline.ChunkQueue;
@@ -15,6 +16,8 @@ import com.rakestone.protocol.sbe.CancelEntryEncoder;
 import com.rakestone.protocol.sbe.CancelOrderDecoder;
 import com.rakestone.protocol.sbe.DeadlineOrderEntryEncoder;
 import com.rakestone.protocol.sbe.DisconnectEntryEncoder;
+import com.rakestone.protocol.sbe.ExpiredOrderEntryEncoder;
+import com.rakestone.protocol.sbe.ExpiredReplaceEntryEncoder;
 import com.rakestone.protocol.sbe.LogonDecoder;
 import com.rakestone.protocol.sbe.LogonEntryEncoder;
 import com.rakestone.protocol.sbe.NewOrderDecoder;
@@ -30,6 +33,8 @@ import com.rakestone.transport.Principal;
  * Field values are not checked here: the state machine denies invalid ones, which gives them a durable outcome.
  */
 final class RequestJournal {
+    private static final long NOT_EXPIRED = 0;
+
     private final Pipeline pipeline;
     private final ChunkQueue entries;
     private final RetryCountsEntryEncoder retryCountsEntry = new RetryCountsEntryEncoder();
@@ -43,11 +48,28 @@ final class RequestJournal {
 
     void appendRequest(LogonScope scope, Request request) {
         switch (request.type) {
-            case NewOrderDecoder.TEMPLATE_ID -> appendNewOrder(scope, request);
+            case NewOrderDecoder.TEMPLATE_ID -> appendNewOrder(scope, request, NOT_EXPIRED);
             case CancelOrderDecoder.TEMPLATE_ID -> appendCancel(scope, request);
-            case ReplaceOrderDecoder.TEMPLATE_ID -> appendReplace(scope, request);
+            case ReplaceOrderDecoder.TEMPLATE_ID ->
+                putReplaceFields(
+                        request,
+                        claimEntry(scope, request, ReplaceEntryEncoder.TEMPLATE_ID, ReplaceEntryEncoder.BLOCK_LENGTH));
             default ->
                 claimEntry(scope, request, CancelAllEntryEncoder.TEMPLATE_ID, CancelAllEntryEncoder.BLOCK_LENGTH);
+        }
+    }
+
+    /** {@code request} must be a new order or a replace. */
+    void appendExpiredRequest(LogonScope scope, Request request, long ageNs, long maxAgeNs) {
+        long ageFields = Math.min(NANOSECONDS.toMillis(ageNs), Integer.MAX_VALUE)
+                | (NANOSECONDS.toMillis(maxAgeNs) << Integer.SIZE);
+        if (request.type == NewOrderDecoder.TEMPLATE_ID) {
+            appendNewOrder(scope, request, ageFields);
+        } else {
+            int offset = claimEntry(
+                    scope, request, ExpiredReplaceEntryEncoder.TEMPLATE_ID, ExpiredReplaceEntryEncoder.BLOCK_LENGTH);
+            putReplaceFields(request, offset);
+            putLong(entries.getBytes(), offset + ExpiredReplaceEntryEncoder.ageMsEncodingOffset(), ageFields);
         }
     }
 
@@ -73,11 +95,12 @@ final class RequestJournal {
                 .lastConflictId(lastConflictId);
     }
 
-    private void appendNewOrder(LogonScope scope, Request request) {
+    /** {@code ageFields} is NOT_EXPIRED, or the fields ageMs and maxAgeMs as one word. */
+    private void appendNewOrder(LogonScope scope, Request request, long ageFields) {
         ReferenceSnapshot names = pipeline.referenceData;
         int accountId = names.accounts().findId(request.bytes, NewOrderDecoder.accountEncodingOffset());
         int symbolId = names.symbols().findId(request.bytes, NewOrderDecoder.symbolEncodingOffset());
-        int offset = claimOrderEntry(scope, request, accountId < 0 || symbolId < 0);
+        int offset = claimOrderEntry(scope, request, accountId < 0 || symbolId < 0, ageFields);
         byte[] bytes = entries.getBytes();
         putInt(bytes, offset + NewOrderEntryEncoder.accountIdEncodingOffset(), accountId);
         putInt(bytes, offset + NewOrderEntryEncoder.symbolIdEncodingOffset(), symbolId);
@@ -94,7 +117,7 @@ final class RequestJournal {
     }
 
     /** Claims the shortest entry that holds the order, and writes the fields that follow those of a NewOrderEntry. */
-    private int claimOrderEntry(LogonScope scope, Request request, boolean hasUnknownName) {
+    private int claimOrderEntry(LogonScope scope, Request request, boolean hasUnknownName, long ageFields) {
         long sendDeadlineNs = request.getLong(NewOrderDecoder.sendDeadlineNsEncodingOffset());
         int offset;
         if (hasUnknownName) {
@@ -110,6 +133,10 @@ final class RequestJournal {
                     entries.getBytes(),
                     namesOffset,
                     2 * Names.LENGTH);
+        } else if (ageFields != NOT_EXPIRED) {
+            offset = claimEntry(
+                    scope, request, ExpiredOrderEntryEncoder.TEMPLATE_ID, ExpiredOrderEntryEncoder.BLOCK_LENGTH);
+            putLong(entries.getBytes(), offset + ExpiredOrderEntryEncoder.ageMsEncodingOffset(), ageFields);
         } else if (sendDeadlineNs != 0) {
             offset = claimEntry(
                     scope, request, DeadlineOrderEntryEncoder.TEMPLATE_ID, DeadlineOrderEntryEncoder.BLOCK_LENGTH);
@@ -128,8 +155,7 @@ final class RequestJournal {
                 offset + CancelEntryEncoder.origClientOrderIdEncodingOffset());
     }
 
-    private void appendReplace(LogonScope scope, Request request) {
-        int offset = claimEntry(scope, request, ReplaceEntryEncoder.TEMPLATE_ID, ReplaceEntryEncoder.BLOCK_LENGTH);
+    private void putReplaceFields(Request request, int offset) {
         copyLong(
                 request,
                 ReplaceOrderDecoder.origClientOrderIdEncodingOffset(),

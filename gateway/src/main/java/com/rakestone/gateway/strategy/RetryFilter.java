@@ -21,7 +21,7 @@ final class RetryFilter {
 
     /** Receives the requests whose ID is unused. */
     interface Journal {
-        boolean hasCapacity();
+        boolean hasCapacity(Request request);
 
         void appendRequest(Request request);
     }
@@ -68,7 +68,7 @@ final class RetryFilter {
 
     /** Returns false if the request must wait in the socket. */
     boolean offerRequest(Request request) {
-        if (isFull() || !journal.hasCapacity()) {
+        if (isFull() || !journal.hasCapacity(request)) {
             return false;
         }
         long clientOrderId = request.getClientOrderId();
@@ -88,6 +88,10 @@ final class RetryFilter {
 
     /** Journals and answers the requests that need not wait any longer. Returns their number. */
     int pollRequests() {
+        return queuedCount == 0 ? 0 : pollQueues();
+    }
+
+    private int pollQueues() {
         int initialCount = queuedCount;
         while (!orderedRequests.isEmpty() && tryDispatchRequest(orderedRequests.element())) {
             orderedRequests.remove();
@@ -120,7 +124,7 @@ final class RetryFilter {
             unansweredRetries.add(request);
             return true;
         }
-        if (!journal.hasCapacity()) {
+        if (!journal.hasCapacity(request)) {
             return false;
         }
         journal.appendRequest(request);

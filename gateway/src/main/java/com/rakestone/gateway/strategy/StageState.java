@@ -5,6 +5,7 @@ import com.rakestone.gateway.pipeline.Notification;
 import com.rakestone.gateway.pipeline.Pipeline;
 import com.rakestone.gateway.pipeline.StrategyChannel;
 import com.rakestone.protocol.sbe.RoleAnnouncementEncoder;
+import java.time.Duration;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 
@@ -15,12 +16,16 @@ final class StageState {
     final RequestJournal journal;
     final NanoClock clock;
     final InFlightLimit inFlightLimit;
+    final long maxOrderAgeNs;
     final RoleAnnouncementEncoder announcementEncoder = new RoleAnnouncementEncoder();
 
     /** The request that a session is handling. */
     final Request request = new Request();
 
     final ObserverPermits observerPermits = new ObserverPermits();
+
+    /** The start of the current duty cycle. */
+    long cycleTimeNs;
 
     /** The epoch in which logons are accepted, or 0. */
     long servingEpoch;
@@ -34,11 +39,17 @@ final class StageState {
 
     private int logonSerial;
 
-    StageState(Pipeline pipeline, StrategyChannel channel, NanoClock clock, InFlightLimit inFlightLimit) {
+    StageState(
+            Pipeline pipeline,
+            StrategyChannel channel,
+            NanoClock clock,
+            InFlightLimit inFlightLimit,
+            Duration maxOrderAge) {
         this.clock = clock;
         this.pipeline = pipeline;
         this.channel = channel;
         this.inFlightLimit = inFlightLimit;
+        maxOrderAgeNs = maxOrderAge.isZero() ? Long.MAX_VALUE : maxOrderAge.toNanos();
         journal = new RequestJournal(pipeline, channel.entries);
     }
 

@@ -9,6 +9,7 @@ import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.RefusalReason;
 import com.rakestone.transport.IntervalTimer;
 import com.rakestone.transport.TransportContext;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -51,20 +52,32 @@ public final class StrategyAgent implements Agent, AutoCloseable {
     private long lastSendTimeNs;
     private long uncheckedNotificationBytes;
 
-    /** {@code maxInFlightRequests} bounds each strategy's unanswered requests, so that a flood cannot fill the pipeline. */
+    /**
+     * @param maxInFlightRequests bounds each strategy's unanswered requests, so that a flood cannot fill the pipeline
+     * @param maxOrderAge an older new order or replace is denied; zero for no limit
+     */
     public StrategyAgent(
-            Pipeline pipeline, StrategyChannel channel, TransportContext transport, int maxInFlightRequests) {
+            Pipeline pipeline,
+            StrategyChannel channel,
+            TransportContext transport,
+            int maxInFlightRequests,
+            Duration maxOrderAge) {
         this.channel = channel;
         this.transport = transport;
         lastSendTimeNs = transport.clock().nanoTime();
         stage = new StageState(
-                pipeline, channel, transport.clock(), new InFlightLimit(maxInFlightRequests, lastSendTimeNs));
+                pipeline,
+                channel,
+                transport.clock(),
+                new InFlightLimit(maxInFlightRequests, lastSendTimeNs),
+                maxOrderAge);
         timer = new IntervalTimer(TICK_INTERVAL_NS, transport.clock().nanoTime());
     }
 
     @Override
     public int doWork() {
         channel.progress.recordProgress();
+        stage.cycleTimeNs = transport.clock().nanoTime();
         checkReferenceData();
         int workCount = adoptConnection();
         if (stage.updateServingEpoch()) {
@@ -75,9 +88,8 @@ public final class StrategyAgent implements Agent, AutoCloseable {
         workCount += receiveRequests();
         workCount += channel.notifications.poll(notificationHandler, CHUNK_LIMIT);
         channel.lookups.publish();
-        long nowNs = transport.clock().nanoTime();
-        stage.inFlightLimit.adjustLimit(stage.pipeline.backlogStartTimeNs, nowNs);
-        if (timer.pollTick(nowNs)) {
+        stage.inFlightLimit.adjustLimit(stage.pipeline.backlogStartTimeNs, stage.cycleTimeNs);
+        if (timer.pollTick(stage.cycleTimeNs)) {
             onTick();
         }
         workCount += sendToSessions();

@@ -23,6 +23,9 @@ final class StrategyLogon implements RetryFilter.Journal {
     private final WritePacer writePacer;
     private long tickCount;
 
+    /** The last new order or replace had expired, and requests are still in flight. */
+    private boolean isSheddingLoad;
+
     /** Events are sent from {@code resumeSequence + 1}. Those up to {@code accepted.lastSequence()} are in the history. */
     StrategyLogon(
             StageState stage,
@@ -80,14 +83,26 @@ final class StrategyLogon implements RetryFilter.Journal {
         return retryFilter.isFull() && events.isBehind();
     }
 
+    /** An expired backlog, with the cancels in it, ignores a reduced limit. Otherwise it could grow without bound. */
     @Override
-    public boolean hasCapacity() {
-        return writePacer.getInFlightCount() < stage.inFlightLimit.getLimit();
+    public boolean hasCapacity(Request request) {
+        int inFlightCount = writePacer.getInFlightCount();
+        return inFlightCount < stage.inFlightLimit.getLimit()
+                || (inFlightCount < stage.inFlightLimit.getMaxLimit()
+                        && (request.canExpire() ? isExpired(request) : isSheddingLoad));
     }
 
     @Override
     public void appendRequest(Request request) {
-        stage.journal.appendRequest(scope, request);
+        if (request.canExpire()) {
+            isSheddingLoad = isExpired(request);
+        }
+        if (request.canExpire() && isSheddingLoad) {
+            stage.journal.appendExpiredRequest(
+                    scope, request, stage.cycleTimeNs - request.creationTimeNs, stage.maxOrderAgeNs);
+        } else {
+            stage.journal.appendRequest(scope, request);
+        }
         writePacer.onRequests(1);
     }
 
@@ -118,6 +133,7 @@ final class StrategyLogon implements RetryFilter.Journal {
         if (sequence == 0 || Event.isOutcome(eventFields.type())) {
             retryFilter.onAnswer(eventFields.clientOrderId());
             writePacer.onAnswer();
+            isSheddingLoad &= writePacer.getInFlightCount() > 0;
             stage.inFlightLimit.onAnswer(writePacer.getLastLatencyNs(), writePacer.getExcessLatencyNs());
         }
     }
@@ -125,8 +141,11 @@ final class StrategyLogon implements RetryFilter.Journal {
     /** Writes to the socket unless the {@link WritePacer} defers that, and returns the number of bytes. */
     int sendEvents(long nowNs) {
         events.replayEvents();
-        int byteCount =
-                writePacer.isWriteDeferred(nowNs) && !events.isBehind() && !outbox.hasBacklog() ? 0 : outbox.flush();
+        int byteCount = writePacer.isWriteDeferred(nowNs, outbox.getUnsentByteCount())
+                        && !events.isBehind()
+                        && !outbox.hasBacklog()
+                ? 0
+                : outbox.flush();
         if (byteCount > 0) {
             writePacer.onWrite(nowNs);
         }
@@ -137,5 +156,9 @@ final class StrategyLogon implements RetryFilter.Journal {
         if (!isObserver() && !hasDayEnded()) {
             stage.journal.appendDisconnect(scope);
         }
+    }
+
+    private boolean isExpired(Request request) {
+        return stage.cycleTimeNs - request.creationTimeNs > stage.maxOrderAgeNs;
     }
 }

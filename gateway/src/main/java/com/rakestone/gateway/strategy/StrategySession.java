@@ -32,6 +32,7 @@ final class StrategySession implements FrameHandler, AutoCloseable {
     private final Connection connection;
     private final FrameOutbox outbox;
     private final ImageTransfer image;
+    private final CreationTimes creationTimes;
     private final SilenceTimer silenceTimer = new SilenceTimer();
 
     /** Set from a Logon until it ends. */
@@ -51,6 +52,7 @@ final class StrategySession implements FrameHandler, AutoCloseable {
         this.principal = principal;
         this.connection = connection;
         outbox = new FrameOutbox(connection);
+        creationTimes = new CreationTimes(connection, stage.clock);
         image = new ImageTransfer(stage.channel.imageRequests, outbox);
     }
 
@@ -93,6 +95,7 @@ final class StrategySession implements FrameHandler, AutoCloseable {
         receivedCount = logon == null ? 0 : logon.pollRequests();
         silenceTimer.recordPoll();
         connection.poll(this, FRAME_LIMIT);
+        creationTimes.onPoll();
         return receivedCount;
     }
 
@@ -126,6 +129,7 @@ final class StrategySession implements FrameHandler, AutoCloseable {
         }
         silenceTimer.restart();
         if (isHeartbeat) {
+            creationTimes.onHeartbeat(buffer, offset, length);
             return true;
         }
         boolean isConsumed = true;
@@ -160,6 +164,7 @@ final class StrategySession implements FrameHandler, AutoCloseable {
     void onTick() {
         isAnnouncementDue |= !hasSentSinceTick;
         hasSentSinceTick = false;
+        creationTimes.onTick();
         if (logon != null) {
             logon.onTick();
         }
@@ -227,8 +232,10 @@ final class StrategySession implements FrameHandler, AutoCloseable {
             logOut(LogoutReason.PROTOCOL_ERROR, "an observer cannot send requests");
             return true;
         }
-        stage.request.copyFrom(type, buffer, offset, length);
-        return logon.offerRequest(stage.request);
+        Request request = stage.request;
+        request.copyFrom(type, buffer, offset, length);
+        request.creationTimeNs = creationTimes.computeLocalTime(request.decodeClientTime(length), stage.cycleTimeNs);
+        return logon.offerRequest(request);
     }
 
     private void handleLogon(LogonDecoder request) {

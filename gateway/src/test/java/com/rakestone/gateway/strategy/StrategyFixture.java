@@ -40,6 +40,7 @@ import com.rakestone.transport.Connection;
 import com.rakestone.transport.Credential;
 import com.rakestone.transport.Dialer;
 import com.rakestone.transport.Principal;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -80,7 +81,7 @@ final class StrategyFixture {
             channel.lookups.createAgent(() -> eventStore, pipeline.diskLookups)::doWork;
     private final Executable diskLookups = pipeline.diskLookups.createWorker(() -> {})::doWork;
     private final StrategyAgent stage =
-            new StrategyAgent(pipeline, channel, environment.transport, MAX_IN_FLIGHT_REQUESTS);
+            new StrategyAgent(pipeline, channel, environment.transport, MAX_IN_FLIGHT_REQUESTS, Duration.ofSeconds(1));
     private final StrategyAcceptor acceptor =
             new StrategyAcceptor(environment.transport, ADDRESS, SECRET, BUFFER_SIZES, pipeline);
     private long lastSequence;

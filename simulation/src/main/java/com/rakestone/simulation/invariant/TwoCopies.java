@@ -9,6 +9,8 @@ import com.rakestone.protocol.sbe.DeadlineOrderEntryDecoder;
 import com.rakestone.protocol.sbe.DenialEventDecoder;
 import com.rakestone.protocol.sbe.EventFieldsDecoder;
 import com.rakestone.protocol.sbe.ExecutionEventDecoder;
+import com.rakestone.protocol.sbe.ExpiredOrderEntryDecoder;
+import com.rakestone.protocol.sbe.ExpiredReplaceEntryDecoder;
 import com.rakestone.protocol.sbe.NewOrderEntryDecoder;
 import com.rakestone.protocol.sbe.OrderEventDecoder;
 import com.rakestone.protocol.sbe.ReplaceEntryDecoder;
@@ -42,6 +44,8 @@ final class TwoCopies implements Invariant {
             NewOrderEntryDecoder.TEMPLATE_ID,
             DeadlineOrderEntryDecoder.TEMPLATE_ID,
             UnknownNameOrderEntryDecoder.TEMPLATE_ID,
+            ExpiredOrderEntryDecoder.TEMPLATE_ID,
+            ExpiredReplaceEntryDecoder.TEMPLATE_ID,
             CancelEntryDecoder.TEMPLATE_ID,
             ReplaceEntryDecoder.TEMPLATE_ID,
             CancelAllEntryDecoder.TEMPLATE_ID);

@@ -8,6 +8,7 @@ import com.rakestone.engine.Engine;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.Reason;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +31,7 @@ class DivergenceScenarioTest extends ClusterScenario {
 
         standbyA.kill();
         standbyA.start();
-        awaitEvent(order, EventType.ACCEPTED);
+        assertThat(awaitOutcome(order).reason).isEqualTo(Reason.ORDER_TOO_OLD);
+        awaitEvent(sendOrder(), EventType.ACCEPTED);
     }
 }

@@ -10,6 +10,7 @@ import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.simulation.cluster.ClusterOptions;
 import com.rakestone.simulation.cluster.GatewayNode;
 import com.rakestone.storage.memory.MemoryDisk;
@@ -102,7 +103,8 @@ class StaleGroupScenarioTest extends ClusterScenario {
 
         executeCommand(new Command.AcceptJournal());
 
-        awaitEvent(order, EventType.ACCEPTED);
+        assertThat(awaitOutcome(order).reason).isEqualTo(Reason.ORDER_TOO_OLD);
+        awaitEvent(sendOrder(), EventType.ACCEPTED);
         group.findPrimary().orElseThrow().kill();
         awaitEvent(sendOrder(), EventType.ACCEPTED);
     }

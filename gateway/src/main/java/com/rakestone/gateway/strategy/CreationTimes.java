@@ -1,0 +1,71 @@
+package com.rakestone.gateway.strategy;
+
+import com.rakestone.protocol.sbe.StrategyHeartbeatDecoder;
+import com.rakestone.transport.Connection;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.LongArrayQueue;
+import org.agrona.concurrent.NanoClock;
+
+/**
+ * Finds the latest time, on the gateway's clock, at which each request of one connection can have been created. For a
+ * request without a creation time, that is when it was first seen in the socket's receive buffer.
+ */
+final class CreationTimes {
+    private static final int MAX_WATERMARK_COUNT = 4096;
+
+    private final Connection connection;
+    private final NanoClock clock;
+    private final ClockOffset clockOffset = new ClockOffset();
+    private final StrategyHeartbeatDecoder heartbeat = new StrategyHeartbeatDecoder();
+
+    /** The inbound stream had arrived up to each position at the corresponding time. */
+    private final LongArrayQueue watermarkPositions = new LongArrayQueue();
+
+    private final LongArrayQueue watermarkTimesNs = new LongArrayQueue();
+    private long lastWatermarkPosition;
+
+    CreationTimes(Connection connection, NanoClock clock) {
+        this.connection = connection;
+        this.clock = clock;
+    }
+
+    void onHeartbeat(DirectBuffer buffer, int offset, int length) {
+        if (length >= StrategyHeartbeatDecoder.BLOCK_LENGTH
+                && heartbeat.wrap(buffer, offset, length, 0).sendTimeNs() != 0) {
+            // A time from before the socket read would make later requests appear older than they are.
+            clockOffset.addSample(heartbeat.sendTimeNs(), clock.nanoTime());
+        }
+    }
+
+    void onPoll() {
+        if (connection.isDrained()) {
+            clockOffset.onDrained();
+        }
+    }
+
+    void onTick() {
+        discardConsumedWatermarks();
+        long arrivedPosition = connection.getArrivedPosition();
+        if (arrivedPosition > lastWatermarkPosition && watermarkPositions.size() < MAX_WATERMARK_COUNT) {
+            watermarkPositions.offerLong(arrivedPosition);
+            watermarkTimesNs.offerLong(clock.nanoTime());
+            lastWatermarkPosition = arrivedPosition;
+        }
+    }
+
+    /** For the frame that the connection is delivering. {@code clientTimeNs} is its creation time, or 0. */
+    long computeLocalTime(long clientTimeNs, long nowNs) {
+        if (clientTimeNs != 0 && clockOffset.hasSample()) {
+            return clockOffset.convertToLocalTime(clientTimeNs);
+        }
+        discardConsumedWatermarks();
+        return watermarkTimesNs.isEmpty() ? nowNs : watermarkTimesNs.peekLong();
+    }
+
+    private void discardConsumedWatermarks() {
+        while (!watermarkPositions.isEmpty() && watermarkPositions.peekLong() <= connection.getConsumedPosition()) {
+            watermarkPositions.pollLong();
+            watermarkTimesNs.pollLong();
+        }
+    }
+}
