@@ -62,6 +62,9 @@ public sealed interface AdminRequest {
      */
     record ForceJoin(CommandOrigin origin, boolean isConfirmed) implements AdminRequest {}
 
+    /** Makes one replica compare its journal with its peers' and with the venues. Each line of the reply is a finding. */
+    record CompareJournal() implements AdminRequest {}
+
     /** Makes one replica connect to {@code peerId} at {@code address} until it restarts, and always refuse others. */
     record SetPeerAddress(CommandOrigin origin, int peerId, Address address) implements AdminRequest {}
 

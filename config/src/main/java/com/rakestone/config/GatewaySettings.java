@@ -23,6 +23,9 @@ import java.util.Optional;
  *     gateway, because it takes 768 MiB. Turn it on for the peak rate (journal/order-path-latency.md)
  * @param archiveDirectory the parent of each replica's archive; by default the archive is in the data directory
  * @param lowDiskSpaceMib the free space below which a primary denies new orders
+ * @param trustDiskAfterReboot resumes trading without {@code force-join} when a host reboots while another is gone, if
+ *     two disks and every venue agree. Off by default because an old copy of a disk that lacks only entries that no
+ *     venue has seen passes those checks. Turn it on if disks are never rolled back (journal/forced-join.md)
  * @param witnessDirectory a tmpfs directory, outside every data directory
  */
 public record GatewaySettings(
@@ -39,6 +42,7 @@ public record GatewaySettings(
         @Default("'keep'") ArchiveMode archive,
         Optional<Path> archiveDirectory,
         @Default("1024") @Range(min = 1) int lowDiskSpaceMib,
+        @Default("false") boolean trustDiskAfterReboot,
         @Default("'/dev/shm'") Path witnessDirectory) {
     public static final GatewaySettings DEFAULTS = Toml.createDefaults(GatewaySettings.class);
 

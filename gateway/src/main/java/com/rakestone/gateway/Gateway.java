@@ -14,6 +14,8 @@ import com.rakestone.gateway.monitoring.CommitLatencyRecorder;
 import com.rakestone.gateway.monitoring.MonitoringOptions;
 import com.rakestone.gateway.pipeline.Pipeline;
 import com.rakestone.gateway.pipeline.Stage;
+import com.rakestone.gateway.recovery.AutomaticJoinAgent;
+import com.rakestone.gateway.recovery.ComparisonAgent;
 import com.rakestone.gateway.sequencer.CommitPublisher;
 import com.rakestone.gateway.sequencer.SequencerAgent;
 import com.rakestone.gateway.session.SessionContext;
@@ -106,7 +108,7 @@ public final class Gateway implements AutoCloseable {
                 storage,
                 options.replica().versions(),
                 options.state().heap());
-        control = new PipelineControl(pipeline, replica, statusCollector);
+        control = new PipelineControl(pipeline, replica, statusCollector, createRecoveryAgents());
         adminAgent = createAdminStage();
         createStrategyStages();
         createLookupStages();
@@ -238,6 +240,21 @@ public final class Gateway implements AutoCloseable {
                 engine.getAppliedIndex()));
         addAgent(Stage.SEQUENCER, new SequencerAgent(created, options.replica(), pipeline, storage, clock));
         return created;
+    }
+
+    private ComparisonAgent createRecoveryAgents() {
+        ComparisonAgent comparisons = addResource(new ComparisonAgent(
+                getTransport(Stage.ADMIN),
+                pipeline,
+                identity.replicaId(),
+                replica,
+                engine,
+                identity.createSessionEndpoints()));
+        addAgent(Stage.ADMIN, comparisons);
+        if (identity.configuration().gateway().trustDiskAfterReboot()) {
+            addAgent(Stage.ADMIN, new AutomaticJoinAgent(replica, pipeline.sequencerTasks, comparisons, clock));
+        }
+        return comparisons;
     }
 
     private AdminAgent createAdminStage() {

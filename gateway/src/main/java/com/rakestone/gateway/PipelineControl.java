@@ -7,8 +7,11 @@ import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.gateway.admin.GatewayControl;
 import com.rakestone.gateway.pipeline.ChunkQueue;
 import com.rakestone.gateway.pipeline.Pipeline;
+import com.rakestone.gateway.recovery.ComparisonAgent;
+import com.rakestone.gateway.recovery.Finding;
 import com.rakestone.replication.CommandReply;
 import com.rakestone.replication.Replica;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +21,10 @@ final class PipelineControl implements GatewayControl {
     private final Pipeline pipeline;
     private final Replica replica;
     private final StatusCollector statusCollector;
+    private final ComparisonAgent comparisons;
 
-    PipelineControl(Pipeline pipeline, Replica replica, StatusCollector statusCollector) {
+    PipelineControl(Pipeline pipeline, Replica replica, StatusCollector statusCollector, ComparisonAgent comparisons) {
+        this.comparisons = comparisons;
         this.pipeline = pipeline;
         this.replica = replica;
         this.statusCollector = statusCollector;
@@ -76,6 +81,11 @@ final class PipelineControl implements GatewayControl {
     @Override
     public CompletableFuture<CommandReply> setPeerAddress(int peerId, Address address) {
         return callReplica(target -> target.setPeerAddress(peerId, address.toSocketAddress()));
+    }
+
+    @Override
+    public CompletableFuture<List<Finding>> compareJournal() {
+        return comparisons.compareJournal();
     }
 
     @Override

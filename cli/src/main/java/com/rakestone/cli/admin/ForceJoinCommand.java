@@ -19,6 +19,7 @@ import com.rakestone.supervisor.Polling;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
@@ -29,6 +30,9 @@ import picocli.CommandLine.Option;
         name = "force-join",
         description = "Make a group's recovering replicas join without a missing peer. This can lose orders.")
 public final class ForceJoinCommand extends ChangeCommand {
+    private static final String UNDETECTABLE_LOSS =
+            "if a surviving disk is an old copy or has lost data, entries that no venue has seen may be lost, such as acknowledged but unsent orders, denials, halts and limit changes; and the missing replica may still be running";
+
     @Mixin
     final GroupOption groupOption = new GroupOption();
 
@@ -38,7 +42,7 @@ public final class ForceJoinCommand extends ChangeCommand {
 
     @Option(
             names = "--accept-data-loss",
-            description = "Without this option, the command only states what may be lost.")
+            description = "Without this option, the command only compares the disks and the venues.")
     boolean isConfirmed;
 
     ForceJoinCommand() {
@@ -60,6 +64,7 @@ public final class ForceJoinCommand extends ChangeCommand {
                     answer.map(ReplicaStatus::epoch),
                     answer.map(status -> status.journal().lastIndex()));
         }
+        compareJournals(session, group, report);
         List<GroupResult> results = new ArrayList<>();
         for (int targetId : targetIds) {
             GroupResult result = session.client()
@@ -76,6 +81,26 @@ public final class ForceJoinCommand extends ChangeCommand {
                 results,
                 report);
         return exitCode == ExitCodes.DONE ? reportGroupState(session, groupId, report) : exitCode;
+    }
+
+    /** Replicas with equal journals make equal findings, which are reported once. */
+    private void compareJournals(AdminSession session, GroupStatus group, Report report) {
+        Table table = report.addTable("findings", "verdict", "detail");
+        group.replicas().stream()
+                .filter(ReplicaStatus::isReachable)
+                .flatMap(replica -> requestFindings(session, group.groupId(), replica.replicaId()))
+                .distinct()
+                .map(finding -> finding.split(": ", 2))
+                .forEach(fields -> table.addRow(fields[0], fields[1]));
+        report.addValue("cannot_rule_out", UNDETECTABLE_LOSS);
+    }
+
+    private Stream<String> requestFindings(AdminSession session, int groupId, int sourceId) {
+        GroupResult result =
+                session.client().sendToReplica(groupId, sourceId, new AdminRequest.CompareJournal(), timeout);
+        return result.outcome() == Outcome.DONE
+                ? result.message().lines()
+                : Stream.of("INCONCLUSIVE: replica " + sourceId + " made no comparison: " + result.message());
     }
 
     private List<Integer> selectTargetIds(GroupStatus group) {
@@ -95,7 +120,7 @@ public final class ForceJoinCommand extends ChangeCommand {
         return recoveringIds;
     }
 
-    /** The new primary compares its journal with the venues, so the reasons show whether orders were lost. */
+    /** The new primary compares the whole journal with the venues again, and the reasons show the result. */
     private int reportGroupState(AdminSession session, int groupId, Report report) {
         GroupStatus group = Polling.pollUntil(
                 () -> getGroupStatus(session, groupId), status -> status.state() != TradingState.NOT_TRADING, timeout);

@@ -11,11 +11,13 @@ import com.rakestone.admin.status.ReplicaStatus;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.KeyIdentity;
 import com.rakestone.gateway.pipeline.TaskQueue;
+import com.rakestone.gateway.recovery.Finding;
 import com.rakestone.replication.CommandReply;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,6 +54,11 @@ final class AdminRequestHandler {
             return transferPrimary(transfer, key);
         } else if (request instanceof AdminRequest.ForceJoin forceJoin) {
             return forceJoin(forceJoin, key);
+        } else if (request instanceof AdminRequest.CompareJournal) {
+            return control.compareJournal()
+                    .thenApply(findings -> AdminReply.ofMessage(
+                            Outcome.DONE,
+                            findings.stream().map(Finding::toString).collect(Collectors.joining("\n"))));
         } else if (request instanceof AdminRequest.ArchiveJournal archive) {
             return control.archiveJournal(archive.index())
                     .thenApply(reply ->

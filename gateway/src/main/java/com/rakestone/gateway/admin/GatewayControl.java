@@ -4,7 +4,9 @@ import com.rakestone.admin.status.ReplicaStatus;
 import com.rakestone.config.Address;
 import com.rakestone.engine.api.CommandResult;
 import com.rakestone.engine.api.ReferenceSnapshot;
+import com.rakestone.gateway.recovery.Finding;
 import com.rakestone.replication.CommandReply;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +42,9 @@ public interface GatewayControl {
 
     /** Calls {@link com.rakestone.replication.Replica#forceJoin} on the replication thread. */
     CompletableFuture<CommandReply> forceJoin(boolean isDryRun);
+
+    /** Compares the journal with the reachable peers' journals and with the venues. */
+    CompletableFuture<List<Finding>> compareJournal();
 
     /** Calls {@link com.rakestone.replication.Replica#setPeerAddress} on the replication thread. */
     CompletableFuture<CommandReply> setPeerAddress(int peerId, Address address);

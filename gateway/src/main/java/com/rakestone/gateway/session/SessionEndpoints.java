@@ -14,7 +14,7 @@ import java.util.Optional;
  * changes the address of an initial session, each host's own file may name another route to the same venue.
  */
 public record SessionEndpoints(List<VenueConfiguration> localVenues, ClusterSecret secret) {
-    SessionEndpoint resolveEndpoint(Topology.Session session, boolean isAddressChanged) {
+    public SessionEndpoint resolveEndpoint(Topology.Session session, boolean isAddressChanged) {
         Optional<VenueConfiguration> localVenue = localVenues.stream()
                 .filter(venue -> venue.id() == session.venueId() && venue.name().equals(session.venue()))
                 .findFirst();

@@ -15,6 +15,7 @@ import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.eventstore.EventStore;
 import com.rakestone.eventstore.EventStoreContext;
 import com.rakestone.eventstore.EventStoreOptions;
+import com.rakestone.gateway.recovery.Finding;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.sbe.LogoutReason;
 import com.rakestone.replication.CommandReply;
@@ -111,6 +112,11 @@ final class FakeGateway implements GatewayControl, DecodedOutput {
     public CompletableFuture<CommandReply> forceJoin(boolean isDryRun) {
         replicaCalls.add("forceJoin isDryRun=" + isDryRun);
         return CompletableFuture.completedFuture(replicaReply);
+    }
+
+    @Override
+    public CompletableFuture<List<Finding>> compareJournal() {
+        return CompletableFuture.completedFuture(List.of());
     }
 
     @Override

@@ -1,0 +1,97 @@
+package com.rakestone.gateway.recovery;
+
+import com.rakestone.engine.Engine;
+import com.rakestone.engine.api.VenueQueue;
+import com.rakestone.gateway.pipeline.Pipeline;
+import com.rakestone.gateway.recovery.SessionCheck.JournaledSession;
+import com.rakestone.gateway.session.SessionEndpoints;
+import com.rakestone.replication.DiskComparison;
+import com.rakestone.replication.Replica;
+import com.rakestone.transport.TransportContext;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.agrona.CloseHelper;
+import org.agrona.concurrent.Agent;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one {@link JournalComparison} at a time. Only the admin stage's thread calls it. */
+public final class ComparisonAgent implements Agent, AutoCloseable {
+    private final TransportContext transport;
+    private final Pipeline pipeline;
+    private final int replicaId;
+    private final Replica replica;
+    private final Engine engine;
+    private final SessionEndpoints endpoints;
+    private @Nullable JournalComparison comparison;
+    private CompletableFuture<List<Finding>> result = new CompletableFuture<>();
+
+    public ComparisonAgent(
+            TransportContext transport,
+            Pipeline pipeline,
+            int replicaId,
+            Replica replica,
+            Engine engine,
+            SessionEndpoints endpoints) {
+        this.transport = transport;
+        this.pipeline = pipeline;
+        this.replicaId = replicaId;
+        this.replica = replica;
+        this.engine = engine;
+        this.endpoints = endpoints;
+    }
+
+    /** Starts a comparison unless one is in progress, and returns its findings. */
+    public CompletableFuture<List<Finding>> compareJournal() {
+        if (comparison == null) {
+            result = new CompletableFuture<>();
+            comparison = new JournalComparison(
+                    transport,
+                    replicaId,
+                    pipeline.sequencerTasks.submitCall(replica::compareDisks),
+                    disks -> pipeline.engineTasks.submitCall(() -> readSessions(disks)));
+        }
+        return result;
+    }
+
+    @Override
+    public int doWork() {
+        List<Finding> findings = comparison == null
+                ? null
+                : comparison.pollFindings(transport.clock().nanoTime());
+        if (findings == null) {
+            return 0;
+        }
+        close();
+        result.complete(findings);
+        return 1;
+    }
+
+    @Override
+    public String roleName() {
+        return "journal-comparison";
+    }
+
+    @Override
+    public void close() {
+        CloseHelper.close(comparison);
+        comparison = null;
+    }
+
+    /** Runs on the engine's thread. */
+    private Optional<List<JournaledSession>> readSessions(DiskComparison disks) {
+        if (engine.getAppliedIndex() < disks.commitIndex()) {
+            return Optional.empty();
+        }
+        return Optional.of(pipeline.referenceData.sessions().stream()
+                .map(session -> {
+                    VenueQueue queue = engine.getVenueQueue(session.sessionId());
+                    return new JournaledSession(
+                            endpoints.resolveEndpoint(session, queue.isAddressChanged()),
+                            disks.highestPosition().epoch(),
+                            queue.getLastRequestNumber(),
+                            disks.highestPosition().index() - engine.getAppliedIndex());
+                })
+                .toList());
+    }
+}

@@ -1,0 +1,93 @@
+package com.rakestone.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.replication.Replica;
+import com.rakestone.simulation.cluster.GatewayNode;
+import com.rakestone.storage.memory.MemoryDisk;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A host reboots while another is gone, with and without {@code trust_disk_after_reboot}. */
+class TrustedDiskScenarioTest extends ClusterScenario {
+    private static final Duration SEVERAL_ATTEMPTS = Duration.ofSeconds(7);
+
+    @Test
+    void rebootedReplicaWaitsForOperatorByDefault() {
+        startCluster();
+        rebootPrimaryWithoutStandbyB();
+
+        assertNoPrimaryIsElected();
+    }
+
+    @Test
+    void rebootedReplicaJoinsOnceEveryVenueAgrees() {
+        startTrustingCluster();
+        cluster.setPartitioned(otherVenue, group.replicas(), true);
+        rebootPrimaryWithoutStandbyB();
+        assertNoPrimaryIsElected();
+
+        cluster.setPartitioned(otherVenue, group.replicas(), false);
+        awaitEvent(sendOrder(), EventType.ACCEPTED);
+    }
+
+    @Test
+    void twoReplicasResumeAfterPowerLoss() {
+        startTrustingCluster();
+        group.replicas().forEach(GatewayNode::losePower);
+        standbyA.start();
+        standbyB.start();
+
+        awaitEvent(sendOrder(), EventType.ACCEPTED);
+    }
+
+    @Test
+    void disksThatLackRequestAreNotTrusted() {
+        startTrustingCluster();
+        List<MemoryDisk> copies = copyDisks();
+        awaitEvent(sendOrder(), EventType.ACCEPTED);
+        restoreWithoutStandbyB(copies);
+
+        assertNoPrimaryIsElected();
+    }
+
+    @Test
+    void disksThatLackEpochAreNotTrusted() {
+        startTrustingCluster();
+        List<MemoryDisk> copies = copyDisks();
+        primary.getReplica().transferPrimary(Replica.NO_REPLICA, "test");
+        cluster.runFor(Duration.ofSeconds(1));
+        restoreWithoutStandbyB(copies);
+
+        assertNoPrimaryIsElected();
+    }
+
+    private void startTrustingCluster() {
+        options.builder.addOverrides(List.of("gateway.trust_disk_after_reboot=true"));
+        startCluster();
+        awaitEvent(sendOrder(), EventType.ACCEPTED);
+        cluster.runUntilSettled();
+    }
+
+    private void rebootPrimaryWithoutStandbyB() {
+        standbyB.losePower();
+        awaitEvent(sendOrder(), EventType.ACCEPTED);
+        primary.losePower();
+        primary.start();
+    }
+
+    /** Two old disks are outside the fault model, so the invariants are detached. */
+    private void restoreWithoutStandbyB(List<MemoryDisk> copies) {
+        invariants.detachListeners();
+        group.replicas().forEach(GatewayNode::losePower);
+        startOnDisks(copies);
+        standbyB.losePower();
+    }
+
+    private void assertNoPrimaryIsElected() {
+        cluster.runFor(SEVERAL_ATTEMPTS);
+        assertThat(group.findPrimary()).isEmpty();
+    }
+}
