@@ -2,6 +2,7 @@ package com.rakestone.bench;
 
 import com.rakestone.bench.activity.ActivityPeriod;
 import com.rakestone.bench.cluster.BenchCluster;
+import com.rakestone.bench.cluster.GatewayNode;
 import com.rakestone.bench.fault.FaultInjector;
 import com.rakestone.bench.fault.FaultRecord;
 import com.rakestone.bench.fault.FaultRunner;
@@ -14,6 +15,7 @@ import com.rakestone.bench.load.StrategyAffinity;
 import com.rakestone.bench.report.ClusterObservations;
 import com.rakestone.bench.report.ResourceMonitor;
 import com.rakestone.bench.report.RunReport;
+import com.rakestone.bench.stage.GatewayRecording;
 import com.rakestone.bench.support.Cleanup;
 import com.rakestone.bench.support.DaemonThreads;
 import com.rakestone.bench.support.Io;
@@ -63,6 +65,10 @@ public final class Bench {
                         0,
                         files.getTrace().countSeconds()));
         cluster = createCluster(options, files, cleanup);
+        cluster.getGateways().stream()
+                .map(GatewayNode::getNode)
+                .forEach(node -> node.addJvmOptions(files.getTraceDirectory()
+                        .buildJvmOptions(node.getName(), files.getTrace().countRequests())));
         schedule = options.scheduleFactory().apply(cluster.getConfiguration());
         injector = cleanup.acquire(() -> new FaultInjector(cluster, schedule));
     }
@@ -130,7 +136,21 @@ public final class Bench {
                         LedgerSource.openAll(cluster.getConfiguration().venues(), TradingDays.ALL), metadata, 0),
                 generator,
                 Optional.of(new ClusterObservations(
-                        cluster.getConfiguration(), metadata, faults, periods, resources, failures)));
+                        cluster.getConfiguration(),
+                        metadata,
+                        faults,
+                        periods,
+                        resources,
+                        readRecordings(startTimeNs),
+                        failures)));
+    }
+
+    private List<GatewayRecording> readRecordings(long startTimeNs) {
+        long endTimeNs = startTimeNs + files.getTrace().toDurationNs();
+        return cluster.getGateways().parallelStream()
+                .map(gateway -> files.getTraceDirectory()
+                        .readRecording(gateway.getNode().getName(), gateway.getGroupId(), startTimeNs, endTimeNs))
+                .toList();
     }
 
     private void printIndented(String line) {

@@ -8,6 +8,8 @@ import com.rakestone.bench.report.ClusterObservations;
 import com.rakestone.bench.report.RunReport;
 import com.rakestone.bench.spool.Spool;
 import com.rakestone.bench.spool.TraceSummary;
+import com.rakestone.bench.stage.CriticalPaths;
+import com.rakestone.bench.stage.TraceDirectory;
 import com.rakestone.bench.support.Cleanup;
 import com.rakestone.checker.csv.HistoryDirectory;
 import com.rakestone.checker.history.History;
@@ -15,6 +17,7 @@ import com.rakestone.checker.history.RowSource;
 import com.rakestone.checker.history.RunMetadata;
 import com.rakestone.checker.history.VenueRow;
 import com.rakestone.config.ClusterConfiguration;
+import com.rakestone.config.Durability;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.SessionConfiguration;
 import com.rakestone.supervisor.FileTrees;
@@ -61,6 +64,10 @@ final class RunFiles {
         return spool.directory().toAbsolutePath();
     }
 
+    TraceDirectory getTraceDirectory() {
+        return new TraceDirectory(spool.directory().toAbsolutePath());
+    }
+
     TraceSummary getTrace() {
         return trace;
     }
@@ -94,8 +101,14 @@ final class RunFiles {
     RunReport writeResults(History history, GeneratorStatistics generator, Optional<ClusterObservations> observations) {
         List<ActivityPeriod> periods =
                 observations.map(ClusterObservations::periods).orElse(List.of());
+        CriticalPaths criticalPaths = observations
+                .map(seen -> new CriticalPaths(
+                        seen.recordings(), seen.configuration().durability()))
+                .orElseGet(() -> new CriticalPaths(List.of(), Durability.DISK));
         RunReport report = new RunReport(
-                new Analysis(history, trace, options.workload().hasFlood(), periods), generator, observations);
+                new Analysis(history, trace, options.workload().hasFlood(), periods, spool, criticalPaths),
+                generator,
+                observations);
         options.outputDirectory().ifPresent(directory -> {
             if (options.writesHistory()) {
                 // Ledgers that are added later have the clocks of their own hosts.

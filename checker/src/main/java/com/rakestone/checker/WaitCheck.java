@@ -25,6 +25,8 @@ final class WaitCheck {
     /** Returns the wait in nanoseconds. Call it after every event and ledger row. */
     long checkWait(Request request) {
         timing.groupId = request.groupId;
+        timing.clientOrderId = request.clientOrderId;
+        timing.isNewOrder = request.action == Action.NEW;
         timing.isRetry = request.isRetry;
         timing.intendedTimeNs = request.intendedTimeNs;
         timing.arrivalTimeNs = run.hasArrivalTimes ? request.deliveryTimeNs : NO_TIME;

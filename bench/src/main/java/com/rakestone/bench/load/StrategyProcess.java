@@ -3,6 +3,7 @@ package com.rakestone.bench.load;
 import com.rakestone.bench.spool.EventWriter;
 import com.rakestone.bench.spool.FilePump;
 import com.rakestone.bench.spool.RequestReader;
+import com.rakestone.bench.spool.SendSampleWriter;
 import com.rakestone.bench.spool.Spool;
 import com.rakestone.bench.spool.TraceSummary;
 import com.rakestone.bench.support.DaemonThreads;
@@ -100,6 +101,7 @@ public final class StrategyProcess {
                 new RequestReader(
                         pump.readAhead(spool.openRequestFile(strategy.id()), bufferLength), strategy.id(), job.names()),
                 new EventWriter(pump.writeBehind(spool.createEventFile(strategy.id()), bufferLength)),
+                new SendSampleWriter(pump.writeBehind(spool.createSendSampleFile(strategy.id()), 0)),
                 control,
                 context);
     }

@@ -2,6 +2,7 @@ package com.rakestone.bench.load;
 
 import com.rakestone.bench.spool.EventWriter;
 import com.rakestone.bench.spool.RequestReader;
+import com.rakestone.bench.spool.SendSampleWriter;
 import com.rakestone.bench.support.LatencyHistogram;
 import com.rakestone.checker.history.TraceRow;
 import com.rakestone.client.ClientOptions;
@@ -25,6 +26,7 @@ final class StrategyReplay implements AutoCloseable {
     private final int strategyId;
     private final RequestReader requests;
     private final EventWriter events;
+    private final SendSampleWriter sendSamples;
     private final ControlFile control;
     private final GatewayClient client;
     private final List<GroupRoute> routes;
@@ -38,10 +40,12 @@ final class StrategyReplay implements AutoCloseable {
             ClientOptions options,
             RequestReader requests,
             EventWriter events,
+            SendSampleWriter sendSamples,
             ControlFile control,
             TransportContext context) {
         this.requests = requests;
         this.events = events;
+        this.sendSamples = sendSamples;
         this.control = control;
         routes = options.routes();
         strategyId = options.credential().getPrincipal().id();
@@ -92,7 +96,7 @@ final class StrategyReplay implements AutoCloseable {
 
     @Override
     public void close() {
-        CloseHelper.closeAll(client, requests, events);
+        CloseHelper.closeAll(client, requests, events, sendSamples);
     }
 
     /** A back-pressured request stays due, and holds back the strategy's later ones. */
@@ -104,6 +108,7 @@ final class StrategyReplay implements AutoCloseable {
                 break;
             }
             sendLag.recordNs(nowNs - dueTimeNs);
+            sendSamples.onSend(nextRequest.clientOrderId, nowNs);
             nextRequest = requests.readRow();
             requestCount++;
         }
@@ -131,6 +136,7 @@ final class StrategyReplay implements AutoCloseable {
 
     private void recordEvent(int groupId, Event event) {
         recordedCount++;
+        sendSamples.onEvent(groupId, event);
         events.writeEvent(System.nanoTime(), groupId, event);
         control.incrementCounter(strategyId, event.type == EventType.FILLED ? Counter.FILLS : Counter.ORDER_EVENTS);
         if (event.type == EventType.DENIED) {

@@ -3,6 +3,7 @@ package com.rakestone.bench.load;
 import com.rakestone.bench.spool.EventWriter;
 import com.rakestone.bench.spool.FilePump;
 import com.rakestone.bench.spool.RequestReader;
+import com.rakestone.bench.spool.SendSampleWriter;
 import com.rakestone.bench.spool.TraceSplitter;
 import com.rakestone.bench.spool.TraceSummary;
 import com.rakestone.bench.workload.TrafficOptions;
@@ -83,6 +84,7 @@ final class WarmUp {
                         STRATEGY_ID,
                         summary.names()),
                 new EventWriter(pump.writeBehind(OutputStream.nullOutputStream(), 0)),
+                new SendSampleWriter(pump.writeBehind(OutputStream.nullOutputStream(), 0)),
                 control,
                 context);
     }

@@ -3,7 +3,10 @@ package com.rakestone.bench.report;
 import com.rakestone.bench.activity.Activity;
 import com.rakestone.bench.activity.ActivityPeriod;
 import com.rakestone.bench.activity.ActivityTimeline;
+import com.rakestone.bench.spool.SendSample;
+import com.rakestone.bench.spool.Spool;
 import com.rakestone.bench.spool.TraceSummary;
+import com.rakestone.bench.stage.CriticalPaths;
 import com.rakestone.bench.support.LatencyHistogram;
 import com.rakestone.checker.HistoryChecker;
 import com.rakestone.checker.history.History;
@@ -16,6 +19,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
 
 /** Checks the history of a run, and collects its latencies from the checker's join of requests, events and ledgers. */
 public final class Analysis {
@@ -27,15 +31,25 @@ public final class Analysis {
     final Map<Activity, LatencyHistogram> toVenueByActivity = new EnumMap<>(Activity.class);
     final List<ActivityPeriod> periods;
     final WaitTimeline timeline;
+    final CriticalPaths criticalPaths;
     final TimeSeries series;
     final boolean hasFlood;
     final boolean hasLedgers;
     private final ActivityTimeline activities;
+    private final Spool spool;
     private final CheckResult result;
     private long lastAnswerTimeNs;
 
     /** @param hasFlood whether the trace's last strategy floods, so that the others are also measured without it */
-    public Analysis(History history, TraceSummary trace, boolean hasFlood, List<ActivityPeriod> periods) {
+    public Analysis(
+            History history,
+            TraceSummary trace,
+            boolean hasFlood,
+            List<ActivityPeriod> periods,
+            Spool spool,
+            CriticalPaths criticalPaths) {
+        this.spool = spool;
+        this.criticalPaths = criticalPaths;
         this.trace = trace;
         this.hasFlood = hasFlood;
         this.periods = periods;
@@ -75,6 +89,7 @@ public final class Analysis {
     private final class StrategyTimings implements TimingListener {
         private final int strategyId;
         private final Latencies total = new Latencies();
+        private final Long2ObjectHashMap<SendSample> samplesById = new Long2ObjectHashMap<>();
         private final Int2ObjectHashMap<Latencies> groups = new Int2ObjectHashMap<>();
         private final Map<Activity, LatencyHistogram> toVenue = new EnumMap<>(Activity.class);
         private final TimeSeries.Recorder recorder = series.new Recorder();
@@ -82,10 +97,19 @@ public final class Analysis {
 
         StrategyTimings(int strategyId) {
             this.strategyId = strategyId;
+            spool.readSendSamples(strategyId, sample -> {
+                if (criticalPaths.isTraced(sample)) {
+                    samplesById.put(sample.clientOrderId(), sample);
+                }
+            });
         }
 
         @Override
         public void onRequest(RequestTiming timing) {
+            SendSample sample = samplesById.get(timing.clientOrderId);
+            if (sample != null && !timing.isRetry) {
+                criticalPaths.addRequest(sample, timing);
+            }
             groups.computeIfAbsent(timing.groupId, (int groupId) -> new Latencies())
                     .recordRequest(timing);
             if (timing.arrivalTimeNs != RequestTiming.NO_TIME) {

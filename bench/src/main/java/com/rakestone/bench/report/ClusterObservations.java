@@ -2,6 +2,7 @@ package com.rakestone.bench.report;
 
 import com.rakestone.bench.activity.ActivityPeriod;
 import com.rakestone.bench.fault.FaultRecord;
+import com.rakestone.bench.stage.GatewayRecording;
 import com.rakestone.checker.history.RunMetadata;
 import com.rakestone.config.ClusterConfiguration;
 import java.util.List;
@@ -17,4 +18,5 @@ public record ClusterObservations(
         List<FaultRecord> faults,
         List<ActivityPeriod> periods,
         ResourceMonitor resources,
+        List<GatewayRecording> recordings,
         List<String> failures) {}

@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 final class NodeUsage {
     final String name;
     final List<Long> anonymousMibSeries = new ArrayList<>();
+    final ThreadTimes threadTimes = new ThreadTimes();
     long cpuTimeNs;
     long writtenBytes;
     long peakRssMib;
@@ -31,6 +32,10 @@ final class NodeUsage {
         peakRssMib = Math.max(peakRssMib, sample.peakRssKib() / 1024);
         anonymousMibSeries.add(sample.anonymousKib() / 1024);
         previous = sample;
+    }
+
+    void sampleThreads() {
+        processFinder.get().ifPresent(threadTimes::addSample);
     }
 
     private ProcessSample readSample() {

@@ -2,6 +2,7 @@ package com.rakestone.bench.report;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.rakestone.bench.load.GeneratorStatistics;
+import com.rakestone.bench.stage.CriticalPaths;
 import com.rakestone.checker.history.Exemption;
 import com.rakestone.checker.result.Check;
 import java.util.List;
@@ -19,6 +20,7 @@ record ReportData(
         @JsonUnwrapped @Nullable ClusterReport cluster,
         @JsonUnwrapped TrafficReport traffic,
         @JsonUnwrapped GeneratorStatistics generator,
+        CriticalPaths.Summary stageLatency,
         List<FaultReport> faults,
         List<Exemption> exemptions,
         List<String> violations,

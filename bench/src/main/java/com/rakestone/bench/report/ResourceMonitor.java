@@ -2,6 +2,7 @@ package com.rakestone.bench.report;
 
 import com.rakestone.bench.cluster.BenchCluster;
 import com.rakestone.bench.cluster.GatewayNode;
+import com.rakestone.bench.stage.GatewayRecording;
 import com.rakestone.supervisor.LocalNode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
 
 /** Samples the CPU time, memory and disk writes of every process of a run. One thread uses it. */
 public final class ResourceMonitor {
@@ -28,6 +30,7 @@ public final class ResourceMonitor {
     public ResourceMonitor(BenchCluster cluster, List<ProcessHandle> strategyProcesses) {
         gateways = trackNodes(
                 cluster.getGateways().stream().map(GatewayNode::getNode).toList());
+        gateways.forEach(NodeUsage::sampleThreads);
         nodesByKind.put("gateways", gateways);
         nodesByKind.put("venues", trackNodes(cluster.getVenues()));
         nodesByKind.put("strategies", trackProcesses(strategyProcesses));
@@ -37,13 +40,15 @@ public final class ResourceMonitor {
     /** Takes the samples of one second. */
     public void addSamples() {
         nodesByKind.values().forEach(nodes -> nodes.forEach(NodeUsage::addSample));
+        gateways.forEach(NodeUsage::sampleThreads);
         lastSampleTimeNs = System.nanoTime();
         long stealMs = readStealMs();
         stealMsSeries.add(stealMs - lastStealMs);
         lastStealMs = stealMs;
     }
 
-    ResourceReport createReport(long requestCount) {
+    /** {@code recordings} has the order of the cluster's gateways. */
+    ResourceReport createReport(long requestCount, List<GatewayRecording> recordings) {
         double elapsedNs = (double) (lastSampleTimeNs - startTimeNs);
         Map<String, List<Long>> anonymousMib = new LinkedHashMap<>();
         gateways.forEach(gateway -> anonymousMib.put(gateway.name, gateway.anonymousMibSeries));
@@ -57,7 +62,10 @@ public final class ResourceMonitor {
                 sumByKind(node -> node.cpuTimeNs / elapsedNs),
                 sumByKind(node -> (double) node.writtenBytes / requestCount),
                 anonymousMib,
-                stealMsSeries);
+                stealMsSeries,
+                IntStream.range(0, gateways.size())
+                        .mapToObj(index -> GatewayReport.create(recordings.get(index), gateways.get(index), elapsedNs))
+                        .toList());
     }
 
     private static long readStealMs() {

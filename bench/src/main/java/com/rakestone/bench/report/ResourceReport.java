@@ -19,4 +19,5 @@ record ResourceReport(
         Map<String, Double> cpuCores,
         Map<String, Double> bytesWrittenPerRequest,
         Map<String, List<Long>> gatewayAnonymousMib,
-        List<Long> hostStealMs) {}
+        List<Long> hostStealMs,
+        List<GatewayReport> gateways) {}

@@ -40,6 +40,7 @@ public final class RunReport {
                         .orElse(null),
                 TrafficReport.create(analysis),
                 generator,
+                analysis.criticalPaths.summarize(),
                 observations
                         .map(seen -> FaultReport.createAll(seen.faults(), analysis))
                         .orElse(List.of()),
@@ -49,7 +50,7 @@ public final class RunReport {
                 result.skippedChecks(),
                 observations
                         .map(seen ->
-                                seen.resources().createReport(result.counts().requests()))
+                                seen.resources().createReport(result.counts().requests(), seen.recordings()))
                         .orElse(null),
                 analysis.series.toPoints());
     }

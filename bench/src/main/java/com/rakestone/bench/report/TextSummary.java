@@ -2,6 +2,7 @@ package com.rakestone.bench.report;
 
 import com.rakestone.bench.activity.Activity;
 import com.rakestone.bench.load.GeneratorStatistics;
+import com.rakestone.bench.stage.StageBreakdown;
 import com.rakestone.bench.support.LatencyHistogram;
 import com.rakestone.checker.history.Exemption;
 import java.util.Arrays;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Formats the main figures of a report for a terminal. */
 final class TextSummary {
+    private static final double MIN_LISTED_CPU_CORES = 0.05;
+
     private final StringJoiner lines = new StringJoiner("\n");
 
     private TextSummary() {}
@@ -27,6 +30,10 @@ final class TextSummary {
         }
         summary.addTraffic(report.traffic(), report.generator());
         summary.addLatencies(report.traffic(), report.generator());
+        summary.addStages(report.stageLatency().toVenue().stages());
+        if (report.resources() != null) {
+            summary.addGateways(report.resources().gateways());
+        }
         if (!report.faults().isEmpty()) {
             summary.addFaults(report.faults());
         }
@@ -93,6 +100,34 @@ final class TextSummary {
             traffic.activities().forEach(report -> addLatency(describeActivity(report.activity()), report.toVenueUs()));
         }
         addLatency("generator's send lag", generator.sendLagUs());
+    }
+
+    private void addStages(List<StageBreakdown.Row> stages) {
+        if (!stages.isEmpty()) {
+            lines.add("");
+            addRow("Stages to venue (us)", "mean", "p50", "p99", "slowest 1%");
+            stages.forEach(row -> addRow(row.stage(), row.meanUs(), row.p50Us(), row.p99Us(), row.slowestMeanUs()));
+        }
+    }
+
+    private void addGateways(List<GatewayReport> gateways) {
+        lines.add("");
+        for (GatewayReport gateway : gateways) {
+            addLine(
+                    "%s  longest safepoint %s ms; duty/CPU %%: %s",
+                    gateway.name(),
+                    gateway.pauses().maxSafepointMs(),
+                    gateway.threads().stream()
+                            .filter(thread -> thread.cpuCores() >= MIN_LISTED_CPU_CORES)
+                            .map(TextSummary::describeThread)
+                            .collect(Collectors.joining(", ")));
+        }
+    }
+
+    private static String describeThread(GatewayReport.ThreadUsage thread) {
+        Double duty = thread.duty();
+        return thread.name() + " " + Figures.format(duty == null ? null : Math.round(100 * duty)) + "/"
+                + Math.round(100 * thread.cpuCores());
     }
 
     private static String describeActivity(Activity activity) {

@@ -9,6 +9,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.function.Consumer;
 
 /** The temporary directory of a load run: a compact file of requests and one of events for each strategy. */
 public record Spool(Path directory) {
@@ -42,6 +43,20 @@ public record Spool(Path directory) {
                 getEventFile(strategyId), StandardOpenOption.CREATE_NEW, StandardOpenOption.DSYNC));
     }
 
+    public OutputStream createSendSampleFile(int strategyId) {
+        return Io.call(() -> Files.newOutputStream(getSendSampleFile(strategyId)));
+    }
+
+    public void readSendSamples(int strategyId, Consumer<SendSample> consumer) {
+        try (RecordReader records =
+                new RecordReader(Io.call(() -> Files.newInputStream(getSendSampleFile(strategyId))))) {
+            while (records.hasRecord()) {
+                consumer.accept(
+                        new SendSample(records.getLong(), records.getInt(), records.getLong(), records.getLong()));
+            }
+        }
+    }
+
     public RowSource<TraceRow> getRequests(int strategyId, TraceSummary summary) {
         return () -> new RequestReader(openRequestFile(strategyId), strategyId, summary.names());
     }
@@ -54,6 +69,10 @@ public record Spool(Path directory) {
 
     private Path getRequestFile(int strategyId) {
         return directory.resolve("requests-" + strategyId);
+    }
+
+    private Path getSendSampleFile(int strategyId) {
+        return directory.resolve("send-samples-" + strategyId);
     }
 
     private Path getEventFile(int strategyId) {

@@ -6,6 +6,8 @@ public final class RequestTiming {
     public static final long NO_TIME = Long.MIN_VALUE;
 
     public int groupId;
+    public long clientOrderId;
+    public boolean isNewOrder;
     /** Whether the row repeats an earlier row's ID. A retry has no arrival. */
     public boolean isRetry;
 

@@ -1,0 +1,16 @@
+package com.rakestone.bench.stage;
+
+/** The consecutive stages of a request's critical path. docs/benchmarking.md defines where each one ends. */
+enum PathStage {
+    SEND_LAG,
+    INGRESS,
+    SEQUENCE,
+    REPLICATE,
+    WRITE_QUEUE,
+    SYNC,
+    ACKNOWLEDGE,
+    COMMIT,
+    APPLY_QUEUE,
+    APPLY,
+    EGRESS
+}
