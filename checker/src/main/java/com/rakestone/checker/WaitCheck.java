@@ -62,7 +62,10 @@ final class WaitCheck {
 
     /** These denials mean that the gateway gave no service. */
     private static boolean isRefused(Request request) {
-        return !request.isRetry && (request.reason == Reason.SESSION_DOWN || request.reason == Reason.CAPACITY);
+        return !request.isRetry
+                && (request.reason == Reason.SESSION_DOWN
+                        || request.reason == Reason.CAPACITY
+                        || request.reason == Reason.ORDER_TOO_OLD);
     }
 
     /** An exemption that starts before the request's deadline moves the deadline to one second after its end. */

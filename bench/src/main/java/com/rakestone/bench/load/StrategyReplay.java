@@ -104,7 +104,7 @@ final class StrategyReplay implements AutoCloseable {
         int requestCount = 0;
         while (nextRequest != null && requestCount < MAX_REQUESTS_PER_CYCLE) {
             long dueTimeNs = getDueTimeNs();
-            if (dueTimeNs > nowNs || queueRequest(nextRequest) != SendResult.QUEUED) {
+            if (dueTimeNs > nowNs || queueRequest(nextRequest, dueTimeNs) != SendResult.QUEUED) {
                 break;
             }
             sendLag.recordNs(nowNs - dueTimeNs);
@@ -116,7 +116,8 @@ final class StrategyReplay implements AutoCloseable {
         return requestCount;
     }
 
-    private SendResult queueRequest(TraceRow row) {
+    /** An order's age starts at {@code dueTimeNs}, as its latency does. */
+    private SendResult queueRequest(TraceRow row, long dueTimeNs) {
         return switch (row.action) {
             case NEW ->
                 client.submitOrder(order.setClientOrderId(row.clientOrderId)
@@ -126,10 +127,12 @@ final class StrategyReplay implements AutoCloseable {
                         .setSide(row.side)
                         .setQuantity(row.quantity)
                         .setPrice(row.price)
+                        .setCreationTimeNs(dueTimeNs)
                         .setTimeInForce(row.timeInForce));
             case CANCEL -> client.cancelOrder(row.venue, row.clientOrderId, row.origClientOrderId);
             case REPLACE ->
-                client.replaceOrder(row.venue, row.clientOrderId, row.origClientOrderId, row.quantity, row.price);
+                client.replaceOrder(
+                        row.venue, row.clientOrderId, row.origClientOrderId, row.quantity, row.price, dueTimeNs);
             case CANCEL_ALL -> client.cancelAll(row.clientOrderId);
         };
     }
