@@ -173,6 +173,27 @@ groups:
           summary: "Group {{ $labels.group }} denies orders because a capacity is reached."
           runbook: docs/runbooks.md#rakestonecapacitydenials
 
+      - alert: RakestoneLowCapacityMargin
+        expr: |
+          min by (job, group) (
+            avg_over_time(rakestone_capacity_margin_ratio[30s]) and on (job, instance) rakestone:current
+          ) < 0.1
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "A replica of group {{ $labels.group }} has under 10% of its processing time left."
+          runbook: docs/runbooks.md#rakestonelowcapacitymargin
+
+      - alert: RakestoneOrdersTooOld
+        expr: |
+          max by (job, group) (
+            increase(rakestone_denied_requests_total{reason="ORDER_TOO_OLD"}[1m]) and on (job, instance) rakestone:current
+          ) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "Group {{ $labels.group }} denies orders that waited longer than max_order_age_ms."
+          runbook: docs/runbooks.md#rakestoneorderstooold
+
       - alert: RakestoneHighCommitLatency
         expr: |
           histogram_quantile(0.99, sum by (job, group, le) (rate(rakestone_commit_latency_seconds_bucket[1m]))) > 0.005

@@ -229,6 +229,26 @@ tests:
         expr: *firing
         exp_samples: [{ labels: '{alertname="RakestoneCapacityDenials"}', value: 1 }]
 
+  - name: a low margin fires before overload denies orders
+    interval: 5s
+    input_series:
+      - series: rakestone_caught_up{instance="a", group="1", replica="0"}
+        values: 1x60
+      - series: rakestone_capacity_margin_ratio{instance="a", group="1", replica="0"}
+        values: 0.6x10 0.05x50
+      - series: rakestone_denied_requests_total{instance="a", group="1", replica="0", reason="ORDER_TOO_OLD"}
+        values: 0x40 9x10
+    promql_expr_test:
+      - { eval_time: 70s, exp_samples: [], expr: *firing }
+      - eval_time: 150s
+        expr: *firing
+        exp_samples: [{ labels: '{alertname="RakestoneLowCapacityMargin"}', value: 1 }]
+      - eval_time: 220s
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="RakestoneLowCapacityMargin"}', value: 1 }
+          - { labels: '{alertname="RakestoneOrdersTooOld"}', value: 1 }
+
   - name: two percent of slow commits fire
     interval: 5s
     input_series:

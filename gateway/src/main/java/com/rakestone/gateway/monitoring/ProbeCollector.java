@@ -19,6 +19,7 @@ final class ProbeCollector implements AutoCloseable {
 
     private final ProbeTimes times;
     private final Map<ProbeSpan, LatencyBuckets> bucketsBySpan = new EnumMap<>(ProbeSpan.class);
+    private final CapacityMargin capacityMargin = new CapacityMargin(System.nanoTime());
     private final Thread thread = new Thread(this::collectUntilInterrupted, "probe-collector");
 
     ProbeCollector(ProbeTimes times) {
@@ -37,6 +38,9 @@ final class ProbeCollector implements AutoCloseable {
         bucketsBySpan.forEach((span, buckets) -> histograms.put(span.label, buckets.copyHistogram()));
         metrics.addHistograms(
                 "stage_latency_seconds", "Time that sampled journal entries spent in a stage.", "stage", histograms);
+        metrics.addGauge(
+                        "capacity_margin_ratio", "The idle share of the busiest thread that applies or stores entries.")
+                .addValue(capacityMargin.measureRatio(ProbedThread.getRunningThreads(), System.nanoTime()));
         MetricSet.Family workingTime =
                 metrics.addCounter("thread_working_seconds", "Time in duty cycles that did work. Excludes spinning.");
         ProbedThread.getRunningThreads()

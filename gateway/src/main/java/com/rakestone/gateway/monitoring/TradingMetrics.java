@@ -42,8 +42,8 @@ final class TradingMetrics {
         metrics.addCounter("acked_requests", "Requests acknowledged in this trading day.")
                 .addValue(counters.ackedCount());
         Family denied = metrics.addCounter("denied_requests", "Requests denied in this trading day.");
-        // increase() cannot see the first denials of a series that did not exist at 0, and this reason has an alert.
-        Map<Reason, Long> deniedCounts = new EnumMap<>(Map.of(Reason.CAPACITY, 0L));
+        // increase() cannot see the first denials of a series that did not exist at 0, and these reasons have alerts.
+        Map<Reason, Long> deniedCounts = new EnumMap<>(Map.of(Reason.CAPACITY, 0L, Reason.ORDER_TOO_OLD, 0L));
         deniedCounts.putAll(counters.deniedCounts());
         deniedCounts.forEach((reason, count) -> denied.addValue(count, "reason", reason.name()));
         metrics.addCounter("retries", "Retries answered in this trading day.").addValue(counters.retryCount());
