@@ -12,6 +12,7 @@ import com.rakestone.engine.api.EngineOutput;
 import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.ImageSource;
 import com.rakestone.engine.api.LimitValues;
+import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.engine.order.Components;
@@ -181,6 +182,10 @@ public final class Engine {
     /** Allocates a view; the caller keeps it. */
     public VenueQueue getVenueQueue(int sessionId) {
         return new SessionQueue(components, sessionId);
+    }
+
+    public ReferenceSnapshot copyReferenceData() {
+        return state.copyReferenceData();
     }
 
     public EngineSummary getSummary() {

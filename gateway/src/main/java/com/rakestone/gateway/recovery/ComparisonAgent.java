@@ -78,12 +78,12 @@ public final class ComparisonAgent implements Agent, AutoCloseable {
         comparison = null;
     }
 
-    /** Runs on the engine's thread. */
+    /** Runs on the engine's thread. The pipeline's reference data can be older than the engine's, and lack a session. */
     private Optional<List<JournaledSession>> readSessions(DiskComparison disks) {
         if (engine.getAppliedIndex() < disks.commitIndex()) {
             return Optional.empty();
         }
-        return Optional.of(pipeline.referenceData.sessions().stream()
+        return Optional.of(engine.copyReferenceData().sessions().stream()
                 .map(session -> {
                     VenueQueue queue = engine.getVenueQueue(session.sessionId());
                     return new JournaledSession(

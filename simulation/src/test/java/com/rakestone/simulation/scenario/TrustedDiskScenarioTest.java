@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 
 /** A host reboots while another is gone, with and without {@code trust_disk_after_reboot}. */
 class TrustedDiskScenarioTest extends ClusterScenario {
+    private static final Duration ONE_ATTEMPT = Duration.ofMillis(2500);
     private static final Duration SEVERAL_ATTEMPTS = Duration.ofSeconds(7);
 
     @Test
@@ -30,6 +31,7 @@ class TrustedDiskScenarioTest extends ClusterScenario {
         assertNoPrimaryIsElected();
 
         cluster.setPartitioned(otherVenue, group.replicas(), false);
+        cluster.runFor(ONE_ATTEMPT);
         awaitEvent(sendOrder(), EventType.ACCEPTED);
     }
 
@@ -39,6 +41,7 @@ class TrustedDiskScenarioTest extends ClusterScenario {
         group.replicas().forEach(GatewayNode::losePower);
         standbyA.start();
         standbyB.start();
+        cluster.runFor(ONE_ATTEMPT);
 
         awaitEvent(sendOrder(), EventType.ACCEPTED);
     }
