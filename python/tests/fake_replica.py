@@ -32,13 +32,14 @@ class FakeReplica:
         self._selector = selectors.DefaultSelector()
         self._socket: FrameSocket | None = None
         self._hello = b""
+        self._accepted_sockets: list[socket.socket] = []
 
     def poll(self) -> None:
         with suppress(BlockingIOError):
-            accepted_socket, _ = self._listener.accept()
-            self.disconnect()
-            self._socket = FrameSocket(accepted_socket, self._selector, None)
-            self.connection_count += 1
+            self._accepted_sockets.append(self._listener.accept()[0])
+        for accepted_socket in list(self._accepted_sockets):
+            with suppress(BlockingIOError):
+                self._adopt_socket(accepted_socket)
         try:
             if self._socket and not self.is_silent:
                 for message_type, body in self._socket.read_frames():
@@ -78,8 +79,21 @@ class FakeReplica:
 
     def close(self) -> None:
         self.disconnect()
+        for accepted_socket in self._accepted_sockets:
+            accepted_socket.close()
         self._listener.close()
         self._selector.close()
+
+    def _adopt_socket(self, accepted_socket: socket.socket) -> None:
+        """This replica has no relay, so it closes a connection whose first frame is not a Hello."""
+        header = accepted_socket.recv(_wire.HEADER.size, socket.MSG_PEEK | socket.MSG_DONTWAIT)
+        self._accepted_sockets.remove(accepted_socket)
+        if header.endswith(bytes([MessageType.HELLO])):
+            self.disconnect()
+            self._socket = FrameSocket(accepted_socket, self._selector, None)
+            self.connection_count += 1
+        else:
+            accepted_socket.close()
 
     def _handle_frame(self, message_type: int, body: bytes) -> None:
         match message_type:

@@ -25,10 +25,13 @@ class LocalCluster:
         """Start every node that is not running, and return when the cluster is trading."""
         run_command("cluster", "start", "--dir", self.directory, "--jvm-option=-XX:TieredStopAtLevel=1", *options)
 
-    def find_primary_pid(self) -> int:
+    def find_primary_id(self) -> int:
         status = json.loads(run_command("status", "--config", self.configuration_path, "--json"))
         (primary,) = (replica for replica in status["groups"][0]["replicas"] if replica["role"] == "PRIMARY")
-        return int((self.directory / f"run/gateway-1-{primary['replica_id']}.pid").read_text())
+        return int(primary["replica_id"])
+
+    def find_primary_pid(self) -> int:
+        return int((self.directory / f"run/gateway-1-{self.find_primary_id()}.pid").read_text())
 
     def read_ledger(self, strategy_id: int, row_type: str) -> list[dict[str, str]]:
         with tempfile.TemporaryDirectory() as directory:

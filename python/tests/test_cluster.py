@@ -4,6 +4,7 @@ import dataclasses
 import json
 import os
 import signal
+import socket
 import subprocess
 import sys
 import unittest
@@ -158,6 +159,18 @@ class ClusterTest(unittest.TestCase):
             send_deadline_ns=1,
         )
         self.assertEqual(wait_for_event(client, EventType.DENIED).reason, Reason.SEND_DEADLINE)
+
+    def test_strategy_that_misses_the_primary_trades_through_a_standby(self) -> None:
+        configuration = ClientConfiguration.read(self.cluster.configuration_path, 9)
+        silent_server = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        addresses = list(configuration.addresses[1])
+        addresses[self.cluster.find_primary_id()] = silent_server.getsockname()
+        client = self.enterContext(GatewayClient(dataclasses.replace(configuration, addresses={1: addresses})))
+        poll_until(client, lambda _: client.is_ready)
+
+        client_order_id = submit_buy(client)
+
+        self.assertEqual(wait_for_event(client, EventType.ACCEPTED).client_order_id, client_order_id)
 
     def test_wrong_secret_is_refused(self) -> None:
         configuration = ClientConfiguration.read(self.cluster.configuration_path, 9)

@@ -20,6 +20,12 @@ SILENCE_TIMEOUT_S = 1.0
 SEND_SUSPENSION_TIMEOUT_S = 0.1
 """Nothing is sent to a replica that is silent this long, so a primary behind a one-way partition hands over."""
 
+STALL_TIMEOUT_S = 0.15
+"""After this silence, a logon moves to another connection instead of waiting for TCP's retransmissions."""
+
+STABLE_DURATION_S = 1.0
+"""A logon returns to a direct connection after it has not stalled for this long."""
+
 
 class ConnectionListener(Protocol):
     def handle_frame(self, connection: "ReplicaConnection", message_type: int, body: bytes) -> None: ...
@@ -31,8 +37,19 @@ class ReplicaConnection:
     """Socket errors never leave this class: they disconnect it, and `run_timers` reconnects."""
 
     def __init__(
-        self, address: tuple[str, int], key: Key, selector: selectors.BaseSelector, listener: ConnectionListener
+        self,
+        address: tuple[str, int],
+        key: Key,
+        selector: selectors.BaseSelector,
+        listener: ConnectionListener,
+        *,
+        is_relayed: bool,
     ) -> None:
+        self.is_relayed = is_relayed
+        """Whether the replica forwards this connection's bytes to its primary."""
+        self.is_abandoned = False
+        """Whether the logon has moved to another connection. This one cannot carry a second logon in the epoch."""
+        self.is_silent = self.is_stable = False
         self.refusal: str | None = None
         """The detail of the last handshake refusal, until a handshake succeeds."""
         self._host, self._port = address
@@ -44,6 +61,8 @@ class ReplicaConnection:
         self._handshake: Handshake | None = None
         self._is_authenticated = False
         self._is_send_suspended = False
+        self._is_opening_tunnel = False
+        self._stable_time_s = math.inf
         self._status = "connecting"
         self._reconnect_time_s = self._receive_time_s = self._heartbeat_time_s = -math.inf
 
@@ -68,6 +87,10 @@ class ReplicaConnection:
     def run_timers(self, now_s: float) -> None:
         """`now_s` must precede the last read, so that a pause of this process does not count as silence."""
         self._is_send_suspended = now_s - self._receive_time_s > SEND_SUSPENSION_TIMEOUT_S
+        self.is_silent = now_s - self._receive_time_s > STALL_TIMEOUT_S
+        if self.is_silent or not self._is_authenticated:
+            self._stable_time_s = now_s + STABLE_DURATION_S
+        self.is_stable = now_s >= self._stable_time_s
         if self._socket is None:
             if now_s >= self._reconnect_time_s:
                 self._connect(now_s)
@@ -81,13 +104,14 @@ class ReplicaConnection:
             return
         if self._handshake is None:
             # The connection attempt has ended. If it failed, the next flush reports the error.
-            self._handshake = Handshake(self._key, secrets.token_bytes(_wire.NONCE_LENGTH))
-            self.write(encode_frame(MessageType.HELLO, self._handshake.hello))
+            self._is_opening_tunnel = self.is_relayed
+            self._start_handshake(encode_frame(MessageType.RELAY_REQUEST) if self.is_relayed else b"")
             self._receive_time_s = now_s
             return
         try:
             for message_type, body in self._socket.read_frames():
                 self._receive_time_s = now_s
+                self.is_silent = False
                 if self._is_authenticated:
                     self._listener.handle_frame(self, message_type, body)
                 else:
@@ -121,10 +145,18 @@ class ReplicaConnection:
             body = _wire.STRATEGY_HEARTBEAT.pack(time.monotonic_ns())
             self.write(encode_frame(MessageType.STRATEGY_HEARTBEAT, body))
 
+    def _start_handshake(self, route_frame: bytes) -> None:
+        self._handshake = Handshake(self._key, secrets.token_bytes(_wire.NONCE_LENGTH))
+        self.write(route_frame + encode_frame(MessageType.HELLO, self._handshake.hello))
+
     def _continue_handshake(self, handshake: Handshake, message_type: int, body: bytes, now_s: float) -> None:
         if message_type == MessageType.CHALLENGE and len(body) == _wire.NONCE_LENGTH and not handshake.has_challenge:
             self.write(encode_frame(MessageType.CHALLENGE_RESPONSE, handshake.answer_challenge(body)))
         elif message_type == MessageType.WELCOME and handshake.verify_welcome(body):
+            if self._is_opening_tunnel:
+                self._is_opening_tunnel = False
+                self._start_handshake(encode_frame(MessageType.RELAY_NOTICE))
+                return
             self._is_authenticated = True
             self._status = "connected"
             self.refusal = None

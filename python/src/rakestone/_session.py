@@ -6,6 +6,7 @@ import struct
 
 from . import _wire
 from ._connection import ReplicaConnection
+from ._paths import PathSelector
 from ._pending import PendingRequests
 from ._stream import EventStream
 from ._wire import MessageType
@@ -30,9 +31,12 @@ class GroupSession:
         self.day_end: ClientTerminatedError | None = None
         self._undelivered_events = undelivered_events
         self._epochs = {
-            ReplicaConnection(address, configuration.key, selector, self): 0
+            ReplicaConnection(address, configuration.key, selector, self, is_relayed=is_relayed): 0
+            for is_relayed in (False, True)
             for address in configuration.addresses[group_id]
         }
+        self._direct_connections = [connection for connection in self._epochs if not connection.is_relayed]
+        self._paths = PathSelector(options.is_observer)
         self._highest_epoch = 0
         self._logon_connection: ReplicaConnection | None = None
         self._is_logon_accepted = False
@@ -57,15 +61,27 @@ class GroupSession:
         return ResumePoint(self.stream.trading_day, self.stream.last_sequence - undelivered_count)
 
     def describe_status(self) -> str:
-        replicas = (f"{connection}, primary epoch {epoch}" for connection, epoch in self._epochs.items())
+        replicas = (f"{direct}, primary epoch {self._epochs[direct]}" for direct in self._direct_connections)
         return f"group {self.group_id}: {'; '.join(replicas)}"
 
     def run_timers(self, now_s: float) -> None:
-        refusals = [connection.refusal for connection in self._epochs if connection.refusal is not None]
-        if len(refusals) > len(self._epochs) // 2:
+        refusals = [connection.refusal for connection in self._direct_connections if connection.refusal is not None]
+        if len(refusals) > len(self._direct_connections) // 2:
             raise ClientTerminatedError(TerminationReason.REFUSED, refusals[0])
+        current = self._logon_connection
+        self._paths.advance_timers(
+            now_s, current, not self._is_logon_accepted or (self.is_ready and len(self.pending) > 0)
+        )
+        # Closing an abandoned connection before the next logon would start the grace period of cancel-on-disconnect.
+        is_logging_on = current is not None and not current.is_silent and not self._is_logon_accepted
         for connection in self._epochs:
-            connection.run_timers(now_s)
+            is_disabled = connection.is_relayed and not self._paths.are_relays_enabled
+            if is_disabled or (connection.is_abandoned and not is_logging_on):
+                connection.disconnect("the logon uses another connection")
+            else:
+                connection.run_timers(now_s)
+        if self._paths.are_relays_enabled:
+            self._follow_primary()
 
     def flush(self) -> None:
         for connection in self._epochs:
@@ -82,6 +98,7 @@ class GroupSession:
             connection.disconnect("the client is closed")
 
     def handle_disconnect(self, connection: ReplicaConnection) -> None:
+        connection.is_abandoned = False
         self._update_epoch(connection, 0)
 
     def handle_frame(self, connection: ReplicaConnection, message_type: int, body: bytes) -> None:
@@ -91,7 +108,9 @@ class GroupSession:
             elif message_type == MessageType.LOGOUT:
                 self._handle_logout(connection, body)
             elif message_type == MessageType.REFUSAL:
-                raise ProtocolError(_wire.decode_detail(_wire.REFUSAL, body))
+                # A relayed connection is optional, and the primary may have no capacity for it.
+                error_type = ConnectionError if connection.is_relayed else ProtocolError
+                raise error_type(_wire.decode_detail(_wire.REFUSAL, body))
             elif connection is self._logon_connection:
                 self._handle_logon_frame(connection, message_type, body)
         except (struct.error, ValueError) as error:
@@ -102,10 +121,12 @@ class GroupSession:
             if message_type == MessageType.LOGON_ACCEPTED and self.stream.accept_logon(self._epochs[connection], body):
                 self._is_logon_accepted = True
                 self.pending.mark_all_unsent()
+                self._paths.handle_answer()
         elif message_type in _wire.EVENT_LAYOUTS:
             event = self.stream.decode_event(message_type, body)
             if event.is_answer:
                 self.pending.remove_answered(event.client_order_id)
+                self._paths.handle_answer()
             self._undelivered_events.append(event)
         else:
             self.stream.apply_image_frame(message_type, body)
@@ -126,11 +147,27 @@ class GroupSession:
         if epoch == self._epochs[connection]:
             return
         self._epochs[connection] = epoch
-        if epoch and epoch >= self._highest_epoch and self.day_end is None:
+        is_new_epoch = epoch > self._highest_epoch and self.day_end is None
+        if is_new_epoch:
             self._highest_epoch = epoch
-            self._logon_connection = connection
-            self._is_logon_accepted = False
-            connection.write(self.stream.encode_logon(epoch))
-        elif connection is self._logon_connection:
+            self._paths.handle_new_epoch(connection)
+        if is_new_epoch or connection is self._logon_connection:
             self._logon_connection = None
             self._is_logon_accepted = False
+        if epoch:
+            self._follow_primary()
+
+    def _follow_primary(self) -> None:
+        if self.day_end is not None:
+            return
+        alternatives = (
+            connection
+            for connection, epoch in self._epochs.items()
+            if 0 < epoch == self._highest_epoch
+            and not (connection is self._logon_connection or connection.is_silent or connection.is_abandoned)
+        )
+        selected = self._paths.select_connection(self._logon_connection, next(alternatives, None))
+        if selected and selected is not self._logon_connection:
+            self._logon_connection = selected
+            self._is_logon_accepted = False
+            selected.write(self.stream.encode_logon(self._highest_epoch))

@@ -37,6 +37,8 @@ class MessageType(IntEnum):
     CHALLENGE_RESPONSE = 242
     WELCOME = 243
     REFUSAL = 244
+    RELAY_REQUEST = 245
+    RELAY_NOTICE = 246
 
 
 class LogonFlags(IntFlag):

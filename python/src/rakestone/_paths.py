@@ -1,0 +1,67 @@
+"""Selects the connection that carries the logon: the direct one to the primary, or one that a standby relays."""
+
+import math
+
+from ._connection import STALL_TIMEOUT_S, ReplicaConnection
+
+RELAY_RETENTION_S = 10.0
+"""Relayed connections stay open this long after their last use, because handshakes are slow under packet loss."""
+
+STARTUP_TIMEOUT_S = 0.5
+"""The time that a new client gives its direct handshakes, which are slow when many clients start together."""
+
+MIN_ANSWER_TIMEOUT_S = 0.3
+MAX_ANSWER_TIMEOUT_S = 60.0
+MAX_POLL_INTERVAL_S = 0.1
+"""A longer interval is a pause of this process."""
+
+
+class PathSelector:
+    def __init__(self, is_observer: bool) -> None:
+        self._is_observer = is_observer
+        self._has_seen_primary = False
+        self._poll_time_s = -math.inf
+        self._unreachable_s = self._unanswered_s = self._remaining_retention_s = 0.0
+        self._answer_timeout_s = MIN_ANSWER_TIMEOUT_S
+
+    @property
+    def are_relays_enabled(self) -> bool:
+        return self._remaining_retention_s > 0
+
+    def handle_new_epoch(self, connection: ReplicaConnection) -> None:
+        """A takeover explains the preceding silence, so the relays are no longer needed for it."""
+        self._remaining_retention_s = RELAY_RETENTION_S if connection.is_relayed else 0.0
+        self._has_seen_primary = True
+        self.handle_answer()
+
+    def handle_answer(self) -> None:
+        self._unanswered_s = 0.0
+        self._answer_timeout_s = MIN_ANSWER_TIMEOUT_S
+
+    def advance_timers(self, now_s: float, current: ReplicaConnection | None, is_answer_due: bool) -> None:
+        elapsed_s = min(now_s - self._poll_time_s, MAX_POLL_INTERVAL_S)
+        self._poll_time_s = now_s
+        self._unreachable_s = 0.0 if current else self._unreachable_s + elapsed_s
+        self._unanswered_s = self._unanswered_s + elapsed_s if current and is_answer_due else 0.0
+        timeout_s = STALL_TIMEOUT_S if self._has_seen_primary else STARTUP_TIMEOUT_S
+        needs_relay = max(self._unreachable_s, self._unanswered_s) > timeout_s or (
+            current is not None and (current.is_relayed or current.is_silent)
+        )
+        self._remaining_retention_s = RELAY_RETENTION_S if needs_relay else self._remaining_retention_s - elapsed_s
+
+    def select_connection(
+        self, current: ReplicaConnection | None, alternative: ReplicaConnection | None
+    ) -> ReplicaConnection | None:
+        if current is None:
+            return alternative
+        # A second logon of an observer would count toward the strategy's limit of observers.
+        if alternative is None or self._is_observer:
+            return current
+        if self._unanswered_s > self._answer_timeout_s:
+            # The timeout doubles, so that a request that is slow on any connection completes.
+            self._answer_timeout_s = min(2 * self._answer_timeout_s, MAX_ANSWER_TIMEOUT_S)
+        elif not current.is_silent and (alternative.is_relayed or not alternative.is_stable):
+            return current
+        self._unanswered_s = 0.0
+        current.is_abandoned = True
+        return alternative

@@ -1,0 +1,47 @@
+"""The choice between the direct connection and a relayed one."""
+
+import selectors
+import unittest
+from unittest import mock
+
+from rakestone import Key
+from rakestone._connection import ReplicaConnection
+from rakestone._paths import PathSelector
+from support import KEY_TEXT
+
+
+class PathSelectorTest(unittest.TestCase):
+    def setUp(self) -> None:
+        selector = self.enterContext(selectors.DefaultSelector())
+        self.direct, self.relayed = (
+            ReplicaConnection(("127.0.0.1", 0), Key.parse(KEY_TEXT), selector, mock.Mock(), is_relayed=is_relayed)
+            for is_relayed in (False, True)
+        )
+        self.paths = PathSelector(is_observer=False)
+        self.paths.handle_new_epoch(self.direct)
+        self.time_s = 0.0
+        self.paths.advance_timers(self.time_s, self.direct, is_answer_due=False)
+
+    def wait_for_answer(self, current: ReplicaConnection, duration_ms: int) -> None:
+        for _ in range(duration_ms):
+            self.time_s += 0.001
+            self.paths.advance_timers(self.time_s, current, is_answer_due=True)
+
+    def test_logon_leaves_silent_connection_and_returns_once_it_is_stable(self) -> None:
+        self.assertIs(self.paths.select_connection(self.direct, self.relayed), self.direct)
+        self.direct.is_silent = True
+        self.assertIs(self.paths.select_connection(self.direct, self.relayed), self.relayed)
+        self.direct.is_silent = False
+        self.assertIs(self.paths.select_connection(self.relayed, self.direct), self.relayed)
+        self.direct.is_stable = True
+        self.assertIs(self.paths.select_connection(self.relayed, self.direct), self.direct)
+
+    def test_answer_timeout_doubles_with_each_change_of_connection(self) -> None:
+        self.assertFalse(self.paths.are_relays_enabled)
+        self.wait_for_answer(self.direct, 350)
+        self.assertTrue(self.paths.are_relays_enabled)
+        self.assertIs(self.paths.select_connection(self.direct, self.relayed), self.relayed)
+        self.wait_for_answer(self.relayed, 350)
+        self.assertIs(self.paths.select_connection(self.relayed, self.direct), self.relayed)
+        self.wait_for_answer(self.relayed, 350)
+        self.assertIs(self.paths.select_connection(self.relayed, self.direct), self.direct)
