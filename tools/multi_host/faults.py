@@ -1,0 +1,123 @@
+"""Each host injects its own part of a fault: it signals its own processes, and drops packets that arrive at it."""
+
+import http.client
+import re
+import shutil
+import signal
+import socket
+import subprocess
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
+from pathlib import Path
+from typing import NamedTuple
+
+from .plan import Gateway, Plan, RunError
+from .processes import NodeProcess
+
+PROCESS_ACTIONS = ("KILL", "TERMINATE", "PAUSE", "WIPE_DISK")
+LOSS_ACTIONS = ("PACKET_LOSS", "PACKET_LOSS_ALL")
+NETWORK_ACTIONS = (
+    "PARTITION",
+    "ISOLATE_FROM_STRATEGIES",
+    "ISOLATE_FROM_VENUE",
+    "ISOLATE_EACH_FROM_VENUE",
+    *LOSS_ACTIONS,
+)
+ACTIONS = PROCESS_ACTIONS + NETWORK_ACTIONS
+LOSS_PERCENT = 5
+ROLE_TIMEOUT_S = 0.3
+
+
+class Link(NamedTuple):
+    client_host: str
+    server_host: str
+    port: int
+
+
+def query_role(gateway: Gateway) -> str | None:
+    """Return the role in the gateway's metrics, or None if it does not answer."""
+    try:
+        with closing(http.client.HTTPConnection(gateway.host, gateway.get_port("http"), ROLE_TIMEOUT_S)) as connection:
+            connection.request("GET", "/metrics")
+            metrics = connection.getresponse().read().decode()
+    except (OSError, http.client.HTTPException):
+        return None
+    match = re.search(r'^rakestone_role\{.*role="(\w+)".*\} 1', metrics, re.MULTILINE)
+    return match[1].upper() if match else None
+
+
+def find_primary(plan: Plan, group_id: int) -> Gateway | None:
+    return next((gateway for gateway in plan.get_replicas(group_id) if query_role(gateway) == "PRIMARY"), None)
+
+
+def select_links(plan: Plan, action: str, primary: Gateway) -> list[Link]:
+    venues = [venue for venue in plan.venues if primary.group_id in venue.group_ids]
+    if action == "ISOLATE_FROM_STRATEGIES":
+        return [Link(load.host, primary.host, primary.get_port("strategy")) for load in plan.loads[::2]]
+    if action in ("ISOLATE_FROM_VENUE", "ISOLATE_EACH_FROM_VENUE"):
+        affects_standbys = action == "ISOLATE_EACH_FROM_VENUE" and len(venues) > 1
+        replicas = plan.get_replicas(primary.group_id) if affects_standbys else [primary]
+        return [
+            Link(replica.host, venue.host, venue.port) for replica, venue in zip(replicas, venues * 2, strict=False)
+        ]
+    servers = [
+        (gateway.host, gateway.get_port(name)) for gateway in plan.gateways for name in ("replication", "strategy")
+    ]
+    client_hosts = {gateway.host for gateway in plan.gateways}
+    if action in LOSS_ACTIONS:
+        servers += [(venue.host, venue.port) for venue in plan.venues]
+        client_hosts = set(plan.hosts)
+    return [
+        Link(client_host, server_host, port)
+        for client_host in client_hosts
+        for server_host, port in servers
+        if client_host != server_host and (action == "PACKET_LOSS_ALL" or primary.host in (client_host, server_host))
+    ]
+
+
+def format_rules(links: list[Link], host: str, is_loss: bool) -> str:
+    """The rules match arriving packets, because TCP is notified of a drop in its own host's output path."""
+    verdict = f"numgen random mod 100 < {LOSS_PERCENT} drop" if is_loss else "drop"
+    rules = ""
+    for field, sources in (
+        ("dport", [(link.client_host, link.port) for link in links if link.server_host == host]),
+        ("sport", [(link.server_host, link.port) for link in links if link.client_host == host]),
+    ):
+        if sources:
+            elements = ", ".join(f"{socket.gethostbyname(source)} . {port}" for source, port in sources)
+            rules += f"ip saddr . tcp {field} {{ {elements} }} {verdict}\n"
+    return rules
+
+
+def run_nft(script: str) -> None:
+    result = subprocess.run(["nft", "--file", "-"], input=script, capture_output=True, text=True)
+    if result.returncode != 0:
+        raise RunError(f"nft exited with {result.returncode}: {result.stderr.strip()}")
+
+
+@contextmanager
+def drop_packets(plan: Plan, host: str, action: str, primary: Gateway) -> Iterator[None]:
+    table = f"table ip rakestone_faults_{plan.gateways[0].first_port}"
+    rules = format_rules(select_links(plan, action, primary), host, action in LOSS_ACTIONS)
+    run_nft(f"{table} {{\nchain input {{\ntype filter hook input priority 0\n{rules}}}\n}}\n")
+    try:
+        yield
+    finally:
+        run_nft(f"delete {table}\n")
+
+
+@contextmanager
+def interrupt_process(process: NodeProcess, action: str, data_directory: Path) -> Iterator[None]:
+    if action == "PAUSE":
+        process.send_signal(signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            process.send_signal(signal.SIGCONT)
+        return
+    process.stop_process(signal.SIGTERM if action == "TERMINATE" else signal.SIGKILL)
+    if action == "WIPE_DISK":
+        shutil.rmtree(data_directory)
+        data_directory.mkdir()
+    yield
+    process.start_process()

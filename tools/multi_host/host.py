@@ -1,0 +1,219 @@
+"""Run one host's nodes, load and faults. Start it on every host with the same plan and start time."""
+
+import argparse
+import json
+import shutil
+import signal
+import sys
+import tempfile
+import threading
+import time
+import tomllib
+from contextlib import ExitStack
+from datetime import UTC, datetime
+from pathlib import Path
+
+from . import faults
+from .plan import (
+    CONFIGURATION_FILE,
+    RECORD_FILE,
+    Fault,
+    Plan,
+    RunError,
+    create_empty_directory,
+    read_plan,
+    run_rakestone,
+)
+from .processes import NodeProcess
+
+TARGET_QUERY_LEAD_S = 1
+"""Every host identifies the primary this long before a fault, so that none takes the successor for the target."""
+
+DRAIN_DURATION_S = 15
+"""The venues stop this long after the last request is due."""
+
+GATEWAY_STOP_DELAY_S = 3
+CHECK_TIMEOUT_S = 300
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("directory", type=Path, help="the output of 'plan'; it is only read")
+    parser.add_argument("--host", required=True, help="this host's name in the plan")
+    parser.add_argument("--start-at", type=int, required=True, metavar="UNIX_TIME", help="when the load starts")
+    parser.add_argument("--output", type=Path, required=True, help="an empty directory for the results")
+    parser.add_argument("--data-dir", type=Path, help="the parent of the nodes' temporary data directory")
+
+
+def execute_command(arguments: argparse.Namespace) -> int:
+    plan = read_plan(arguments.directory)
+    if arguments.host not in plan.hosts:
+        raise RunError(f"--host {arguments.host} is not one of {', '.join(plan.hosts)}")
+    if not 0 < arguments.start_at - time.time() < 3600:
+        raise RunError(
+            f"--start-at {arguments.start_at} is not within an hour after the current time {time.time():.0f}"
+        )
+    if any(fault.action in faults.NETWORK_ACTIONS for fault in plan.faults) and not shutil.which("nft"):
+        raise RunError("the plan has network faults, which need root and nft on the PATH")
+    create_empty_directory(arguments.output)
+    plan.write_file(arguments.output)
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    with tempfile.TemporaryDirectory(prefix="rakestone-host-", dir=arguments.data_dir) as directory:
+        cluster_directory = shutil.copytree(arguments.directory, Path(directory) / "cluster")
+        errors = HostRun(plan, arguments, cluster_directory).execute_plan()
+    print(f"{arguments.host}: {'; '.join(errors) or 'done'}", file=sys.stderr)
+    return 1 if errors else 0
+
+
+def read_cpu_ticks() -> tuple[int, int, int]:
+    """Return the total, idle and steal times of all CPUs."""
+    ticks = [int(field) for field in Path("/proc/stat").read_text().split()[1:9]]
+    return sum(ticks), ticks[3] + ticks[4], ticks[7]
+
+
+class HostRun:
+    def __init__(self, plan: Plan, arguments: argparse.Namespace, cluster_directory: Path) -> None:
+        self._plan = plan
+        self._host: str = arguments.host
+        self._start_time_s: int = arguments.start_at
+        self._output_directory: Path = arguments.output
+        self._cluster_directory = cluster_directory
+        self._venue_names = [venue.name for venue in plan.venues if venue.host == self._host]
+        self._cleanup = ExitStack()
+        self._nodes: dict[str, NodeProcess] = {}
+        self._errors: list[str] = []
+        self._takeover_count = 0
+        self._injections: list[dict[str, object]] = []
+        self._cpu_ticks: list[tuple[int, int, int]] = []
+
+    def execute_plan(self) -> list[str]:
+        """Write the host's record, whatever the outcome, and return its errors."""
+        threading.Thread(target=self._sample_cpu_ticks, daemon=True).start()
+        try:
+            with self._cleanup:
+                self._cleanup.callback(self._delete_witness_files)
+                self._start_nodes()
+                load = self._start_load()
+                self._run_schedule()
+                self._stop_nodes()
+                self._collect_results(load)
+        except (RunError, OSError, KeyboardInterrupt) as error:
+            self._errors.append(str(error) or "interrupted")
+        record = {
+            "host": self._host,
+            "start_time_s": self._start_time_s,
+            "errors": self._errors,
+            "takeover_count": self._takeover_count,
+            "injections": self._injections,
+            "cpu_ticks": self._cpu_ticks,
+        }
+        (self._output_directory / RECORD_FILE).write_text(json.dumps(record))
+        return self._errors
+
+    def _get_time_s(self) -> float:
+        return time.time() - self._start_time_s
+
+    def _sleep_until(self, time_s: float) -> None:
+        time.sleep(max(0, time_s - self._get_time_s()))
+
+    def _sample_cpu_ticks(self) -> None:
+        for second in range(self._plan.duration_s + 1):
+            self._sleep_until(second)
+            self._cpu_ticks.append(read_cpu_ticks())
+
+    def _start_process(self, name: str, arguments: list[str], *first_options: str) -> NodeProcess:
+        process = NodeProcess(
+            self._cluster_directory, self._output_directory / f"{name}.log", arguments, *first_options
+        )
+        self._cleanup.callback(process.stop_process)
+        return process
+
+    def _start_nodes(self) -> None:
+        for name in self._venue_names:
+            self._nodes[name] = self._start_process(name, ["venue", f"--venue={name}"], "--warm-up-first")
+        for gateway in self._plan.gateways:
+            if gateway.host == self._host:
+                run_rakestone(self._cluster_directory, "format", *gateway.options)
+                self._nodes[gateway.name] = self._start_process(
+                    gateway.name, ["gateway", *gateway.options], "--warm-up-first"
+                )
+
+    def _start_load(self) -> NodeProcess | None:
+        load = next((load for load in self._plan.loads if load.host == self._host), None)
+        if load is None:
+            return None
+        for group_id in {gateway.group_id for gateway in self._plan.gateways}:
+            while faults.find_primary(self._plan, group_id) is None:
+                if self._get_time_s() > 0:
+                    raise RunError(f"group {group_id} has no primary at --start-at")
+                time.sleep(0.5)
+        options = [
+            f"--first-strategy={load.first_strategy_id}",
+            f"--last-strategy={load.last_strategy_id}",
+            f"--start-at={datetime.fromtimestamp(self._start_time_s, UTC):%Y-%m-%dT%H:%M:%SZ}",
+            f"--output={self._output_directory / 'load'}",
+        ]
+        return self._start_process("load", ["load", "--id-offset=0", *options, *self._plan.load_options])
+
+    def _run_schedule(self) -> None:
+        self._sleep_until(0)
+        initial_count = self._count_takeovers()
+        try:
+            for index, fault in enumerate(self._plan.faults):
+                self._inject_fault(index, fault)
+            self._sleep_until(self._plan.duration_s)
+        finally:
+            self._takeover_count = self._count_takeovers() - initial_count
+
+    def _count_takeovers(self) -> int:
+        return sum(node.log_path.read_bytes().count(b"Takeover: epoch=") for node in self._nodes.values())
+
+    def _inject_fault(self, index: int, fault: Fault) -> None:
+        self._sleep_until(fault.time_s - TARGET_QUERY_LEAD_S)
+        self._require_running_nodes()
+        is_network_fault = fault.action in faults.NETWORK_ACTIONS
+        has_replica = any(replica.host == self._host for replica in self._plan.get_replicas(fault.group_id))
+        primary = faults.find_primary(self._plan, fault.group_id) if is_network_fault or has_replica else None
+        if primary is None or not (is_network_fault or primary.host == self._host):
+            return
+        self._sleep_until(fault.time_s)
+        self._injections.append({"index": index, "target": primary.name, "time_s": self._get_time_s()})
+        with (
+            faults.drop_packets(self._plan, self._host, fault.action, primary)
+            if is_network_fault
+            else faults.interrupt_process(
+                self._nodes[primary.name], fault.action, self._cluster_directory / "data" / primary.name
+            )
+        ):
+            self._sleep_until(fault.time_s + fault.duration_s)
+
+    def _require_running_nodes(self) -> None:
+        for node in self._nodes.values():
+            if node.get_exit_code() is not None:
+                raise RunError(node.describe_exit())
+
+    def _stop_nodes(self) -> None:
+        self._sleep_until(self._plan.duration_s + DRAIN_DURATION_S)
+        self._require_running_nodes()
+        for name in self._venue_names:
+            self._nodes[name].send_signal(signal.SIGTERM)
+        time.sleep(GATEWAY_STOP_DELAY_S)
+        for node in self._nodes.values():
+            node.stop_process()
+
+    def _collect_results(self, load: NodeProcess | None) -> None:
+        if self._venue_names and self._plan.has_history:
+            options = [f"--venue={','.join(self._venue_names)}", f"--output={self._output_directory / 'ledger'}"]
+            run_rakestone(self._cluster_directory, "export-ledger", *options)
+        deadline_s = self._get_time_s() + CHECK_TIMEOUT_S
+        while load and load.get_exit_code() is None:
+            if self._get_time_s() > deadline_s:
+                raise RunError(f"load is still running {CHECK_TIMEOUT_S} s after the nodes stopped")
+            time.sleep(0.2)
+        if load and load.get_exit_code() != 0:
+            raise RunError(load.describe_exit())
+
+    def _delete_witness_files(self) -> None:
+        cluster_id = tomllib.loads((self._cluster_directory / CONFIGURATION_FILE).read_text())["cluster_id"]
+        for name in self._nodes:
+            for path in Path("/dev/shm").glob(f"rakestone-{cluster_id:016x}{name.removeprefix('gateway')}.witness"):
+                path.unlink()

@@ -1,0 +1,104 @@
+"""The description of a run, which every host reads."""
+
+import dataclasses
+import json
+import subprocess
+from dataclasses import dataclass
+from pathlib import Path
+
+LAUNCHER = Path(__file__).resolve().parents[2] / "bin/rakestone"
+PLAN_FILE = "plan.json"
+CONFIGURATION_FILE = "cluster.toml"
+RECORD_FILE = "host.json"
+GATEWAY_PORT_NAMES = ("replication", "strategy", "admin", "http")
+
+
+class RunError(Exception):
+    """A failure whose message is complete without a traceback."""
+
+
+@dataclass(frozen=True)
+class Gateway:
+    group_id: int
+    replica_id: int
+    host: str
+    first_port: int
+
+    @property
+    def name(self) -> str:
+        return f"gateway-{self.group_id}-{self.replica_id}"
+
+    @property
+    def options(self) -> list[str]:
+        return [f"--group={self.group_id}", f"--replica={self.replica_id}"]
+
+    def get_port(self, port_name: str) -> int:
+        return self.first_port + GATEWAY_PORT_NAMES.index(port_name)
+
+
+@dataclass(frozen=True)
+class Venue:
+    name: str
+    host: str
+    port: int
+    group_ids: list[int]
+
+
+@dataclass(frozen=True)
+class Load:
+    host: str
+    first_strategy_id: int
+    last_strategy_id: int
+
+
+@dataclass(frozen=True)
+class Fault:
+    time_s: float
+    duration_s: float
+    action: str
+    group_id: int
+
+
+@dataclass(frozen=True)
+class Plan:
+    description: str
+    duration_s: int
+    load_options: list[str]
+    gateways: list[Gateway]
+    venues: list[Venue]
+    loads: list[Load]
+    faults: list[Fault]
+
+    @property
+    def has_history(self) -> bool:
+        return "--history" in self.load_options
+
+    @property
+    def hosts(self) -> list[str]:
+        return list(dict.fromkeys(node.host for nodes in (self.gateways, self.venues, self.loads) for node in nodes))
+
+    def get_replicas(self, group_id: int) -> list[Gateway]:
+        return [gateway for gateway in self.gateways if gateway.group_id == group_id]
+
+    def write_file(self, directory: Path) -> None:
+        (directory / PLAN_FILE).write_text(json.dumps(dataclasses.asdict(self), indent=1))
+
+
+def read_plan(directory: Path) -> Plan:
+    fields = json.loads((directory / PLAN_FILE).read_text())
+    for key, item_type in (("gateways", Gateway), ("venues", Venue), ("loads", Load), ("faults", Fault)):
+        fields[key] = [item_type(**item) for item in fields[key]]
+    return Plan(**fields)
+
+
+def run_rakestone(cluster_directory: Path, *arguments: str) -> None:
+    command = [str(LAUNCHER), *arguments, f"--config={cluster_directory / CONFIGURATION_FILE}"]
+    result = subprocess.run(command, capture_output=True, text=True)
+    if result.returncode != 0:
+        raise RunError(f"rakestone {arguments[0]} exited with {result.returncode}: {result.stderr.strip()}")
+
+
+def create_empty_directory(directory: Path) -> None:
+    directory.mkdir(parents=True, exist_ok=True)
+    if any(directory.iterdir()):
+        raise RunError(f"{directory} is not empty")

@@ -1,0 +1,211 @@
+"""Write the configuration, keys and fault schedule of a run into a directory that every host gets a copy of."""
+
+import argparse
+import bisect
+import itertools
+import json
+import random
+import secrets
+import shutil
+from collections.abc import Iterator
+from pathlib import Path
+
+from .faults import ACTIONS
+from .plan import (
+    CONFIGURATION_FILE,
+    GATEWAY_PORT_NAMES,
+    Fault,
+    Gateway,
+    Load,
+    Plan,
+    RunError,
+    Venue,
+    create_empty_directory,
+    run_rakestone,
+)
+
+ACCOUNTS_PER_STRATEGY = 2
+UNREACHABLE_POSITION = 10**9
+BINDING_POSITION = 800
+LIMITED_STRATEGY_INTERVAL = 20
+"""The last account of each strategy whose ID is a multiple of this has a position limit that binds."""
+
+
+def parse_list(text: str) -> list[str]:
+    return [item for item in text.split(",") if item]
+
+
+def parse_count(text: str) -> int:
+    if not text.isdecimal() or int(text) == 0:
+        raise argparse.ArgumentTypeError(f"{text!r} is not a positive integer")
+    return int(text)
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("directory", type=Path)
+    for role in ("gateway", "venue", "load"):
+        parser.add_argument(f"--{role}-hosts", type=parse_list, required=True, metavar="HOST,...")
+    parser.add_argument("--layout", choices=("shared", "per-venue", "per-account"), default="shared")
+    parser.add_argument("--durability", choices=("disk", "memory"), default="disk")
+    for option, default, description in (
+        ("--groups", 2, "groups of the per-account layout"),
+        ("--venues", 4, "simulated venues"),
+        ("--strategies", 60, "strategies of all load hosts"),
+        ("--symbols", 3000, "symbols"),
+        ("--rate", 200_000, "requests per second of all load hosts"),
+        ("--duration", 60, "seconds of load"),
+        ("--seed", 1, "seed of the requests and the fault schedule"),
+        ("--fault-interval", 15, "seconds between the starts of two faults, and before the first"),
+        ("--fault-duration", 3, "seconds until a fault is undone"),
+        ("--first-port", 7000, "lowest port"),
+    ):
+        parser.add_argument(option, type=parse_count, default=default, metavar="N", help=description)
+    parser.add_argument("--faults", type=parse_list, default=[], metavar="ACTION,...", help=", ".join(ACTIONS))
+    parser.add_argument("--set", action="append", default=[], metavar="TABLE.KEY=VALUE", help="a TOML assignment")
+    parser.add_argument("--load-option", action="append", default=[], help="an option of 'rakestone load'")
+    parser.add_argument("--history", action="store_true", help="record the history, which 'report' verifies")
+
+
+def execute_command(arguments: argparse.Namespace) -> int:
+    validate_arguments(arguments)
+    plan = create_plan(arguments)
+    directory = arguments.directory
+    create_empty_directory(directory)
+    try:
+        (directory / CONFIGURATION_FILE).write_text("\n".join(format_configuration(plan, arguments)))
+        write_reference_data(directory, arguments)
+        run_rakestone(directory, "format", *plan.gateways[0].options)  # Generates the keys.
+    except RunError:
+        shutil.rmtree(directory)
+        raise
+    shutil.rmtree(directory / "data")
+    plan.write_file(directory)
+    print(f"{plan.description}: {len(plan.hosts)} hosts, {len(plan.faults)} faults")
+    return 0
+
+
+def validate_arguments(arguments: argparse.Namespace) -> None:
+    if not (arguments.gateway_hosts and arguments.venue_hosts and arguments.load_hosts):
+        raise RunError("--gateway-hosts, --venue-hosts and --load-hosts must not be empty")
+    if unknown_actions := set(arguments.faults) - set(ACTIONS):
+        raise RunError(f"--faults has {sorted(unknown_actions)}; expected {', '.join(ACTIONS)}")
+    if arguments.faults and not arguments.fault_duration + 2 <= arguments.fault_interval <= arguments.duration / 2:
+        raise RunError(
+            f"--fault-interval {arguments.fault_interval} must be from --fault-duration + 2 to half of --duration"
+        )
+    if len(arguments.load_hosts) > min(arguments.strategies, len(set(arguments.load_hosts))):
+        raise RunError(f"--load-hosts {arguments.load_hosts} must be distinct, and at most --strategies")
+
+
+def create_plan(arguments: argparse.Namespace) -> Plan:
+    group_count = {"shared": 1, "per-venue": arguments.venues, "per-account": arguments.groups}[arguments.layout]
+    group_ids = list(range(1, group_count + 1))
+    ports = itertools.count(arguments.first_port, len(GATEWAY_PORT_NAMES))
+    gateway_hosts = itertools.cycle(arguments.gateway_hosts)
+    venue_hosts = itertools.cycle(arguments.venue_hosts)
+    gateways = [
+        Gateway(group_id, replica_id, next(gateway_hosts), next(ports))
+        for group_id in group_ids
+        for replica_id in range(3)
+    ]
+    venues = [
+        Venue(
+            f"VENUE{number}", next(venue_hosts), next(ports), [number] if arguments.layout == "per-venue" else group_ids
+        )
+        for number in range(1, arguments.venues + 1)
+    ]
+    load_options = [f"--{name}={getattr(arguments, name)}" for name in ("rate", "duration", "seed")]
+    return Plan(
+        f"layout={arguments.layout} groups={group_count} sessions={sum(len(venue.group_ids) for venue in venues)}"
+        f" strategies={arguments.strategies} symbols={arguments.symbols} rate={arguments.rate} seed={arguments.seed}",
+        arguments.duration,
+        load_options + arguments.load_option + (["--history"] if arguments.history else []),
+        gateways,
+        venues,
+        split_strategies(arguments.load_hosts, arguments.strategies),
+        draw_faults(arguments, group_ids),
+    )
+
+
+def split_strategies(hosts: list[str], strategy_count: int) -> list[Load]:
+    """Balance the requests over ranges of IDs. The rate of strategy N is proportional to 1 / N."""
+    cumulative_weights = list(itertools.accumulate(1 / number for number in range(1, strategy_count + 1)))
+    loads = []
+    last_id = 0
+    for number, host in enumerate(hosts[:-1], start=1):
+        first_id = last_id + 1
+        last_id = max(first_id, bisect.bisect(cumulative_weights, cumulative_weights[-1] * number / len(hosts)))
+        loads.append(Load(host, first_id, last_id))
+    return [*loads, Load(hosts[-1], last_id + 1, strategy_count)]
+
+
+def draw_faults(arguments: argparse.Namespace, group_ids: list[int]) -> list[Fault]:
+    """Every action is applied to every group before any is repeated."""
+    generator = random.Random(arguments.seed)
+    targets = list(itertools.product(arguments.faults, group_ids))
+    generator.shuffle(targets)
+    interval_s = arguments.fault_interval
+    times_s = range(interval_s, arguments.duration - interval_s + 1, interval_s)
+    return [
+        Fault(round(time_s + generator.random(), 3), arguments.fault_duration, action, group_id)
+        for time_s, (action, group_id) in zip(times_s, itertools.cycle(targets), strict=False)
+    ]
+
+
+def list_accounts(strategy_id: int) -> list[str]:
+    return [f"ACCOUNT{strategy_id}-{number}" for number in range(1, ACCOUNTS_PER_STRATEGY + 1)]
+
+
+def assign_accounts(strategy_count: int, group_ids: list[int]) -> dict[int, list[str]]:
+    """Give each strategy's accounts to the group that has the fewest requests so far."""
+    accounts: dict[int, list[str]] = {group_id: [] for group_id in group_ids}
+    weights = dict.fromkeys(group_ids, 0.0)
+    for strategy_id in range(1, strategy_count + 1):
+        group_id = min(weights, key=weights.__getitem__)
+        weights[group_id] += 1 / strategy_id
+        accounts[group_id] += list_accounts(strategy_id)
+    return accounts
+
+
+def format_table(name: str, /, **values: object) -> str:
+    header = f"[[{name}]]\n" if name else ""
+    return header + "".join(f"{key} = {json.dumps(value)}\n" for key, value in values.items())
+
+
+def format_configuration(plan: Plan, arguments: argparse.Namespace) -> Iterator[str]:
+    files = {"key_directory": "keys", "symbols_file": "symbols.csv", "limits_file": "limits.csv"}
+    yield format_table("", version=1, cluster_id=secrets.randbits(52) + 1, durability=arguments.durability, **files)
+    yield from arguments.set
+    for gateway in plan.gateways:
+        if gateway.replica_id == 0:
+            yield format_table("groups", id=gateway.group_id)
+        addresses = {f"{name}_address": f"{gateway.host}:{gateway.get_port(name)}" for name in GATEWAY_PORT_NAMES}
+        yield format_table("groups.replicas", **addresses, data_directory=f"data/{gateway.name}")
+    session_ids = itertools.count(1)
+    for venue_id, venue in enumerate(plan.venues, start=1):
+        addresses = {"address": f"{venue.host}:{venue.port}", "cancel_address": f"{venue.host}:{venue.port + 1}"}
+        yield format_table("venues", id=venue_id, name=venue.name, **addresses, data_directory=f"data/{venue.name}")
+        for group_id, accounts in assign_accounts(arguments.strategies, venue.group_ids).items():
+            routes = {"accounts": accounts} if arguments.layout == "per-account" else {}
+            yield format_table("sessions", id=next(session_ids), venue=venue.name, group=group_id, **routes)
+    yield format_table("admin_keys", id=1, name="operate", role="operate")
+    for strategy_id in range(1, arguments.strategies + 1):
+        yield format_table("strategies", id=strategy_id, accounts=list_accounts(strategy_id))
+
+
+def write_reference_data(directory: Path, arguments: argparse.Namespace) -> None:
+    generator = random.Random(arguments.seed)
+    with (directory / "symbols.csv").open("w") as file:
+        file.write("symbol,reference_price,tick_size,lot_size\n")
+        for number in range(1, arguments.symbols + 1):
+            file.write(f"SYM{number},{10 * 50 ** generator.random():.2f},0.01,100\n")
+    with (directory / "limits.csv").open("w") as file:
+        file.write("account,symbol,max_gross_notional,max_long_position,max_short_position,")
+        file.write("max_orders_per_second,max_order_quantity,max_order_notional\n")
+        for strategy_id in range(1, arguments.strategies + 1):
+            accounts = list_accounts(strategy_id)
+            max_rate = min(2 * arguments.rate // strategy_id + 1000, 1_000_000)
+            for account in accounts:
+                is_limited = strategy_id % LIMITED_STRATEGY_INTERVAL == 0 and account == accounts[-1]
+                position = BINDING_POSITION if is_limited else UNREACHABLE_POSITION
+                file.write(f"{account},*,{10**14},{position},{position},{max_rate},10000,1000000\n")

@@ -1,0 +1,42 @@
+"""The rakestone processes of one host."""
+
+import signal
+import subprocess
+from pathlib import Path
+
+from .plan import CONFIGURATION_FILE, LAUNCHER
+
+STOP_TIMEOUT_S = 10
+
+
+class NodeProcess:
+    """Starts when it is constructed, and can be started again after it exits."""
+
+    def __init__(self, cluster_directory: Path, log_path: Path, arguments: list[str], *first_options: str) -> None:
+        self.log_path = log_path
+        self._command = [str(LAUNCHER), *arguments, f"--config={cluster_directory / CONFIGURATION_FILE}"]
+        self.start_process(*first_options)
+
+    def start_process(self, *options: str) -> None:
+        with self.log_path.open("a") as log:
+            self._process = subprocess.Popen(
+                [*self._command, *options], stdin=subprocess.DEVNULL, stdout=log, stderr=log
+            )
+
+    def get_exit_code(self) -> int | None:
+        return self._process.poll()
+
+    def send_signal(self, signal_number: int) -> None:
+        self._process.send_signal(signal_number)
+
+    def stop_process(self, signal_number: int = signal.SIGTERM) -> None:
+        self.send_signal(signal_number)
+        try:
+            self._process.wait(STOP_TIMEOUT_S)
+        except subprocess.TimeoutExpired:
+            self._process.kill()
+            self._process.wait()
+
+    def describe_exit(self) -> str:
+        last_line = self.log_path.read_text(errors="replace").strip().rpartition("\n")[2]
+        return f"{self.log_path.stem} exited with {self.get_exit_code()}: {last_line}"
