@@ -25,6 +25,7 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [Apply after commit](apply-after-commit.md)
 - [Engine table layout](engine-table-layout.md)
 - [The engine stage's instruction count](engine-instruction-count.md)
+- [The state machine's order path](state-machine-order-path.md)
 - [Engine snapshots by copy-on-write](engine-snapshots.md)
 - [The order rate window](rate-window.md)
 - [Replace chains and shared capacities](replace-chains.md)
