@@ -58,6 +58,7 @@ public final class Bench {
         this.cleanup = cleanup;
         this.output = output;
         files = new RunFiles(options.run(), cleanup);
+        files.describeInitialDelay().ifPresent(output);
         options.replayTimes()
                 .forEach(time -> Ranges.requireInRange(
                         "--replay-at",

@@ -39,6 +39,7 @@ public final class RemoteLoad {
         ClusterConfiguration configuration = ClusterConfiguration.read(configurationFile);
         try (Cleanup cleanup = new Cleanup()) {
             RunFiles files = new RunFiles(options, cleanup);
+            files.describeInitialDelay().ifPresent(output);
             requireRoutes(files.getTrace(), configuration);
             LoadRun load = cleanup.acquire(() -> files.startLoad(configurationFile, Runnable::run));
             load.awaitReady();

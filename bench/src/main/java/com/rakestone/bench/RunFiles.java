@@ -13,8 +13,10 @@ import com.rakestone.bench.stage.TraceDirectory;
 import com.rakestone.bench.support.Cleanup;
 import com.rakestone.checker.csv.HistoryDirectory;
 import com.rakestone.checker.history.History;
+import com.rakestone.checker.history.RowReader;
 import com.rakestone.checker.history.RowSource;
 import com.rakestone.checker.history.RunMetadata;
+import com.rakestone.checker.history.TraceRow;
 import com.rakestone.checker.history.VenueRow;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.Durability;
@@ -25,14 +27,18 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /** The files of one run: its spool, from which the history is read, and its output directory. */
 final class RunFiles {
     private static final long CHECKER_BYTES_PER_REQUEST = 140;
+
+    private static final long MIN_REPORTED_DELAY_SECONDS = 5;
 
     private final RunOptions options;
     private final Spool spool;
@@ -66,6 +72,26 @@ final class RunFiles {
 
     TraceDirectory getTraceDirectory() {
         return new TraceDirectory(spool.directory().toAbsolutePath());
+    }
+
+    /** Returns a notice if the run will be idle for long before its first request. */
+    Optional<String> describeInitialDelay() {
+        long firstTimeUs = trace.strategies().stream()
+                .mapToLong(this::readFirstTimeUs)
+                .min()
+                .orElseThrow();
+        long delaySeconds = TimeUnit.MICROSECONDS.toSeconds(firstTimeUs);
+        return delaySeconds < MIN_REPORTED_DELAY_SECONDS
+                ? Optional.empty()
+                : Optional.of("The first request has time_us=" + firstTimeUs + ", so nothing is sent for "
+                        + delaySeconds + " s; time_us counts from the start of the run");
+    }
+
+    private long readFirstTimeUs(TraceSummary.Strategy strategy) {
+        try (RowReader<TraceRow> requests =
+                spool.getRequests(strategy.id(), trace).openReader()) {
+            return Objects.requireNonNull(requests.readRow()).timeUs;
+        }
     }
 
     TraceSummary getTrace() {
@@ -106,7 +132,7 @@ final class RunFiles {
                         seen.recordings(), seen.configuration().durability()))
                 .orElseGet(() -> new CriticalPaths(List.of(), Durability.DISK));
         RunReport report = new RunReport(
-                new Analysis(history, trace, options.workload().hasFlood(), periods, spool, criticalPaths),
+                new Analysis(history, trace, options.workload(), periods, spool, criticalPaths),
                 generator,
                 observations);
         options.outputDirectory().ifPresent(directory -> {

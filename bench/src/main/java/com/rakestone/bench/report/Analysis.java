@@ -8,6 +8,7 @@ import com.rakestone.bench.spool.Spool;
 import com.rakestone.bench.spool.TraceSummary;
 import com.rakestone.bench.stage.CriticalPaths;
 import com.rakestone.bench.support.LatencyHistogram;
+import com.rakestone.bench.workload.Workload;
 import com.rakestone.checker.HistoryChecker;
 import com.rakestone.checker.history.History;
 import com.rakestone.checker.result.CheckResult;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 
@@ -38,20 +40,23 @@ public final class Analysis {
     private final ActivityTimeline activities;
     private final Spool spool;
     private final CheckResult result;
+    private final long closingTimeNs;
+    private long offeredCount;
+    private long answeredCount;
     private long lastAnswerTimeNs;
 
-    /** @param hasFlood whether the trace's last strategy floods, so that the others are also measured without it */
     public Analysis(
             History history,
             TraceSummary trace,
-            boolean hasFlood,
+            Workload workload,
             List<ActivityPeriod> periods,
             Spool spool,
             CriticalPaths criticalPaths) {
         this.spool = spool;
         this.criticalPaths = criticalPaths;
         this.trace = trace;
-        this.hasFlood = hasFlood;
+        hasFlood = workload.hasFlood();
+        closingTimeNs = TimeUnit.MICROSECONDS.toNanos(workload.closingTimeUs());
         this.periods = periods;
         activities = new ActivityTimeline(periods);
         hasLedgers = !history.ledgers().isEmpty();
@@ -66,9 +71,18 @@ public final class Analysis {
         return result;
     }
 
-    /** Returns the time from time 0 until the last request was due or answered, whichever is later. */
-    synchronized long getElapsedNs() {
-        return Math.max(trace.toDurationNs(), lastAnswerTimeNs - startTimeNs);
+    /** Like {@link #computeAchievedRate}, it leaves out the closing cancels, which are sent at a declining rate. */
+    synchronized long computeOfferedRate() {
+        return computeRate(offeredCount, 0);
+    }
+
+    synchronized long computeAchievedRate() {
+        return computeRate(answeredCount, lastAnswerTimeNs - startTimeNs);
+    }
+
+    private long computeRate(long count, long minDurationNs) {
+        long durationNs = Math.max(minDurationNs, Math.min(trace.toDurationNs(), closingTimeNs));
+        return durationNs == 0 ? 0 : Math.round(count * 1e9 / durationNs);
     }
 
     private synchronized void mergeTimings(StrategyTimings timings) {
@@ -78,6 +92,8 @@ public final class Analysis {
             timings.total.addAll(group);
         });
         latencies.addAll(timings.total);
+        offeredCount += timings.offeredCount;
+        answeredCount += timings.answeredCount;
         timings.toVenue.forEach((activity, histogram) -> toVenueByActivity
                 .computeIfAbsent(activity, key -> new LatencyHistogram())
                 .addAll(histogram));
@@ -93,6 +109,8 @@ public final class Analysis {
         private final Int2ObjectHashMap<Latencies> groups = new Int2ObjectHashMap<>();
         private final Map<Activity, LatencyHistogram> toVenue = new EnumMap<>(Activity.class);
         private final TimeSeries.Recorder recorder = series.new Recorder();
+        private long offeredCount;
+        private long answeredCount;
         private long lastOutcomeTimeNs = RequestTiming.NO_TIME;
 
         StrategyTimings(int strategyId) {
@@ -118,7 +136,11 @@ public final class Analysis {
             }
             timeline.recordWait(timing.intendedTimeNs - startTimeNs, timing.getWaitNs());
             recorder.recordWait(timing.intendedTimeNs - startTimeNs, timing.getWaitNs());
-            lastOutcomeTimeNs = Math.max(lastOutcomeTimeNs, timing.outcomeTimeNs);
+            if (timing.intendedTimeNs - startTimeNs < closingTimeNs) {
+                offeredCount++;
+                answeredCount += timing.outcomeTimeNs == RequestTiming.NO_TIME ? 0 : 1;
+                lastOutcomeTimeNs = Math.max(lastOutcomeTimeNs, timing.outcomeTimeNs);
+            }
         }
 
         @Override

@@ -4,7 +4,10 @@ import com.rakestone.bench.report.SvgChart.Band;
 import com.rakestone.bench.report.SvgChart.Line;
 import com.rakestone.bench.report.SvgChart.Point;
 import com.rakestone.bench.support.LatencyHistogram;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Function;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
@@ -21,7 +24,11 @@ final class HtmlReport {
             <style>
               body { font: 15px system-ui, sans-serif; color: #1f2328; max-width: 960px; margin: 2em auto; padding: 0 1em }
               h2 { font-size: 1.1em; margin: 2em 0 0 }
-              pre { background: #f6f8fa; padding: 1em; white-space: pre-wrap; font-size: 13px }
+              pre { background: #f6f8fa; padding: 1em; overflow-x: auto; font-size: 13px }
+              .verdict { color: #fff; font-size: 1.2em; font-weight: 600; padding: 0.6em 1em }
+              .passed { background: #1a7f37 } .failed { background: #cf222e }
+              th, td { text-align: left; padding: 0.2em 1em 0.2em 0 } th + th, td + td { text-align: right }
+              .chart { overflow-x: auto } .chart svg { min-width: 800px }
               text { font-size: 12px; fill: #57606a }
               path { stroke: #d8dee4 }
               rect { fill: #cf222e; opacity: 0.15 }
@@ -47,7 +54,9 @@ final class HtmlReport {
     }
 
     String render(String summary) {
-        page.append("<pre>").append(SvgChart.escapeText(summary)).append("</pre>\n");
+        addVerdict();
+        page.append("<pre tabindex='0'>").append(SvgChart.escapeText(summary)).append("</pre>\n");
+        addDenials();
         addPercentileChart();
 
         List<Line> waits = List.of(
@@ -68,6 +77,37 @@ final class HtmlReport {
             addTimeChart("Anonymous memory over time", Axis.createLinear("MiB", findMaxY(memory)), memory);
         }
         return page.append("</html>\n").toString();
+    }
+
+    private void addVerdict() {
+        boolean isPassed = report.violations().isEmpty();
+        String success = report.cluster() == null ? "every request was answered" : "no check found a violation";
+        page.append("<p class='verdict %s'>%s</p>%n<p>%s s of load, reported at %s.</p>%n"
+                .formatted(
+                        isPassed ? "passed" : "failed",
+                        isPassed
+                                ? "PASSED: " + success
+                                : "FAILED: "
+                                        + SvgChart.escapeText(
+                                                report.violations().get(0)),
+                        Figures.format(report.traffic().durationSeconds()),
+                        Instant.now().truncatedTo(ChronoUnit.SECONDS)));
+    }
+
+    private void addDenials() {
+        if (report.traffic().denied().isEmpty()) {
+            return;
+        }
+        page.append("<h2>Denials</h2>\n<table><tr><th>Reason<th>Requests<th>Share\n");
+        report.traffic()
+                .denied()
+                .forEach((reason, count) -> page.append(String.format(
+                        Locale.ROOT,
+                        "<tr><td>%s<td>%,d<td>%.3f%%%n",
+                        reason,
+                        count,
+                        100.0 * count / report.traffic().requests())));
+        page.append("</table>\n");
     }
 
     /** The x coordinate is 1 / (1 - percentile), so that each further nine gets the same width. */

@@ -40,7 +40,7 @@ final class SvgChart {
     }
 
     private String drawChart(List<Line> lines, List<Band> bands) {
-        svg.format("<svg viewBox='0 0 %d %d' role='img'>", WIDTH, HEIGHT);
+        svg.format("<div class='chart' tabindex='0'><svg viewBox='0 0 %d %d' role='img'>", WIDTH, HEIGHT);
         for (Band band : bands) {
             drawBand(band);
             if (bands.size() <= MAX_LABELED_BANDS) {
@@ -51,7 +51,7 @@ final class SvgChart {
         for (int index = 0; index < lines.size(); index++) {
             drawLine(lines.get(index), index % COLOR_COUNT);
         }
-        svg.format("</svg>%n<p class='legend'>");
+        svg.format("</svg></div>%n<p class='legend'>");
         for (int index = 0; index < lines.size(); index++) {
             svg.format(
                     "<span class='color%d'>%s</span> ",

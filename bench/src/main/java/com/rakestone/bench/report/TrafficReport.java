@@ -43,8 +43,8 @@ record TrafficReport(
         return new TrafficReport(
                 analysis.startTimeNs,
                 Figures.round(durationNs / 1e9),
-                computeRate(counts.requests(), durationNs),
-                computeRate(counts.requests() - counts.unanswered(), analysis.getElapsedNs()),
+                analysis.computeOfferedRate(),
+                analysis.computeAchievedRate(),
                 counts.requests(),
                 counts.retries(),
                 counts.acked(),
@@ -65,9 +65,5 @@ record TrafficReport(
                                 group.getValue().toAck().toPercentiles()))
                         .toList(),
                 ActivityReport.createAll(analysis));
-    }
-
-    private static long computeRate(long count, long durationNs) {
-        return durationNs == 0 ? 0 : Math.round(count * 1e9 / durationNs);
     }
 }

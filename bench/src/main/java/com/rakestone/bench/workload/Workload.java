@@ -21,13 +21,15 @@ import org.jspecify.annotations.Nullable;
  * @param trace sorted by time, and streamed: it may be larger than memory
  * @param estimatedRequestCount used only to size temporary storage
  * @param hasFlood whether the strategy with the highest ID floods
+ * @param closingTimeUs from when the trace has only closing cancels, or {@code Long.MAX_VALUE}
  */
 public record Workload(
         RowSource<TraceRow> trace,
         List<SymbolDefinition> symbols,
         LimitTable limits,
         long estimatedRequestCount,
-        boolean hasFlood) {
+        boolean hasFlood,
+        long closingTimeUs) {
 
     private static final int TYPICAL_TRACE_ROW_LENGTH = 50;
 
@@ -39,7 +41,8 @@ public record Workload(
                 SymbolsFile.read(directory.resolve(HistoryDirectory.SYMBOLS_FILE_NAME)),
                 LimitsFile.read(directory.resolve(HistoryDirectory.LIMITS_FILE_NAME)),
                 traceFile.toFile().length() / TYPICAL_TRACE_ROW_LENGTH,
-                false);
+                false,
+                Long.MAX_VALUE);
     }
 
     /** Generates symbols, accounts, limits and requests for a new cluster. */
@@ -56,7 +59,8 @@ public record Workload(
                 market.symbols(),
                 limits,
                 requestCount,
-                traffic.floodRate() > 0);
+                traffic.floodRate() > 0,
+                traffic.cancelsAtEnd() ? Math.round(traffic.durationSeconds() * 1e6) : Long.MAX_VALUE);
     }
 
     /** Returns the requests of the selected strategies only. */
@@ -99,6 +103,6 @@ public record Workload(
                 source.close();
             }
         };
-        return new Workload(mapped, symbols, limits, estimatedRequestCount, hasFlood);
+        return new Workload(mapped, symbols, limits, estimatedRequestCount, hasFlood, closingTimeUs);
     }
 }
