@@ -4,7 +4,9 @@ import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.HaltTarget;
-import com.rakestone.engine.api.LimitType;
+// LimitType is in the first of these packages in version 1, and in the second since.
+import com.rakestone.engine.api.*;
+import com.rakestone.protocol.reference.*;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.protocol.reference.LimitTable;

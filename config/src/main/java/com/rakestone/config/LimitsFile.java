@@ -5,6 +5,7 @@ import com.rakestone.config.csv.CsvReader;
 import com.rakestone.config.csv.CsvWriter;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.LimitTable;
+import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.SymbolLimits;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,23 +15,19 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /** Reads and writes limits.csv. */
 public final class LimitsFile {
     /** The symbol of an account's own row. */
     public static final String ALL_SYMBOLS = "*";
 
-    public static final CsvColumns COLUMNS = CsvColumns.of(
-            "account",
-            "symbol",
-            "max_gross_notional",
-            "max_long_position",
-            "max_short_position",
-            "max_orders_per_second",
-            "max_order_quantity",
-            "max_order_notional");
-    private static final List<String> ACCOUNT_ONLY_COLUMNS =
-            List.of("max_gross_notional", "max_orders_per_second", "max_order_quantity", "max_order_notional");
+    public static final CsvColumns COLUMNS = new CsvColumns(
+            Stream.concat(Stream.of("account", "symbol"), streamLimitColumns(true))
+                    .toList(),
+            streamLimitColumns(false).toList(),
+            false);
 
     private LimitsFile() {}
 
@@ -50,7 +47,7 @@ public final class LimitsFile {
                 }
                 firstLineNumbers.putIfAbsent(account, reader.getLineNumber());
                 if (symbol.equals(ALL_SYMBOLS)) {
-                    accounts.add(readAccountRow(reader, account));
+                    accounts.add(AccountLimits.of(account, type -> readLimit(reader, type)));
                 } else {
                     overrides.add(readSymbolRow(reader, account, symbol));
                 }
@@ -73,41 +70,49 @@ public final class LimitsFile {
 
     /** Writes {@code limits} to a writer that was created with {@link #COLUMNS}. */
     public static void writeRows(CsvWriter writer, LimitTable limits) {
-        for (AccountLimits row : limits.accounts()) {
-            writer.addText(row.account()).addText(ALL_SYMBOLS).addPrice(row.maxGrossNotional());
-            writer.addLong(row.maxLongPosition()).addLong(row.maxShortPosition());
-            writer.addLong(row.maxOrdersPerSecond()).addLong(row.maxOrderQuantity());
-            writer.addPrice(row.maxOrderNotional()).endRow();
-        }
-        for (SymbolLimits row : limits.overrides()) {
-            writer.addText(row.account()).addText(row.symbol()).addEmpty();
-            writer.addLong(row.maxLongPosition()).addLong(row.maxShortPosition());
-            writer.addEmpty().addEmpty().addEmpty().endRow();
-        }
+        limits.accounts().forEach(row -> writeRow(writer.addText(row.account()).addText(ALL_SYMBOLS), row::getLimit));
+        limits.overrides().forEach(row -> writeRow(writer.addText(row.account()).addText(row.symbol()), row::getLimit));
     }
 
-    private static AccountLimits readAccountRow(CsvReader reader, String account) {
-        return new AccountLimits(
-                account,
-                reader.getPrice("max_gross_notional", 0),
-                readCount(reader, "max_long_position"),
-                readCount(reader, "max_short_position"),
-                readCount(reader, "max_orders_per_second"),
-                readCount(reader, "max_order_quantity"),
-                reader.getPrice("max_order_notional", 0));
+    private static Stream<String> streamLimitColumns(boolean isRequired) {
+        return LimitType.ALL.stream()
+                .filter(type -> type.isRequired() == isRequired)
+                .map(LimitType::getColumnName);
+    }
+
+    private static void writeRow(CsvWriter writer, ToLongFunction<LimitType> limits) {
+        for (LimitType type : LimitType.ALL) {
+            long value = limits.applyAsLong(type);
+            if (value == LimitType.UNSET) {
+                writer.addEmpty();
+            } else if (type.isNotional()) {
+                writer.addPrice(value);
+            } else {
+                writer.addLong(value);
+            }
+        }
+        writer.endRow();
     }
 
     private static SymbolLimits readSymbolRow(CsvReader reader, String account, String symbol) {
-        for (String column : ACCOUNT_ONLY_COLUMNS) {
-            if (!reader.isEmpty(column)) {
+        for (LimitType type : LimitType.ALL) {
+            String column = type.getColumnName();
+            if (!type.isPerSymbol() && !reader.isEmpty(column)) {
                 throw reader.createError(column, "must be empty: a row with a symbol sets only the position limits");
             }
         }
         return new SymbolLimits(
-                account, symbol, readCount(reader, "max_long_position"), readCount(reader, "max_short_position"));
+                account,
+                symbol,
+                readLimit(reader, LimitType.MAX_LONG_POSITION),
+                readLimit(reader, LimitType.MAX_SHORT_POSITION));
     }
 
-    private static long readCount(CsvReader reader, String column) {
-        return reader.getLong(column, 0, Long.MAX_VALUE);
+    private static long readLimit(CsvReader reader, LimitType type) {
+        String column = type.getColumnName();
+        if (!type.isRequired() && reader.isEmpty(column)) {
+            return LimitType.UNSET;
+        }
+        return type.isNotional() ? reader.getPrice(column, 0) : reader.getLong(column, 0, Long.MAX_VALUE);
     }
 }

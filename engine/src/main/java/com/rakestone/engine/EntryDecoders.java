@@ -2,6 +2,7 @@ package com.rakestone.engine;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import com.rakestone.engine.state.StagedLimitsLayout;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.AllocationConfirmationEntryDecoder;
 import com.rakestone.protocol.sbe.AllocationEntryDecoder;
@@ -125,7 +126,7 @@ final class EntryDecoders {
         boolean isValid = length <= buffer.capacity() - offset
                 && (CommandFrames.isCommand(type)
                         ? isValidCommand(type, buffer, offset, length)
-                        : isValidLength(type, length));
+                        : isValidLength(type, length) || StagedLimitsLayout.isValidEntry(type, length));
         MessageDecoderFlyweight decoder = decodersByType[type];
         if (isValid && decoder != null) {
             decoder.wrap(buffer, offset, blockLengthsByType[type], 0);

@@ -1,10 +1,10 @@
 package com.rakestone.engine;
 
 import com.rakestone.engine.api.Command;
+import com.rakestone.engine.state.StagedLimitsLayout;
 import com.rakestone.engine.state.StagingTable;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.StagePrepareEntryEncoder;
-import com.rakestone.protocol.sbe.StagedLimitsEncoder;
 import com.rakestone.protocol.sbe.StagedPositionEncoder;
 import com.rakestone.protocol.sbe.StagedSymbolEncoder;
 import java.io.ByteArrayInputStream;
@@ -28,7 +28,6 @@ final class PackedFrames {
     /** A client cannot journal any other entry through a file. */
     private static final Map<Integer, Integer> BODY_LENGTHS_BY_TYPE = Map.of(
             StagedSymbolEncoder.TEMPLATE_ID, StagedSymbolEncoder.BLOCK_LENGTH,
-            StagedLimitsEncoder.TEMPLATE_ID, StagedLimitsEncoder.BLOCK_LENGTH,
             StagedPositionEncoder.TEMPLATE_ID, StagedPositionEncoder.BLOCK_LENGTH,
             StagePrepareEntryEncoder.TEMPLATE_ID, StagePrepareEntryEncoder.BLOCK_LENGTH);
 
@@ -63,7 +62,9 @@ final class PackedFrames {
             UnsafeBuffer header = new UnsafeBuffer(new byte[Frame.HEADER_LENGTH]);
             input.readFully(header.byteArray());
             int bodyLength = Frame.getBodyLength(header, 0);
-            if (bodyLength != BODY_LENGTHS_BY_TYPE.getOrDefault(Frame.getType(header, 0), -1)) {
+            int type = Frame.getType(header, 0);
+            if (bodyLength != BODY_LENGTHS_BY_TYPE.getOrDefault(type, -1)
+                    && !StagedLimitsLayout.isValidEntry(type, bodyLength)) {
                 return Optional.empty();
             }
             byte[] frame = Arrays.copyOf(header.byteArray(), Frame.HEADER_LENGTH + bodyLength);

@@ -4,10 +4,12 @@ import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.KeyIdentity;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.Topology;
+import com.rakestone.engine.state.StagedLimitsLayout;
 import com.rakestone.engine.state.StagingTable;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.NameTable;
 import com.rakestone.protocol.Names;
+import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.sbe.CommandType;
@@ -157,16 +159,14 @@ final class StagedRows {
 
     void stageLimits(LimitValues limits) {
         requireNewKey(limits.account(), limits.symbol());
-        stageRow(new StagedLimitsEncoder()
+        StagedLimitsEncoder row = new StagedLimitsEncoder()
                 .wrap(buffer, 0)
                 .account(limits.account())
-                .symbol(limits.symbol())
-                .maxGrossNotional(limits.maxGrossNotional())
-                .maxLongPosition(limits.maxLongPosition())
-                .maxShortPosition(limits.maxShortPosition())
-                .maxOrdersPerSecond(limits.maxOrdersPerSecond())
-                .maxOrderQuantity(limits.maxOrderQuantity())
-                .maxOrderNotional(limits.maxOrderNotional()));
+                .symbol(limits.symbol());
+        for (LimitType type : LimitType.ALL) {
+            row.limit(Math.max(row.limit(), StagedLimitsLayout.putLimit(buffer, type, limits.getLimit(type))));
+        }
+        stageRow(row);
     }
 
     void stagePosition(OpeningPosition position) {

@@ -7,7 +7,7 @@ import static com.rakestone.engine.TestOrder.sell;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Capacities;
-import com.rakestone.engine.api.LimitType;
+import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.sbe.LogonEntryEncoder;
 import com.rakestone.protocol.sbe.Reason;
 import java.io.ByteArrayInputStream;

@@ -2,7 +2,7 @@ package com.rakestone.engine;
 
 import static com.rakestone.engine.EngineFixture.SECOND_NS;
 
-import com.rakestone.engine.api.LimitType;
+import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.Side;
 import java.util.ArrayList;

@@ -3,10 +3,10 @@ package com.rakestone.engine;
 import static com.rakestone.engine.GroupsFixture.HOME;
 
 import com.rakestone.engine.api.Command;
-import com.rakestone.engine.api.LimitType;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventHistory;
+import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.reference.SymbolLimits;
 import com.rakestone.protocol.sbe.EventType;

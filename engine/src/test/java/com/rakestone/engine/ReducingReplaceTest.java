@@ -5,8 +5,8 @@ import static com.rakestone.engine.EventAssertions.assertDenied;
 import static com.rakestone.engine.TestOrder.buy;
 
 import com.rakestone.engine.api.Command;
-import com.rakestone.engine.api.LimitType;
 import com.rakestone.protocol.reference.LimitTable;
+import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.sbe.Reason;
 import java.util.List;

@@ -6,8 +6,8 @@ import static com.rakestone.engine.RandomGroupTrading.TYPES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Capacities;
-import com.rakestone.engine.api.LimitType;
 import com.rakestone.engine.api.ResultData;
+import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.Side;
 import java.io.ByteArrayInputStream;

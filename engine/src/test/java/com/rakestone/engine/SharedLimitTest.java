@@ -6,9 +6,9 @@ import static com.rakestone.engine.GroupsFixture.HOME;
 import static com.rakestone.engine.GroupsFixture.MAX_WAIT_NS;
 import static com.rakestone.engine.TestOrder.buy;
 import static com.rakestone.engine.TestOrder.sell;
-import static com.rakestone.engine.api.LimitType.MAX_GROSS_NOTIONAL;
-import static com.rakestone.engine.api.LimitType.MAX_LONG_POSITION;
-import static com.rakestone.engine.api.LimitType.MAX_ORDERS_PER_SECOND;
+import static com.rakestone.protocol.reference.LimitType.MAX_GROSS_NOTIONAL;
+import static com.rakestone.protocol.reference.LimitType.MAX_LONG_POSITION;
+import static com.rakestone.protocol.reference.LimitType.MAX_ORDERS_PER_SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Alarm;

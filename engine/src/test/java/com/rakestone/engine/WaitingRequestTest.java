@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
-import com.rakestone.engine.api.LimitType;
+import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.sbe.DisconnectEntryEncoder;
 import com.rakestone.protocol.sbe.Reason;
 import java.util.HashSet;

@@ -2,11 +2,11 @@ package com.rakestone.admin.change;
 
 import com.rakestone.admin.GroupRequests;
 import com.rakestone.engine.api.Command;
-import com.rakestone.engine.api.LimitType;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.LimitTable;
+import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.SymbolLimits;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,14 +41,7 @@ record GroupLimits(int revision, List<LimitValues> rows) {
         Stream.concat(rows.stream().filter(row -> !accounts.contains(row.account())), newRows.stream())
                 .forEach(row -> {
                     if (row.symbol().equals(LimitValues.ALL_SYMBOLS)) {
-                        accountRows.add(new AccountLimits(
-                                row.account(),
-                                row.maxGrossNotional(),
-                                row.maxLongPosition(),
-                                row.maxShortPosition(),
-                                row.maxOrdersPerSecond(),
-                                row.maxOrderQuantity(),
-                                row.maxOrderNotional()));
+                        accountRows.add(AccountLimits.of(row.account(), row::getLimit));
                     } else {
                         overrides.add(new SymbolLimits(
                                 row.account(), row.symbol(), row.maxLongPosition(), row.maxShortPosition()));

@@ -1,10 +1,10 @@
 package com.rakestone.audit.trail;
 
 import com.rakestone.engine.Engine;
-import com.rakestone.engine.api.LimitType;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.protocol.Prices;
+import com.rakestone.protocol.reference.LimitType;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
@@ -41,8 +41,7 @@ public record LimitUsage(
     }
 
     static BigDecimal toDecimal(LimitType type, long value) {
-        boolean isNotional = type == LimitType.MAX_GROSS_NOTIONAL || type == LimitType.MAX_ORDER_NOTIONAL;
-        return isNotional ? new BigDecimal(Prices.format(value)) : BigDecimal.valueOf(value);
+        return type.isNotional() ? new BigDecimal(Prices.format(value)) : BigDecimal.valueOf(value);
     }
 
     private static Optional<BigDecimal> findAllocation(

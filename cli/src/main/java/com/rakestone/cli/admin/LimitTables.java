@@ -4,9 +4,9 @@ import com.rakestone.cli.Report;
 import com.rakestone.cli.Table;
 import com.rakestone.config.LimitsFile;
 import com.rakestone.engine.api.Attribution;
-import com.rakestone.engine.api.LimitType;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
+import com.rakestone.protocol.reference.LimitType;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.Comparator;
@@ -27,16 +27,10 @@ final class LimitTables {
                         .toArray(String[]::new));
         results.forEachData(ResultData.LimitRows.class, (groupId, limits) -> {
             for (LimitValues row : sortOverrides(limits.rows())) {
-                table.addRow(
-                        groupId,
-                        row.account(),
-                        row.symbol(),
-                        toCell(row.maxGrossNotional(), true),
-                        toCell(row.maxLongPosition(), false),
-                        toCell(row.maxShortPosition(), false),
-                        toCell(row.maxOrdersPerSecond(), false),
-                        toCell(row.maxOrderQuantity(), false),
-                        toCell(row.maxOrderNotional(), true));
+                table.addRow(Stream.concat(
+                                Stream.of(groupId, row.account(), row.symbol()),
+                                LimitType.ALL.stream().map(type -> toCell(row.getLimit(type), type.isNotional())))
+                        .toArray());
             }
         });
     }
@@ -58,8 +52,7 @@ final class LimitTables {
         results.forEachData(ResultData.LimitChanges.class, (groupId, changes) -> {
             for (ResultData.LimitChange change : changes.changes()) {
                 Attribution origin = change.attribution();
-                boolean isNotional =
-                        change.type() == LimitType.MAX_GROSS_NOTIONAL || change.type() == LimitType.MAX_ORDER_NOTIONAL;
+                boolean isNotional = change.type().isNotional();
                 table.addRow(
                         groupId,
                         origin.journalIndex(),

@@ -7,8 +7,12 @@ import com.rakestone.config.InvalidInputException;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.LimitValues;
-import java.util.stream.LongStream;
+import com.rakestone.protocol.reference.LimitType;
+import java.util.ArrayList;
+import java.util.List;
 import picocli.CommandLine;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 
 /** {@code rakestone limits set}. */
@@ -20,23 +24,21 @@ final class LimitsSetCommand extends ChangeCommand {
     @Option(names = "--symbol", paramLabel = "NAME", description = "Override the position limits for this symbol.")
     String symbol = LimitValues.ALL_SYMBOLS;
 
-    @Option(names = "--max-gross-notional", paramLabel = "AMOUNT", converter = Converters.Price.class)
-    long maxGrossNotional = LimitValues.UNSET;
+    private final List<OptionSpec> limitOptions = new ArrayList<>();
 
-    @Option(names = "--max-long-position", paramLabel = "N", converter = Converters.Count.class)
-    long maxLongPosition = LimitValues.UNSET;
-
-    @Option(names = "--max-short-position", paramLabel = "N", converter = Converters.Count.class)
-    long maxShortPosition = LimitValues.UNSET;
-
-    @Option(names = "--max-orders-per-second", paramLabel = "N", converter = Converters.Count.class)
-    long maxOrdersPerSecond = LimitValues.UNSET;
-
-    @Option(names = "--max-order-quantity", paramLabel = "N", converter = Converters.Count.class)
-    long maxOrderQuantity = LimitValues.UNSET;
-
-    @Option(names = "--max-order-notional", paramLabel = "AMOUNT", converter = Converters.Price.class)
-    long maxOrderNotional = LimitValues.UNSET;
+    @CommandLine.Spec
+    void addLimitOptions(CommandSpec command) {
+        for (LimitType type : LimitType.ALL) {
+            OptionSpec option = OptionSpec.builder("--" + type.getColumnName().replace('_', '-'))
+                    .type(long.class)
+                    .paramLabel(type.isNotional() ? "AMOUNT" : "N")
+                    .converters(type.isNotional() ? new Converters.Price() : new Converters.Count())
+                    .initialValue(LimitType.UNSET)
+                    .build();
+            limitOptions.add(option);
+            command.addOption(option);
+        }
+    }
 
     LimitsSetCommand() {
         super(AdminRole.RISK);
@@ -44,27 +46,16 @@ final class LimitsSetCommand extends ChangeCommand {
 
     @Override
     protected int runRequests(AdminSession session, Report report) {
-        if (LongStream.of(
-                        maxGrossNotional,
-                        maxLongPosition,
-                        maxShortPosition,
-                        maxOrdersPerSecond,
-                        maxOrderQuantity,
-                        maxOrderNotional)
-                .allMatch(value -> value == LimitValues.UNSET)) {
+        if (LimitType.ALL.stream().allMatch(type -> getLimit(type) == LimitType.UNSET)) {
             throw new InvalidInputException("at least one --max option is required");
         }
-        Command command = new Command.SetLimits(new LimitValues(
-                account,
-                symbol,
-                maxGrossNotional,
-                maxLongPosition,
-                maxShortPosition,
-                maxOrdersPerSecond,
-                maxOrderQuantity,
-                maxOrderNotional));
+        Command command = new Command.SetLimits(LimitValues.of(account, symbol, this::getLimit));
         GroupResults results = session.execute(HaltTarget.ofAccount(account), createOrigin(report), group -> command);
         LimitTables.addChanges(results, report);
         return AllocationTables.awaitCut(session, results, report);
+    }
+
+    private long getLimit(LimitType type) {
+        return limitOptions.get(type.getIndex()).<Long>getValue();
     }
 }

@@ -3,13 +3,13 @@ package com.rakestone.engine.admin;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.api.ExposureReport;
-import com.rakestone.engine.api.LimitType;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.order.Components;
 import com.rakestone.engine.risk.Exposure;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.State;
+import com.rakestone.protocol.reference.LimitType;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

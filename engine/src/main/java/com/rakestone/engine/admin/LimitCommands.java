@@ -3,7 +3,6 @@ package com.rakestone.engine.admin;
 import static com.rakestone.engine.api.LimitValues.UNSET;
 
 import com.rakestone.engine.api.Attribution;
-import com.rakestone.engine.api.LimitType;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.ResultData.LimitChange;
 import com.rakestone.engine.state.AccountTable;
@@ -12,6 +11,7 @@ import com.rakestone.engine.state.Limits;
 import com.rakestone.engine.state.StagingStatusTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.SlotTable;
+import com.rakestone.protocol.reference.LimitType;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -7,7 +7,6 @@ import static com.rakestone.engine.state.StagingStatusTable.CHANGED_LIMIT_COUNT;
 import static com.rakestone.engine.state.StagingStatusTable.RETAINED_OVERRIDE_COUNT;
 
 import com.rakestone.engine.api.Attribution;
-import com.rakestone.engine.api.LimitType;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData.LimitChange;
 import com.rakestone.engine.state.AccountTable;
@@ -16,6 +15,7 @@ import com.rakestone.engine.state.OverrideTable;
 import com.rakestone.engine.state.StagingStatusTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.SlotTable;
+import com.rakestone.protocol.reference.LimitType;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -3,9 +3,10 @@ package com.rakestone.engine.admin;
 import static com.rakestone.engine.api.LimitValues.UNSET;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
-import com.rakestone.engine.api.LimitType;
 import com.rakestone.engine.api.LimitValues;
+import com.rakestone.engine.state.StagedLimitsLayout;
 import com.rakestone.engine.state.State;
+import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.sbe.StagedLimitsDecoder;
 
 /** A reusable view of one staged row of limits, with its names resolved. */
@@ -48,14 +49,7 @@ final class StagedLimitRow {
     }
 
     long getNewValue(LimitType type) {
-        return switch (type) {
-            case MAX_GROSS_NOTIONAL -> decoder.maxGrossNotional();
-            case MAX_LONG_POSITION -> decoder.maxLongPosition();
-            case MAX_SHORT_POSITION -> decoder.maxShortPosition();
-            case MAX_ORDERS_PER_SECOND -> decoder.maxOrdersPerSecond();
-            case MAX_ORDER_QUANTITY -> decoder.maxOrderQuantity();
-            case MAX_ORDER_NOTIONAL -> decoder.maxOrderNotional();
-        };
+        return StagedLimitsLayout.getLimit(decoder.buffer(), type);
     }
 
     long getOldValue(LimitType type) {

@@ -5,7 +5,6 @@ import static com.rakestone.engine.state.AllocationTable.NO_SYMBOL;
 import static com.rakestone.engine.state.AllocationTable.REQUEST_INDEX;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
-import com.rakestone.engine.api.LimitType;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.risk.Amounts;
 import com.rakestone.engine.risk.Outcome;
@@ -15,6 +14,7 @@ import com.rakestone.engine.state.AllocationTable;
 import com.rakestone.engine.state.AnswerTable;
 import com.rakestone.engine.state.Candidate;
 import com.rakestone.engine.state.GroupTable;
+import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.sbe.AllocationKind;
 import com.rakestone.protocol.sbe.Reason;
 import java.util.function.IntFunction;

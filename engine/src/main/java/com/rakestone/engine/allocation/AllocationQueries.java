@@ -3,7 +3,6 @@ package com.rakestone.engine.allocation;
 import static com.rakestone.engine.state.AllocationTable.NO_SYMBOL;
 
 import com.rakestone.engine.api.AllocationSummary;
-import com.rakestone.engine.api.LimitType;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.Topology;
@@ -13,6 +12,7 @@ import com.rakestone.engine.state.AllocationTable;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.SlotTable;
+import com.rakestone.protocol.reference.LimitType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -4,7 +4,6 @@ import static com.rakestone.engine.state.AllocationTable.NO_SYMBOL;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.api.AllocationOutbox;
-import com.rakestone.engine.api.LimitType;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.engine.risk.Exposure;
 import com.rakestone.engine.risk.SharedLimitChecks;
@@ -17,6 +16,7 @@ import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.WaitingRequestTable;
+import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.sbe.AllocationConfirmationEntryDecoder;
 import com.rakestone.protocol.sbe.AllocationEntryDecoder;
 import com.rakestone.protocol.sbe.AllocationKind;

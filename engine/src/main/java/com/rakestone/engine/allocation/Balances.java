@@ -5,12 +5,12 @@ import static com.rakestone.engine.state.AllocationTable.AMOUNT;
 import static com.rakestone.engine.state.AllocationTable.NO_SYMBOL;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
-import com.rakestone.engine.api.LimitType;
 import com.rakestone.engine.risk.Exposure;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.AllocationTable;
 import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.State;
+import com.rakestone.protocol.reference.LimitType;
 import java.util.stream.IntStream;
 
 /** Computes this group's allocation and usage of a limit. A symbol needs no allocation row of its own. */

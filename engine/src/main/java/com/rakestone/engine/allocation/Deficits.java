@@ -5,10 +5,10 @@ import static com.rakestone.engine.state.AllocationTable.CUT_ROUND_TIME_NS;
 import static com.rakestone.engine.state.HolderTable.IS_FROZEN;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
-import com.rakestone.engine.api.LimitType;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.AllocationTable;
 import com.rakestone.engine.state.HolderTable;
+import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.sbe.AllocationKind;
 import java.util.concurrent.TimeUnit;
 

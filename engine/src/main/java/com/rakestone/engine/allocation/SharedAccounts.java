@@ -4,7 +4,6 @@ import static com.rakestone.engine.state.AccountGroupTable.HOME_INDEX;
 import static com.rakestone.engine.state.AllocationTable.NO_SYMBOL;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
-import com.rakestone.engine.api.LimitType;
 import com.rakestone.engine.state.AccountGroupTable;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.AllocationTable;
@@ -12,6 +11,7 @@ import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.protocol.Names;
+import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.sbe.AllocationEntryDecoder;
 import com.rakestone.protocol.sbe.AllocationKind;
 import java.util.List;

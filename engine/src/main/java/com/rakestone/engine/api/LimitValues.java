@@ -1,6 +1,7 @@
 package com.rakestone.engine.api;
 
 import com.rakestone.protocol.reference.AccountLimits;
+import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.SymbolLimits;
 import java.util.function.ToLongFunction;
 
@@ -18,7 +19,7 @@ public record LimitValues(
     public static final String ALL_SYMBOLS = "*";
 
     /** The value of an empty cell. */
-    public static final long UNSET = -1;
+    public static final long UNSET = LimitType.UNSET;
 
     public static LimitValues of(String account, String symbol, ToLongFunction<LimitType> limits) {
         return new LimitValues(
@@ -33,27 +34,11 @@ public record LimitValues(
     }
 
     public static LimitValues ofAccount(AccountLimits limits) {
-        return new LimitValues(
-                limits.account(),
-                ALL_SYMBOLS,
-                limits.maxGrossNotional(),
-                limits.maxLongPosition(),
-                limits.maxShortPosition(),
-                limits.maxOrdersPerSecond(),
-                limits.maxOrderQuantity(),
-                limits.maxOrderNotional());
+        return of(limits.account(), ALL_SYMBOLS, limits::getLimit);
     }
 
     public static LimitValues ofSymbol(SymbolLimits limits) {
-        return new LimitValues(
-                limits.account(),
-                limits.symbol(),
-                UNSET,
-                limits.maxLongPosition(),
-                limits.maxShortPosition(),
-                UNSET,
-                UNSET,
-                UNSET);
+        return of(limits.account(), limits.symbol(), limits::getLimit);
     }
 
     public long getLimit(LimitType type) {

@@ -1,6 +1,7 @@
 package com.rakestone.engine.api;
 
 import com.rakestone.protocol.reference.ExposureAmounts;
+import com.rakestone.protocol.reference.LimitType;
 import java.util.List;
 
 /** What a command returns besides its status. A limit that is not set is {@link LimitValues#UNSET}. */

@@ -6,12 +6,12 @@ import static com.rakestone.engine.state.AccountTable.WORKING_NOTIONAL;
 import static com.rakestone.engine.state.Strides.ACCOUNTS;
 import static com.rakestone.engine.state.Strides.POSITIONS;
 
-import com.rakestone.engine.api.LimitType;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.Alarms;
 import com.rakestone.engine.state.Limits;
 import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.State;
+import com.rakestone.protocol.reference.LimitType;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 

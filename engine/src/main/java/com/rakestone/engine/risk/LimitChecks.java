@@ -4,7 +4,6 @@ import static com.rakestone.engine.risk.Amounts.multiplySaturated;
 import static com.rakestone.engine.state.Strides.ACCOUNTS;
 import static com.rakestone.engine.state.Strides.POSITIONS;
 
-import com.rakestone.engine.api.LimitType;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.Candidate;
@@ -13,6 +12,7 @@ import com.rakestone.engine.state.Limits;
 import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.OrderTerms;
+import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.sbe.Reason;
 
 /**

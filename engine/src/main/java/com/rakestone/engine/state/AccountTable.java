@@ -2,11 +2,11 @@ package com.rakestone.engine.state;
 
 import static com.rakestone.engine.state.Strides.ACCOUNTS;
 
-import com.rakestone.engine.api.LimitType;
 import com.rakestone.engine.table.BytesColumn;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.RowLayout;
 import com.rakestone.protocol.Names;
+import com.rakestone.protocol.reference.LimitType;
 
 /** Accounts, by the ID of their name. */
 public final class AccountTable extends NamedTable {

@@ -1,9 +1,9 @@
 package com.rakestone.engine.state;
 
-import com.rakestone.engine.api.LimitType;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.KeyedTable;
 import com.rakestone.engine.table.RowLayout;
+import com.rakestone.protocol.reference.LimitType;
 import java.util.List;
 import java.util.stream.IntStream;
 

@@ -1,8 +1,8 @@
 package com.rakestone.engine.state;
 
-import com.rakestone.engine.api.LimitType;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.table.Column;
+import com.rakestone.protocol.reference.LimitType;
 
 /** {@link Limits#getAccountLimit} for one type, at a constant offset of the account's row. */
 public record LimitColumn(Column column) {

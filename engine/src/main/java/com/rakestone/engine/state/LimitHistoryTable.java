@@ -1,12 +1,12 @@
 package com.rakestone.engine.state;
 
-import com.rakestone.engine.api.LimitType;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.table.BytesColumn;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.RingTable;
 import com.rakestone.engine.table.RowLayout;
 import com.rakestone.protocol.Names;
+import com.rakestone.protocol.reference.LimitType;
 import java.util.List;
 import java.util.stream.Stream;
 

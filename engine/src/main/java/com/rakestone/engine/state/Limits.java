@@ -2,8 +2,8 @@ package com.rakestone.engine.state;
 
 import static com.rakestone.engine.api.LimitValues.UNSET;
 
-import com.rakestone.engine.api.LimitType;
 import com.rakestone.engine.api.LimitValues;
+import com.rakestone.protocol.reference.LimitType;
 
 /**
  * The risk limits. A limit is stored minus {@code UNSET}, so that an empty row has none. The overrides are double

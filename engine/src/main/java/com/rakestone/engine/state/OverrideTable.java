@@ -3,10 +3,10 @@ package com.rakestone.engine.state;
 import static com.rakestone.engine.api.LimitValues.UNSET;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
-import com.rakestone.engine.api.LimitType;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.ListTable;
 import com.rakestone.engine.table.RowLayout;
+import com.rakestone.protocol.reference.LimitType;
 
 /**
  * A set of per-symbol limits, stored as a sparse set: a position has an override only if it points to a row that points

@@ -21,7 +21,7 @@ public final class StagingTable extends ListTable {
     public static final int MAX_ROW_COUNT = 262_144;
 
     private static final RowLayout LAYOUT = new RowLayout();
-    private static final BytesColumn BODY = LAYOUT.addBytes("body", StagedLimitsDecoder.BLOCK_LENGTH);
+    private static final BytesColumn BODY = LAYOUT.addBytes("body", StagedLimitsLayout.MAX_LENGTH);
     public static final Column ENTRY_TYPE = LAYOUT.addBits("entry_type", Byte.SIZE);
 
     /** The symbol ID or the position of a prepared row. */
@@ -53,7 +53,8 @@ public final class StagingTable extends ListTable {
         setBytes(row, BODY, body, 0);
         set(row, ENTRY_TYPE, type);
         long hash = Hashes.combineHash(status.get(StagingStatusTable.FINGERPRINT), type);
-        for (int offset = 0; offset < body.capacity(); offset += Long.BYTES) {
+        int hashedLength = Math.max(StagedLimitsDecoder.BLOCK_LENGTH, Frame.getBodyLength(buffer, frameOffset));
+        for (int offset = 0; offset < hashedLength; offset += Long.BYTES) {
             hash = Hashes.combineHash(hash, body.getLong(offset, LITTLE_ENDIAN));
         }
         status.set(StagingStatusTable.FINGERPRINT, hash);

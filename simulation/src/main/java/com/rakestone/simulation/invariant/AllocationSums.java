@@ -1,9 +1,9 @@
 package com.rakestone.simulation.invariant;
 
 import com.rakestone.engine.Engine;
-import com.rakestone.engine.api.LimitType;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
+import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.sbe.AllocationConfirmationEntryDecoder;
 import com.rakestone.protocol.sbe.AllocationEntryDecoder;
 import com.rakestone.simulation.cluster.ClusterOptions;

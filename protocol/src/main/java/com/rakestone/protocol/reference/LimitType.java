@@ -1,9 +1,12 @@
-package com.rakestone.engine.api;
+package com.rakestone.protocol.reference;
 
 import java.util.List;
 import java.util.Locale;
 
-/** The limits of an account, in the order of the columns of a limits file. Snapshots store the ordinal. */
+/**
+ * The limits of an account. The limits file, the command line, the journal and the account table take their columns from
+ * this list. They store its order, so a new type goes at the end.
+ */
 public enum LimitType {
     MAX_GROSS_NOTIONAL,
     MAX_LONG_POSITION,
@@ -14,6 +17,9 @@ public enum LimitType {
 
     public static final List<LimitType> ALL = List.of(values());
 
+    /** The value of a limit that is not set. */
+    public static final long UNSET = -1;
+
     /** Returns the index of this type in {@link #ALL}. */
     @SuppressWarnings("EnumOrdinal") // The order is part of the snapshot format.
     public int getIndex() {
@@ -22,6 +28,16 @@ public enum LimitType {
 
     public boolean isPerSymbol() {
         return this == MAX_LONG_POSITION || this == MAX_SHORT_POSITION;
+    }
+
+    /** Returns whether values are in units of 0.0001 instead of counts. */
+    public boolean isNotional() {
+        return name().endsWith("_NOTIONAL");
+    }
+
+    /** The first release's files must stay valid, so a later type is an optional column. */
+    public boolean isRequired() {
+        return compareTo(MAX_ORDER_NOTIONAL) <= 0;
     }
 
     public String getColumnName() {
