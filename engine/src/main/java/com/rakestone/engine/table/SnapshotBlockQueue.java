@@ -8,34 +8,54 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import com.rakestone.protocol.LittleEndian;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Queue;
 import java.util.zip.CRC32C;
 import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.OneToOneConcurrentArrayQueue;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** Encoded snapshot blocks that have not been read yet. It never holds more than one whole snapshot. */
+/**
+ * The blocks of a snapshot that have not been read yet; never more than one whole snapshot. The tables' thread only
+ * copies numbers into them. The reader, which may be another thread, encodes and checksums them.
+ */
 final class SnapshotBlockQueue {
-    private final ArrayDeque<UnsafeBuffer> sealedBlocks = new ArrayDeque<>();
-    private final ArrayDeque<UnsafeBuffer> freeBlocks;
+    private static final int MAX_NUMBER_COUNT =
+            (MAX_BLOCK_LENGTH - BLOCK_HEADER_LENGTH) / SnapshotFormat.MAX_NUMBER_LENGTH;
+
+    /** A block's last word is the count of its numbers. */
+    private static final int COUNT_INDEX = MAX_NUMBER_COUNT;
+
+    private static final int MAX_PUBLISHED_BLOCK_COUNT = 128;
+
+    private final Queue<long[]> publishedBlocks = new OneToOneConcurrentArrayQueue<>(MAX_PUBLISHED_BLOCK_COUNT);
+    private final Queue<long[]> freeBlocks;
+
+    // The tables' thread owns these fields.
+    private final Queue<long[]> sealedBlocks = new ArrayDeque<>();
+    private long[] openBlock;
+    private int numberCount;
+
+    // The reader owns these fields.
+    private final UnsafeBuffer encodedBlock = new UnsafeBuffer(new byte[MAX_BLOCK_LENGTH]);
     private final CRC32C checksum = new CRC32C();
-    private UnsafeBuffer openBlock;
-    private int writeOffset = BLOCK_HEADER_LENGTH;
+    private int encodedLength;
     private int readOffset;
 
     /** Takes blocks from {@code freeBlocks}, and returns each one when it has been read. */
-    SnapshotBlockQueue(ArrayDeque<UnsafeBuffer> freeBlocks) {
+    SnapshotBlockQueue(Queue<long[]> freeBlocks) {
         this.freeBlocks = freeBlocks;
         openBlock = acquireBlock();
     }
 
-    /** Keeps the next {@code numberCount} numbers in one block. */
-    void beginRecord(int numberCount) {
-        if (writeOffset + numberCount * SnapshotFormat.MAX_NUMBER_LENGTH > MAX_BLOCK_LENGTH) {
+    /** Keeps the next {@code recordNumberCount} numbers in one block. */
+    void beginRecord(int recordNumberCount) {
+        if (numberCount + recordNumberCount > MAX_NUMBER_COUNT) {
             sealBlock();
         }
     }
 
     void writeNumber(long value) {
-        writeOffset = SnapshotFormat.putNumber(openBlock.byteArray(), writeOffset, value);
+        openBlock[numberCount++] = value;
     }
 
     void writeText(String text) {
@@ -48,45 +68,61 @@ final class SnapshotBlockQueue {
     }
 
     void writeWords(RowTable table, int row) {
-        byte[] block = openBlock.byteArray();
-        int offset = writeOffset;
         for (int word = 0; word < table.getRowWidth(); word++) {
-            offset = SnapshotFormat.putNumber(block, offset, table.getWord(row, word));
+            openBlock[numberCount + word] = table.getWord(row, word);
         }
-        writeOffset = offset;
+        numberCount += table.getRowWidth();
     }
 
     void sealBlock() {
-        int payloadLength = writeOffset - BLOCK_HEADER_LENGTH;
-        openBlock.putInt(0, payloadLength, LITTLE_ENDIAN);
-        openBlock.putInt(
-                SnapshotFormat.CHECKSUM_OFFSET,
-                SnapshotFormat.computeChecksum(checksum, openBlock, payloadLength),
-                LITTLE_ENDIAN);
+        openBlock[COUNT_INDEX] = numberCount;
         sealedBlocks.add(openBlock);
         openBlock = acquireBlock();
-        writeOffset = BLOCK_HEADER_LENGTH;
+        numberCount = 0;
     }
 
-    boolean hasSealedBlock() {
-        return !sealedBlocks.isEmpty();
-    }
-
-    /** Copies from the oldest sealed block and returns the number of bytes copied. */
-    int readBytes(MutableDirectBuffer target, int offset, int maxLength) {
-        UnsafeBuffer block = sealedBlocks.getFirst();
-        int blockLength = BLOCK_HEADER_LENGTH + block.getInt(0, LITTLE_ENDIAN);
-        int length = Math.min(maxLength, blockLength - readOffset);
-        target.putBytes(offset, block, readOffset, length);
-        readOffset += length;
-        if (readOffset == blockLength) {
-            freeBlocks.push(sealedBlocks.removeFirst());
-            readOffset = 0;
+    /** Returns whether every sealed block has been passed to the reader. */
+    boolean publishBlocks() {
+        while (!sealedBlocks.isEmpty() && publishedBlocks.offer(sealedBlocks.element())) {
+            sealedBlocks.remove();
         }
+        return sealedBlocks.isEmpty();
+    }
+
+    boolean hasUnreadBytes() {
+        return readOffset < encodedLength || !publishedBlocks.isEmpty();
+    }
+
+    /** Copies from the oldest block and returns the number of bytes copied. Requires {@link #hasUnreadBytes}. */
+    int readBytes(MutableDirectBuffer target, int offset, int maxLength) {
+        if (readOffset == encodedLength) {
+            encodeBlock(publishedBlocks.remove());
+        }
+        int length = Math.min(maxLength, encodedLength - readOffset);
+        target.putBytes(offset, encodedBlock, readOffset, length);
+        readOffset += length;
         return length;
     }
 
-    private UnsafeBuffer acquireBlock() {
-        return freeBlocks.isEmpty() ? new UnsafeBuffer(new byte[MAX_BLOCK_LENGTH]) : freeBlocks.pop();
+    private void encodeBlock(long[] block) {
+        byte[] bytes = encodedBlock.byteArray();
+        int offset = BLOCK_HEADER_LENGTH;
+        for (int index = 0; index < block[COUNT_INDEX]; index++) {
+            offset = SnapshotFormat.putNumber(bytes, offset, block[index]);
+        }
+        int payloadLength = offset - BLOCK_HEADER_LENGTH;
+        encodedBlock.putInt(0, payloadLength, LITTLE_ENDIAN);
+        encodedBlock.putInt(
+                SnapshotFormat.CHECKSUM_OFFSET,
+                SnapshotFormat.computeChecksum(checksum, encodedBlock, payloadLength),
+                LITTLE_ENDIAN);
+        encodedLength = offset;
+        readOffset = 0;
+        freeBlocks.offer(block);
+    }
+
+    private long[] acquireBlock() {
+        long[] block = freeBlocks.poll();
+        return block == null ? new long[COUNT_INDEX + 1] : block;
     }
 }

@@ -4,13 +4,14 @@ import java.util.List;
 import org.agrona.MutableDirectBuffer;
 
 /**
- * The bytes of a snapshot, produced on demand while the tables keep changing. A row is encoded when the scan reaches
+ * The bytes of a snapshot, produced on demand while the tables keep changing. A row is copied when the scan reaches
  * it or just before its first modification, whichever comes first, so the result is the state at the cursor's creation.
- * The bytes depend on that timing; the state that they load does not. Only the thread that owns the tables may use it.
+ * The bytes depend on that timing; the state that they load does not.
+ * Only {@link #readScannedBytes} may run on another thread than the one that owns the tables.
  */
 public final class SnapshotCursor implements AutoCloseable {
-    /** Bounds the time of one {@link #read} over rows that are mostly empty. */
-    private static final int MAX_ROWS_PER_READ = 8192;
+    /** One step delays the order path by a few microseconds. */
+    private static final int ROWS_PER_STEP = 256;
 
     private final List<RowTable> tables;
     private final long digest;
@@ -38,25 +39,37 @@ public final class SnapshotCursor implements AutoCloseable {
 
     /** Writes the next bytes, at most {@code maxLength}, and returns their number. That can be 0 before the end. */
     public int read(MutableDirectBuffer target, int offset, int maxLength) {
+        if (isClosed || !blocks.hasUnreadBytes()) {
+            scanRows();
+        }
+        return readScannedBytes(target, offset, maxLength);
+    }
+
+    /** Copies the next rows unless the reader is behind. Returns the number of rows visited. */
+    public int scanRows() {
         if (isClosed) {
             throw new IllegalStateException("the snapshot cursor is closed");
         }
-        int length = 0;
         int rowCount = 0;
-        while (length < maxLength && rowCount < MAX_ROWS_PER_READ && !isComplete()) {
-            if (blocks.hasSealedBlock()) {
-                length += blocks.readBytes(target, offset + length, maxLength - length);
-            } else {
-                scanNextRow();
-                rowCount++;
-            }
+        while (blocks.publishBlocks() && rowCount < ROWS_PER_STEP && scanTableId < tables.size()) {
+            scanNextRow();
+            rowCount++;
+        }
+        return rowCount;
+    }
+
+    /** As {@link #read}, but only encodes the rows that {@link #scanRows} has copied. */
+    public int readScannedBytes(MutableDirectBuffer target, int offset, int maxLength) {
+        int length = 0;
+        while (length < maxLength && blocks.hasUnreadBytes()) {
+            length += blocks.readBytes(target, offset + length, maxLength - length);
         }
         return length;
     }
 
-    /** Returns whether every byte has been read. */
+    /** Returns whether every byte has been read. No read may be in progress. */
     public boolean isComplete() {
-        return scanTableId == tables.size() && !blocks.hasSealedBlock();
+        return scanTableId == tables.size() && blocks.publishBlocks() && !blocks.hasUnreadBytes();
     }
 
     /** Ends copy-on-write. The snapshot is abandoned unless it is complete. */

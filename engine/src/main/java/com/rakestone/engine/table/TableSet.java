@@ -2,19 +2,22 @@ package com.rakestone.engine.table;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import org.agrona.CloseHelper;
 import org.agrona.collections.LongArrayList;
-import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.concurrent.OneToOneConcurrentArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /** Tables that are digested, saved and loaded together. Snapshots and digests identify a table by its name. */
 public final class TableSet {
     static final String EXTENSION_SUFFIX = "_extension";
+
+    /** About 57 MiB. */
+    private static final int MAX_FREE_BLOCK_COUNT = 8192;
 
     private final List<RowTable> tables = new ArrayList<>();
     private final Map<String, RowTable> tablesByName = new LinkedHashMap<>();
@@ -22,7 +25,7 @@ public final class TableSet {
     private final StringBuilder description = new StringBuilder();
 
     /** Kept between snapshots, so that copy-on-write allocates only until it has reached its largest backlog. */
-    private final ArrayDeque<UnsafeBuffer> freeBlocks = new ArrayDeque<>();
+    private final Queue<long[]> freeBlocks = new OneToOneConcurrentArrayQueue<>(MAX_FREE_BLOCK_COUNT);
 
     private @Nullable SnapshotCursor lastSnapshot;
 

@@ -138,7 +138,8 @@ final class ReplicatedState implements AutoCloseable {
                 writer,
                 engine.startSnapshot(),
                 eventCapture,
-                () -> pipeline.appliedPosition.getConfirmedIndex() >= index);
+                () -> pipeline.appliedPosition.getConfirmedIndex() >= index,
+                pipeline.historyTasks);
         return 1;
     }
 

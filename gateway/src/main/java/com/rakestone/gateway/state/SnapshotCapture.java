@@ -5,46 +5,58 @@ import com.rakestone.eventstore.EventStoreCapture;
 import com.rakestone.storage.snapshot.SnapshotStatus;
 import com.rakestone.storage.snapshot.SnapshotWriter;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Streams one snapshot to its writer in small steps between batches: the engine's state, then the event store's. Both
+ * Streams one snapshot to its writer: the engine's state, then the event store's. Both
  * were captured at the same index. It completes only once a peer has confirmed the state, so no snapshot is diverged.
  */
 final class SnapshotCapture implements AutoCloseable {
-    /** One step delays the order path by a few microseconds. */
     private static final int STEP_LENGTH = 16 * 1024;
 
     private final SnapshotWriter writer;
     private final SnapshotCursor engineCursor;
     private final CompletableFuture<EventStoreCapture> eventCapture;
     private final BooleanSupplier isStateConfirmed;
+    private final Executor encoder;
     private final UnsafeBuffer stepBuffer = new UnsafeBuffer(new byte[STEP_LENGTH]);
     private @Nullable DirectBuffer eventState;
     private int eventStateOffset;
+
+    /** While it is set, a task of {@link #encoder} owns {@link #stepBuffer} and supplies the writer. */
+    private volatile boolean isEncoding;
 
     SnapshotCapture(
             SnapshotWriter writer,
             SnapshotCursor engineCursor,
             CompletableFuture<EventStoreCapture> eventCapture,
-            BooleanSupplier isStateConfirmed) {
+            BooleanSupplier isStateConfirmed,
+            Executor encoder) {
+        this.encoder = encoder;
         this.isStateConfirmed = isStateConfirmed;
         this.writer = writer;
         this.engineCursor = engineCursor;
         this.eventCapture = eventCapture;
     }
 
-    /** Returns the number of bytes passed to the writer. */
+    /** Returns the work count. */
     int poll() {
-        int maxLength = Math.min(STEP_LENGTH, writer.getWritableLength());
+        int rowCount = engineCursor.scanRows();
+        if (rowCount > 0 || isEncoding) {
+            return rowCount;
+        }
+        int maxLength = getStepLength();
         if (maxLength == 0) {
             return 0;
         }
         if (!engineCursor.isComplete()) {
-            return writeBytes(stepBuffer, 0, engineCursor.read(stepBuffer, 0, maxLength));
+            isEncoding = true;
+            encoder.execute(this::encodeRows);
+            return 0;
         }
         return eventCapture.isDone() && eventCapture.join().isWritten() && isStateConfirmed.getAsBoolean()
                 ? writeEventState(maxLength)
@@ -52,7 +64,7 @@ final class SnapshotCapture implements AutoCloseable {
     }
 
     boolean isFinished() {
-        return writer.getStatus() != SnapshotStatus.IN_PROGRESS;
+        return !isEncoding && writer.getStatus() != SnapshotStatus.IN_PROGRESS;
     }
 
     /** Releases both captures, and abandons the snapshot unless it is finished. */
@@ -61,6 +73,21 @@ final class SnapshotCapture implements AutoCloseable {
         writer.abort();
         engineCursor.close();
         var unused = eventCapture.thenAccept(EventStoreCapture::close);
+    }
+
+    private int getStepLength() {
+        return Math.min(STEP_LENGTH, writer.getWritableLength());
+    }
+
+    /** Ends after one fill of the writer's buffer, so that the thread also gets to write the event store. */
+    private void encodeRows() {
+        int remainingLength = writer.getWritableLength();
+        int length;
+        do {
+            length = engineCursor.readScannedBytes(stepBuffer, 0, Math.min(STEP_LENGTH, remainingLength));
+            remainingLength -= writeBytes(stepBuffer, 0, length);
+        } while (length > 0);
+        isEncoding = false;
     }
 
     private int writeEventState(int maxLength) {
