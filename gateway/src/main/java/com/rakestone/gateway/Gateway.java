@@ -27,6 +27,7 @@ import com.rakestone.gateway.state.HistoryAgent;
 import com.rakestone.gateway.state.StateContext;
 import com.rakestone.gateway.strategy.StrategyAcceptor;
 import com.rakestone.gateway.strategy.StrategyAgent;
+import com.rakestone.gateway.strategy.StrategyContext;
 import com.rakestone.replication.Replica;
 import com.rakestone.replication.ReplicaContext;
 import com.rakestone.replication.ReplicaExcludedException;
@@ -236,7 +237,7 @@ public final class Gateway implements AutoCloseable {
                 context,
                 identity.toMembership(),
                 options.replica(),
-                new CommitPublisher(pipeline),
+                new CommitPublisher(pipeline.commits, pipeline.appliedPosition),
                 engine.getAppliedIndex()));
         addAgent(Stage.SEQUENCER, new SequencerAgent(created, options.replica(), pipeline, storage, clock));
         return created;
@@ -274,7 +275,7 @@ public final class Gateway implements AutoCloseable {
     private void createStrategyStages() {
         for (int index = 0; index < options.strategyStageCount(); index++) {
             StrategyAgent agent = new StrategyAgent(
-                    pipeline,
+                    StrategyContext.of(pipeline),
                     pipeline.strategyChannels.get(index),
                     environment.threads().getTransport(Stage.STRATEGY, index),
                     options.maxInFlightRequests(),

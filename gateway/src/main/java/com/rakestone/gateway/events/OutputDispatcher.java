@@ -14,6 +14,8 @@ final class OutputDispatcher implements OutputQueue.Handler {
     private final Pipeline pipeline;
     private final StrategyNotifier notifier;
     private @Nullable EventStore eventStore;
+    private long primaryEpoch;
+    private boolean isHistoryInDoubt;
 
     OutputDispatcher(Pipeline pipeline, StrategyNotifier notifier) {
         this.pipeline = pipeline;
@@ -40,9 +42,11 @@ final class OutputDispatcher implements OutputQueue.Handler {
         if (message instanceof OutputMessage.DigestDue due) {
             due.listener().accept(getEventStore().getEventHash());
         } else if (message instanceof OutputMessage.BecamePrimary primary) {
-            notifier.setServingEpoch(primary.epoch());
+            primaryEpoch = primary.epoch();
         } else if (message instanceof OutputMessage.SteppedDown) {
-            notifier.setServingEpoch(0);
+            primaryEpoch = 0;
+        } else if (message instanceof OutputMessage.HistoryChecked check) {
+            isHistoryInDoubt = check.isInDoubt();
         } else if (message instanceof OutputMessage.SnapshotInstalled installed) {
             eventStore = installed.eventStore();
         } else if (message instanceof OutputMessage.SnapshotStarted started) {
@@ -57,10 +61,13 @@ final class OutputDispatcher implements OutputQueue.Handler {
             notifier.sendLogonAccepted(accepted.logon());
         } else if (message instanceof OutputMessage.LoggedOut logout) {
             notifier.sendLogout(logout.connectionToken(), logout.reason(), logout.detail());
-        } else if (message instanceof OutputMessage.CommandApplied command && notifier.isServing()) {
+        } else if (message instanceof OutputMessage.CommandApplied command && primaryEpoch != 0) {
             pipeline.commandResults.add(command.result());
             pipeline.adminWakeup.run();
         }
+        // A new group accepts no logon until its first trading day is journaled.
+        boolean acceptsLogons = pipeline.referenceData.tradingDay() != 0 && !isHistoryInDoubt;
+        notifier.setServingEpoch(acceptsLogons ? primaryEpoch : 0, this::getEventStore);
     }
 
     private EventStore getEventStore() {

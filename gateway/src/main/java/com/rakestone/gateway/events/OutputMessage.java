@@ -16,6 +16,9 @@ public sealed interface OutputMessage {
 
     record SteppedDown() implements OutputMessage {}
 
+    /** While {@code isInDoubt}, no strategy may log on, because the journal may be an old copy. */
+    record HistoryChecked(boolean isInDoubt) implements OutputMessage {}
+
     /** The state was loaded, and the events that follow belong in {@code eventStore}. */
     record SnapshotInstalled(EventStore eventStore) implements OutputMessage {}
 

@@ -45,6 +45,7 @@ public final class OutputQueue {
     private final Queue<OutputMessage> messages = new ConcurrentLinkedQueue<>();
 
     private volatile boolean hasOverflow;
+    private boolean isWakeupDue;
 
     OutputQueue(int recordCapacity, Runnable consumerWakeup) {
         this.consumerWakeup = consumerWakeup;
@@ -79,18 +80,21 @@ public final class OutputQueue {
 
     /** Makes the output visible to the event stage. The engine stage calls this in every duty cycle. */
     public void publishRecords() {
-        if (transferRecords()) {
+        transferRecords();
+        if (isWakeupDue) {
+            isWakeupDue = false;
             consumerWakeup.run();
         }
     }
 
-    /** As {@link #publishRecords}, without the wakeup. Returns whether it moved a record to the ring. */
-    boolean transferRecords() {
-        boolean hasTransferred = ring.transferFrom(records);
+    /** As {@link #publishRecords}, but leaves the wakeup to the next call of that method. */
+    public void transferRecords() {
+        if (ring.transferFrom(records)) {
+            isWakeupDue = true;
+        }
         if (hasOverflow != (records.getWordCount() > 0)) {
             hasOverflow = records.getWordCount() > 0;
         }
-        return hasTransferred;
     }
 
     /** Returns whether the last {@link #publishRecords} left nothing behind. */

@@ -1,10 +1,12 @@
 package com.rakestone.gateway.events;
 
 import com.rakestone.engine.api.AcceptedLogon;
+import com.rakestone.eventstore.EventStore;
 import com.rakestone.gateway.pipeline.ChunkQueue;
 import com.rakestone.gateway.pipeline.LogoutFrames;
 import com.rakestone.gateway.pipeline.Notification;
 import com.rakestone.gateway.pipeline.Pipeline;
+import com.rakestone.gateway.pipeline.RoleChange;
 import com.rakestone.gateway.pipeline.StrategyChannel;
 import com.rakestone.protocol.EventCodec;
 import com.rakestone.protocol.EventRecord;
@@ -12,6 +14,7 @@ import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.LogonAcceptedEncoder;
 import com.rakestone.protocol.sbe.LogoutReason;
 import java.util.List;
+import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 
 /** Encodes the frames for strategies as {@link Notification}s. Only a serving primary sends any. */
@@ -30,11 +33,13 @@ final class StrategyNotifier {
         return servingEpoch != 0;
     }
 
-    void setServingEpoch(long epoch) {
-        servingEpoch = epoch;
-        for (StrategyChannel channel : channels) {
-            channel.notifications.setEpoch(epoch);
-            channel.wakeup.run();
+    /** {@code epoch} is 0 while strategies may not log on. */
+    void setServingEpoch(long epoch, Supplier<EventStore> eventStore) {
+        if (epoch != servingEpoch) {
+            servingEpoch = epoch;
+            RoleChange change =
+                    epoch == 0 ? new RoleChange.SteppedDown() : new RoleChange.BecamePrimary(epoch, eventStore.get());
+            channels.forEach(channel -> channel.sendRoleChange(change));
         }
     }
 

@@ -4,7 +4,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 
 /**
- * A record from the engine stage to a strategy stage: a header, then a frame of the strategy protocol.
+ * A record from the event stage to a strategy stage: a header, then a frame of the strategy protocol.
  *
  * <pre>
  * bytes 0-5  logon token: the strategy ID in the low 16 bits, then the serial of a logon attempt (0 for an event)
@@ -16,6 +16,9 @@ public final class Notification {
 
     /** The type of an empty frame that follows each part of a state image but the last. No strategy receives it. */
     public static final int IMAGE_PART_END = 110;
+
+    /** The token of an empty frame that marks the position of a {@link RoleChange}. No strategy has ID 0. */
+    public static final long ROLE_CHANGE_TOKEN = 0;
 
     private static final int LOGON_NUMBER_SHIFT = 48;
 

@@ -4,13 +4,10 @@ import com.rakestone.engine.api.CommandResult;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.eventstore.EventStore;
 import com.rakestone.gateway.lookup.DiskLookups;
-import com.rakestone.replication.Takeover;
-import com.rakestone.storage.snapshot.Snapshot;
 import com.rakestone.transport.FrameQueue;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.agrona.BitUtil;
@@ -41,7 +38,7 @@ public final class Pipeline {
     public final ChunkQueue venueEntries;
 
     public final ChunkQueue adminEntries;
-    public final FrameQueue committedBatches;
+    public final CommitQueue commits;
 
     /** Copies of entries that are being synced, as a hint for the engine stage's cache. Any of them may be dropped. */
     public final FrameQueue uncommittedEntries;
@@ -62,27 +59,20 @@ public final class Pipeline {
     public final ProgressFlag historyProgress = new ProgressFlag();
     public final ProgressFlag adminProgress = new ProgressFlag();
 
-    /** A peer's snapshot. The sequencer sets it, and delivers no batch until the engine stage has loaded and cleared it. */
-    public final AtomicReference<@Nullable Snapshot> installedSnapshot = new AtomicReference<>();
-
-    /** Set by the sequencer while this replica is the elected primary. */
-    public volatile @Nullable Takeover takeover;
-
     /** Set by the sequencer while the engine stage's lag exceeds the limit. */
     public volatile boolean isLagging;
 
-    // The engine stage writes the remaining fields.
-
     /** The epoch in which this replica is the primary and has applied EpochStarted; otherwise 0. */
     public volatile long servingEpoch;
-
-    /** Set, before {@link #servingEpoch}, while no strategy may log on because the journal may be an old copy. */
-    public volatile boolean isHistoryInDoubt;
 
     /** Since when committed batches have been waiting for the engine stage without a break, or {@link #NO_BACKLOG}. */
     public volatile long backlogStartTimeNs = NO_BACKLOG;
 
     public volatile int reachableVenueCount;
+    /**
+     * Set by the event stage before the result of the command that changed it. As a message it could wait behind events,
+     * and a strategy stage would deny an order for a symbol whose addition was confirmed.
+     */
     public volatile ReferenceSnapshot referenceData = ReferenceSnapshot.EMPTY;
 
     /** Null while a snapshot is being loaded. */
@@ -105,7 +95,7 @@ public final class Pipeline {
         venueEntries = new ChunkQueue(queueCapacity, sequencerWakeup);
         adminEntries = new ChunkQueue(batchQueueCapacity, sequencerWakeup);
         uncommittedEntries = new FrameQueue(Math.max(queueCapacity, batchQueueCapacity), engineWakeup);
-        committedBatches = new FrameQueue(batchQueueCapacity, engineWakeup);
+        commits = new CommitQueue(batchQueueCapacity, engineWakeup);
         adminWakeup = wakeups.getWakeup(Stage.ADMIN, 0);
         sequencerTasks = new TaskQueue(sequencerWakeup);
         engineTasks = new TaskQueue(engineWakeup);

@@ -1,8 +1,12 @@
 package com.rakestone.gateway.pipeline;
 
 import com.rakestone.gateway.lookup.MemoryLookups;
+import com.rakestone.protocol.Frame;
 import com.rakestone.transport.Connection;
 import com.rakestone.transport.Principal;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.OneToOneConcurrentArrayQueue;
 import org.agrona.concurrent.QueuedPipe;
 
@@ -17,7 +21,7 @@ public final class StrategyChannel {
     /** Journal entries, to the sequencer. */
     public final ChunkQueue entries;
 
-    /** {@link Notification} records, from the engine stage. */
+    /** {@link Notification} records, from the event stage. */
     public final ChunkQueue notifications;
 
     /** To the engine stage: a logon token requests the next part of its state image, and a negated one discards the image. */
@@ -34,6 +38,8 @@ public final class StrategyChannel {
     /** Whether a strategy was heard in the last 50 to 75 ms. */
     public volatile boolean hasRecentFrame;
 
+    private final Queue<RoleChange> roleChanges = new ConcurrentLinkedQueue<>();
+
     StrategyChannel(
             int queueCapacity,
             Runnable wakeup,
@@ -45,5 +51,18 @@ public final class StrategyChannel {
         notifications = new ChunkQueue(queueCapacity, wakeup);
         lookups = new MemoryLookups(lookupWakeup, wakeup);
         imageRequests = new ChunkQueue(queueCapacity, engineWakeup);
+    }
+
+    /** Event stage only. */
+    public void sendRoleChange(RoleChange change) {
+        roleChanges.add(change);
+        int offset = notifications.claim(Notification.HEADER_LENGTH + Frame.HEADER_LENGTH);
+        MutableDirectBuffer buffer = notifications.getBuffer();
+        Frame.putHeader(buffer, Notification.putHeader(buffer, offset, Notification.ROLE_CHANGE_TOKEN, 0), 0, 0);
+    }
+
+    /** Returns the message for a notification with {@link Notification#ROLE_CHANGE_TOKEN}. */
+    public RoleChange takeRoleChange() {
+        return roleChanges.remove();
     }
 }

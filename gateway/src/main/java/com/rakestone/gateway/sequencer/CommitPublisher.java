@@ -1,6 +1,8 @@
 package com.rakestone.gateway.sequencer;
 
-import com.rakestone.gateway.pipeline.Pipeline;
+import com.rakestone.gateway.pipeline.AppliedPosition;
+import com.rakestone.gateway.pipeline.CommitQueue;
+import com.rakestone.gateway.pipeline.ReplicaMessage;
 import com.rakestone.replication.Application;
 import com.rakestone.replication.Takeover;
 import com.rakestone.storage.journal.Batch;
@@ -8,50 +10,49 @@ import com.rakestone.storage.snapshot.Snapshot;
 
 /** Passes committed batches, role changes and installed snapshots from the replica to the engine stage. */
 public final class CommitPublisher implements Application {
-    private static final int BATCH_TYPE = 0;
+    private final CommitQueue commits;
+    private final AppliedPosition appliedPosition;
+    private boolean isPrimary;
 
-    private final Pipeline pipeline;
-
-    public CommitPublisher(Pipeline pipeline) {
-        this.pipeline = pipeline;
+    public CommitPublisher(CommitQueue commits, AppliedPosition appliedPosition) {
+        this.commits = commits;
+        this.appliedPosition = appliedPosition;
     }
 
     @Override
     public boolean onCommittedBatch(Batch batch) {
-        boolean isQueued = pipeline.installedSnapshot.get() == null
-                && pipeline.committedBatches.offer(BATCH_TYPE, batch.getBuffer(), batch.getOffset(), batch.getLength());
+        boolean isQueued = commits.offerBatch(batch);
         // Nothing waits for a standby's engine stage, so it runs on its timer and costs this thread no system call.
-        if (pipeline.takeover != null || !isQueued) {
-            pipeline.committedBatches.wakeConsumer();
+        if (isPrimary || !isQueued) {
+            commits.wakeConsumer();
         }
         return isQueued;
     }
 
     @Override
     public long getAppliedIndex() {
-        return pipeline.appliedPosition.getIndex();
+        return appliedPosition.getIndex();
     }
 
     @Override
     public long getAppliedJournalTimeNs() {
-        return pipeline.appliedPosition.getJournalTimeNs();
+        return appliedPosition.getJournalTimeNs();
     }
 
     @Override
     public void onBecamePrimary(Takeover takeover) {
-        pipeline.takeover = takeover;
-        pipeline.committedBatches.wakeConsumer();
+        isPrimary = true;
+        commits.sendMessage(new ReplicaMessage.BecamePrimary(takeover));
     }
 
     @Override
     public void onStoppedBeingPrimary(long epoch, String reason) {
-        pipeline.takeover = null;
-        pipeline.committedBatches.wakeConsumer();
+        isPrimary = false;
+        commits.sendMessage(new ReplicaMessage.SteppedDown());
     }
 
     @Override
     public void onSnapshotInstalled(Snapshot snapshot) {
-        pipeline.installedSnapshot.set(snapshot);
-        pipeline.committedBatches.wakeConsumer();
+        commits.sendMessage(new ReplicaMessage.SnapshotInstalled(snapshot));
     }
 }

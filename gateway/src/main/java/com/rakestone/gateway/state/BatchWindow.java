@@ -1,9 +1,9 @@
 package com.rakestone.gateway.state;
 
 import com.rakestone.engine.EntryPrefetcher;
+import com.rakestone.gateway.pipeline.CommitQueue;
 import com.rakestone.storage.journal.Batch;
 import com.rakestone.transport.FrameHandler;
-import com.rakestone.transport.FrameQueue;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -28,11 +28,12 @@ final class BatchWindow implements FrameHandler {
     }
 
     /** Replaces the window with the next batches of {@code queue}. Returns false if there are none. */
-    boolean fillFrom(FrameQueue queue) {
+    boolean fillFrom(CommitQueue queue) {
         batchesLength = 0;
         entriesLength = 0;
         nextBatchOffset = 0;
-        return queue.poll(this, Integer.MAX_VALUE) > 0;
+        queue.pollBatches(this);
+        return batchesLength > 0;
     }
 
     @Override

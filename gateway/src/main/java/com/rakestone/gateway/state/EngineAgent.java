@@ -6,12 +6,14 @@ import com.rakestone.gateway.events.OutputMessage;
 import com.rakestone.gateway.events.OutputQueue;
 import com.rakestone.gateway.monitoring.CommitLatencyRecorder;
 import com.rakestone.gateway.pipeline.Pipeline;
+import com.rakestone.gateway.pipeline.ReplicaMessage;
 import com.rakestone.gateway.session.VenueFeed;
 import com.rakestone.protocol.timing.Probe;
 import com.rakestone.replication.Takeover;
 import com.rakestone.storage.journal.Batch;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
+import org.jspecify.annotations.Nullable;
 
 /** Applies committed batches and, on the primary, passes what they produce to the venue and event stages. */
 public final class EngineAgent implements Agent, AutoCloseable {
@@ -29,6 +31,10 @@ public final class EngineAgent implements Agent, AutoCloseable {
     private final CycleBudget budget;
     private final ColdStartGate coldStartGate;
     private final ImageProducer imageProducer;
+
+    /** Set while this replica is the elected primary. */
+    private @Nullable Takeover takeover;
+
     private long servingEpoch;
 
     /** Loads the latest snapshot, if there is one. */
@@ -47,7 +53,7 @@ public final class EngineAgent implements Agent, AutoCloseable {
         earlyPrefetch =
                 new EarlyPrefetch(pipeline.uncommittedEntries, state.getEngine().getPrefetcher());
         imageProducer = new ImageProducer(pipeline.strategyChannels, getEngine().getImageSource(), eventStage);
-        coldStartGate = new ColdStartGate(pipeline, state.getEngine());
+        coldStartGate = new ColdStartGate(pipeline.engineEntries, outputQueue, state.getEngine());
         localInputs = new LocalInputs(state, context.storage(), pipeline.engineEntries, clock.nanoTime());
     }
 
@@ -58,6 +64,7 @@ public final class EngineAgent implements Agent, AutoCloseable {
     @Override
     public int doWork() {
         pipeline.engineProgress.recordProgress();
+        pollMessages();
         updateServingEpoch();
         if (state.pollInstallation()) {
             return 0;
@@ -90,10 +97,20 @@ public final class EngineAgent implements Agent, AutoCloseable {
         state.close();
     }
 
+    private void pollMessages() {
+        for (ReplicaMessage message; (message = pipeline.commits.pollMessage()) != null; ) {
+            if (message instanceof ReplicaMessage.SnapshotInstalled installed) {
+                state.beginInstallation(installed.snapshot());
+            } else {
+                takeover = message instanceof ReplicaMessage.BecamePrimary primary ? primary.takeover() : null;
+            }
+        }
+    }
+
     /** Returns the work count. A standby that has no backlog reports none, so that its thread does not spin. */
     private int applyCommittedBatches() {
         budget.beginCycle(servingEpoch != 0);
-        while (!budget.isExhausted() && eventStage.hasCapacity() && window.fillFrom(pipeline.committedBatches)) {
+        while (!budget.isExhausted() && eventStage.hasCapacity() && window.fillFrom(pipeline.commits)) {
             if (!earlyPrefetch.consumeEntries(window.getEntriesLength())) {
                 window.prefetchEntries(state.getEngine().getPrefetcher());
             }
@@ -101,7 +118,12 @@ public final class EngineAgent implements Agent, AutoCloseable {
                 applyBatch(window.takeNextBatch());
             }
             venueFeed.poll(state.getEngine());
-            outputQueue.publishRecords();
+            if (servingEpoch == 0) {
+                // One wakeup in each duty cycle is enough for a standby.
+                outputQueue.transferRecords();
+            } else {
+                outputQueue.publishRecords();
+            }
         }
         budget.publishBacklog(!eventStage.hasCapacity());
         return servingEpoch != 0 || budget.isExhausted() ? budget.getEntryCount() : 0;
@@ -127,7 +149,7 @@ public final class EngineAgent implements Agent, AutoCloseable {
         int workCount = state.pollSnapshot();
         if (servingEpoch == 0 && workCount > 0) {
             // Another duty cycle follows at once, but no spin follows the snapshot's last step.
-            pipeline.committedBatches.wakeConsumer();
+            pipeline.commits.wakeConsumer();
             return 0;
         }
         return workCount;
@@ -135,7 +157,6 @@ public final class EngineAgent implements Agent, AutoCloseable {
 
     /** An elected primary serves only once it has applied its EpochStarted entry, and so every earlier entry. */
     private void updateServingEpoch() {
-        Takeover takeover = pipeline.takeover;
         Takeover activeTakeover = takeover != null && takeover.epoch() == state.getAppliedEpoch() ? takeover : null;
         long epoch = activeTakeover == null ? 0 : activeTakeover.epoch();
         if (epoch != servingEpoch) {

@@ -44,6 +44,7 @@ final class ReplicatedState implements AutoCloseable {
     private EventStore eventStore;
     private @Nullable SnapshotCapture capture;
     private @Nullable CompletableFuture<Void> eventStoreClosure;
+    private @Nullable Snapshot installedSnapshot;
     private long appliedEpoch;
     private long journalTimeNs;
 
@@ -143,25 +144,28 @@ final class ReplicatedState implements AutoCloseable {
         return 1;
     }
 
+    /** A later snapshot supersedes one that is not loaded yet. */
+    void beginInstallation(Snapshot snapshot) {
+        installedSnapshot = snapshot;
+    }
+
     /** Replaces the state with a snapshot that replication has installed. Returns true until that is done. */
     boolean pollInstallation() {
-        Snapshot snapshot = pipeline.installedSnapshot.get();
+        Snapshot snapshot = installedSnapshot;
         if (snapshot == null) {
             return false;
         }
-        // The snapshot covers the batches that are still queued.
-        pipeline.committedBatches.poll((type, buffer, offset, length) -> true, Integer.MAX_VALUE);
         if (eventStoreClosure == null) {
             eventStage.drainOutput();
             closeCapture();
             pipeline.eventStore = null;
             eventStoreClosure = CompletableFuture.runAsync(eventStore::close, pipeline.historyTasks);
-        } else if (eventStoreClosure.isDone() && pipeline.committedBatches.isEmpty()) {
+        } else if (eventStoreClosure.isDone()) {
             eventStoreClosure.join();
             eventStoreClosure = null;
             eventStore = loadSnapshot(snapshot);
             publishEventStore();
-            pipeline.installedSnapshot.compareAndSet(snapshot, null);
+            installedSnapshot = null;
         }
         return true;
     }

@@ -8,7 +8,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.gateway.pipeline.ChunkQueue;
-import com.rakestone.gateway.pipeline.Pipeline;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.Names;
 import com.rakestone.protocol.sbe.CancelAllEntryEncoder;
@@ -27,6 +26,7 @@ import com.rakestone.protocol.sbe.ReplaceOrderDecoder;
 import com.rakestone.protocol.sbe.RetryCountsEntryEncoder;
 import com.rakestone.protocol.sbe.UnknownNameOrderEntryEncoder;
 import com.rakestone.transport.Principal;
+import java.util.function.Supplier;
 
 /**
  * Turns strategy messages into journal entries. The strategy ID comes from the connection's key, never from a message.
@@ -35,14 +35,14 @@ import com.rakestone.transport.Principal;
 final class RequestJournal {
     private static final long NOT_EXPIRED = 0;
 
-    private final Pipeline pipeline;
+    private final Supplier<ReferenceSnapshot> referenceData;
     private final ChunkQueue entries;
     private final RetryCountsEntryEncoder retryCountsEntry = new RetryCountsEntryEncoder();
     private final LogonEntryEncoder logonEntry = new LogonEntryEncoder();
     private final DisconnectEntryEncoder disconnectEntry = new DisconnectEntryEncoder();
 
-    RequestJournal(Pipeline pipeline, ChunkQueue entries) {
-        this.pipeline = pipeline;
+    RequestJournal(Supplier<ReferenceSnapshot> referenceData, ChunkQueue entries) {
+        this.referenceData = referenceData;
         this.entries = entries;
     }
 
@@ -97,7 +97,7 @@ final class RequestJournal {
 
     /** {@code ageFields} is NOT_EXPIRED, or the fields ageMs and maxAgeMs as one word. */
     private void appendNewOrder(LogonScope scope, Request request, long ageFields) {
-        ReferenceSnapshot names = pipeline.referenceData;
+        ReferenceSnapshot names = referenceData.get();
         int accountId = names.accounts().findId(request.bytes, NewOrderDecoder.accountEncodingOffset());
         int symbolId = names.symbols().findId(request.bytes, NewOrderDecoder.symbolEncodingOffset());
         int offset = claimOrderEntry(scope, request, accountId < 0 || symbolId < 0, ageFields);

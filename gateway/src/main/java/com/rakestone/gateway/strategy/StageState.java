@@ -1,8 +1,7 @@
 package com.rakestone.gateway.strategy;
 
-import com.rakestone.eventstore.EventStore;
 import com.rakestone.gateway.pipeline.Notification;
-import com.rakestone.gateway.pipeline.Pipeline;
+import com.rakestone.gateway.pipeline.RoleChange;
 import com.rakestone.gateway.pipeline.StrategyChannel;
 import com.rakestone.protocol.sbe.RoleAnnouncementEncoder;
 import java.time.Duration;
@@ -11,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What the sessions of one strategy stage share. It changes only between their duty cycles. */
 final class StageState {
-    final Pipeline pipeline;
+    final StrategyContext context;
     final StrategyChannel channel;
     final RequestJournal journal;
     final NanoClock clock;
@@ -40,35 +39,28 @@ final class StageState {
     private int logonSerial;
 
     StageState(
-            Pipeline pipeline,
+            StrategyContext context,
             StrategyChannel channel,
             NanoClock clock,
             InFlightLimit inFlightLimit,
             Duration maxOrderAge) {
         this.clock = clock;
-        this.pipeline = pipeline;
+        this.context = context;
         this.channel = channel;
         this.inFlightLimit = inFlightLimit;
         maxOrderAgeNs = maxOrderAge.isZero() ? Long.MAX_VALUE : maxOrderAge.toNanos();
-        journal = new RequestJournal(pipeline, channel.entries);
+        journal = new RequestJournal(context.referenceData(), channel.entries);
     }
 
-    /** Follows the engine stage's serving epoch. Returns whether it changed. */
-    boolean updateServingEpoch() {
-        // A new group accepts no logon until its first trading day is journaled.
-        long engineEpoch = pipeline.servingEpoch;
-        long epoch = pipeline.referenceData.tradingDay() == 0 || pipeline.isHistoryInDoubt ? 0 : engineEpoch;
-        if (epoch == servingEpoch) {
-            return false;
+    void applyRoleChange(RoleChange change) {
+        if (change instanceof RoleChange.BecamePrimary primary) {
+            servingEpoch = primary.epoch();
+            history = new HistoryAccess(primary.eventStore(), context.historyTasks(), channel.wakeup);
+        } else {
+            servingEpoch = 0;
+            history = null;
         }
-        EventStore eventStore = pipeline.eventStore;
-        history = epoch == 0 || eventStore == null
-                ? null
-                : new HistoryAccess(eventStore, pipeline.historyTasks, channel.wakeup);
-        servingEpoch = history == null ? 0 : epoch;
         channel.entries.setEpoch(servingEpoch);
-
-        return true;
     }
 
     long createLogonToken(int strategyId) {

@@ -3,7 +3,7 @@ package com.rakestone.gateway.strategy;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.gateway.pipeline.ChunkQueue;
 import com.rakestone.gateway.pipeline.Notification;
-import com.rakestone.gateway.pipeline.Pipeline;
+import com.rakestone.gateway.pipeline.RoleChange;
 import com.rakestone.gateway.pipeline.StrategyChannel;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.RefusalReason;
@@ -57,7 +57,7 @@ public final class StrategyAgent implements Agent, AutoCloseable {
      * @param maxOrderAge an older new order or replace is denied; zero for no limit
      */
     public StrategyAgent(
-            Pipeline pipeline,
+            StrategyContext context,
             StrategyChannel channel,
             TransportContext transport,
             int maxInFlightRequests,
@@ -66,7 +66,7 @@ public final class StrategyAgent implements Agent, AutoCloseable {
         this.transport = transport;
         lastSendTimeNs = transport.clock().nanoTime();
         stage = new StageState(
-                pipeline,
+                context,
                 channel,
                 transport.clock(),
                 new InFlightLimit(maxInFlightRequests, lastSendTimeNs),
@@ -80,15 +80,10 @@ public final class StrategyAgent implements Agent, AutoCloseable {
         stage.cycleTimeNs = transport.clock().nanoTime();
         checkReferenceData();
         int workCount = adoptConnection();
-        if (stage.updateServingEpoch()) {
-            sessions.forEach(StrategySession::onEpochChanged);
-            stage.inFlightLimit.onTakeover(transport.clock().nanoTime());
-            workCount++;
-        }
         workCount += receiveRequests();
         workCount += channel.notifications.poll(notificationHandler, CHUNK_LIMIT);
         channel.lookups.publish();
-        stage.inFlightLimit.adjustLimit(stage.pipeline.backlogStartTimeNs, stage.cycleTimeNs);
+        stage.inFlightLimit.adjustLimit(stage.context.backlogStartTimeNs().getAsLong(), stage.cycleTimeNs);
         if (timer.pollTick(stage.cycleTimeNs)) {
             onTick();
         }
@@ -193,10 +188,13 @@ public final class StrategyAgent implements Agent, AutoCloseable {
 
     private int onNotifications(long epoch, DirectBuffer buffer, int startOffset, int endOffset) {
         checkReferenceData();
-        int offset = epoch == stage.servingEpoch ? startOffset : endOffset;
+        int offset = startOffset;
         while (offset < endOffset) {
             long token = Notification.getToken(buffer, offset);
             int frameOffset = offset + Notification.HEADER_LENGTH;
+            if (token == Notification.ROLE_CHANGE_TOKEN) {
+                onRoleChange(channel.takeRoleChange());
+            }
             List<StrategySession> recipients = sessionsByStrategy.get(Notification.getStrategyId(token));
             for (int index = 0; recipients != null && index < recipients.size(); index++) {
                 recipients
@@ -210,6 +208,12 @@ public final class StrategyAgent implements Agent, AutoCloseable {
             enforceBacklogLimit();
         }
         return endOffset;
+    }
+
+    private void onRoleChange(RoleChange change) {
+        stage.applyRoleChange(change);
+        sessions.forEach(StrategySession::onEpochChanged);
+        stage.inFlightLimit.onTakeover(transport.clock().nanoTime());
     }
 
     private void onTick() {
@@ -228,8 +232,8 @@ public final class StrategyAgent implements Agent, AutoCloseable {
     /** Runs before events are delivered, so that no observer sees an event from after its access ended. */
     @SuppressWarnings("ReferenceEquality") // Each change publishes a new instance.
     private void checkReferenceData() {
-        if (referenceData != stage.pipeline.referenceData) {
-            referenceData = stage.pipeline.referenceData;
+        if (referenceData != stage.context.referenceData().get()) {
+            referenceData = stage.context.referenceData().get();
             sessions.forEach(session -> session.checkAccess(referenceData));
         }
     }

@@ -278,7 +278,7 @@ final class StrategySession implements FrameHandler, AutoCloseable {
             LogonScope scope = new LogonScope(getStrategyId(), accepted.tradingDay(), logonNumber);
             logon = new StrategyLogon(stage, scope, outbox, resumeSequence.orElse(accepted.lastSequence()), accepted);
             // The stage may already have seen a change that was committed after this logon.
-            checkAccess(stage.pipeline.referenceData);
+            checkAccess(stage.context.referenceData().get());
         } else if (type == ImageEndDecoder.TEMPLATE_ID) {
             image.endImage();
         } else if (type == LogoutDecoder.TEMPLATE_ID) {

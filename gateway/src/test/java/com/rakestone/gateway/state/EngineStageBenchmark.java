@@ -141,7 +141,7 @@ final class EngineStageBenchmark {
 
     /** Reads the journal in place of the queue, whose producer is another thread. Returns the next offset. */
     private int fillWindow(UnsafeBuffer journal, int firstOffset) {
-        window.fillFrom(pipeline.committedBatches);
+        window.fillFrom(pipeline.commits);
         int offset = firstOffset;
         while (offset < journal.capacity()
                 && window.onFrame(

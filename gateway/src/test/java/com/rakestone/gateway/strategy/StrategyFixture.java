@@ -18,6 +18,7 @@ import com.rakestone.gateway.pipeline.Notification;
 import com.rakestone.gateway.pipeline.Pipeline;
 import com.rakestone.gateway.pipeline.PipelineFixture;
 import com.rakestone.gateway.pipeline.PipelineFixture.Message;
+import com.rakestone.gateway.pipeline.RoleChange;
 import com.rakestone.gateway.pipeline.StrategyChannel;
 import com.rakestone.gateway.state.HistoryAgent;
 import com.rakestone.protocol.Event;
@@ -80,8 +81,12 @@ final class StrategyFixture {
     private final Executable memoryLookups =
             channel.lookups.createAgent(() -> eventStore, pipeline.diskLookups)::doWork;
     private final Executable diskLookups = pipeline.diskLookups.createWorker(() -> {})::doWork;
-    private final StrategyAgent stage =
-            new StrategyAgent(pipeline, channel, environment.transport, MAX_IN_FLIGHT_REQUESTS, Duration.ofSeconds(1));
+    private final StrategyAgent stage = new StrategyAgent(
+            StrategyContext.of(pipeline),
+            channel,
+            environment.transport,
+            MAX_IN_FLIGHT_REQUESTS,
+            Duration.ofSeconds(1));
     private final StrategyAcceptor acceptor =
             new StrategyAcceptor(environment.transport, ADDRESS, SECRET, BUFFER_SIZES, pipeline);
     private long lastSequence;
@@ -90,8 +95,9 @@ final class StrategyFixture {
         eventStore.startDay(TRADING_DAY);
         pipeline.eventStore = eventStore;
         publishAccess(List.of(STRATEGY_ID), 1);
-        pipeline.servingEpoch = EPOCH;
-        channel.notifications.setEpoch(EPOCH);
+        channel.sendRoleChange(new RoleChange.BecamePrimary(EPOCH, eventStore));
+        channel.notifications.publish();
+        stage.doWork();
         connectClient();
     }
 
@@ -103,7 +109,7 @@ final class StrategyFixture {
     }
 
     void becomeStandby() {
-        pipeline.servingEpoch = 0;
+        channel.sendRoleChange(new RoleChange.SteppedDown());
     }
 
     /** Completes a handshake without running the strategy stage. */
