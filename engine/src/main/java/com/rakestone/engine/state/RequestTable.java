@@ -11,10 +11,7 @@ import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.KeyedTable;
 import com.rakestone.engine.table.RowLayout;
 import com.rakestone.engine.table.RowTable;
-import com.rakestone.protocol.sbe.VenueCancelOrderEncoder;
-import com.rakestone.protocol.sbe.VenueEndOfDayEncoder;
-import com.rakestone.protocol.sbe.VenueNewOrderEncoder;
-import com.rakestone.protocol.sbe.VenueReplaceOrderEncoder;
+import com.rakestone.protocol.RequestRecord;
 import java.util.Arrays;
 
 /**
@@ -33,11 +30,11 @@ public final class RequestTable extends RowTable {
     private static final RowLayout LAYOUT = new RowLayout();
 
     /** The values of {@link #KIND}, which is 0 in an empty row. */
-    public static final int NEW = VenueNewOrderEncoder.TEMPLATE_ID;
+    public static final int NEW = RequestRecord.NEW;
 
-    public static final int CANCEL = VenueCancelOrderEncoder.TEMPLATE_ID;
-    public static final int REPLACE = VenueReplaceOrderEncoder.TEMPLATE_ID;
-    public static final int END_OF_DAY = VenueEndOfDayEncoder.TEMPLATE_ID;
+    public static final int CANCEL = RequestRecord.CANCEL;
+    public static final int REPLACE = RequestRecord.REPLACE;
+    public static final int END_OF_DAY = RequestRecord.END_OF_DAY;
 
     public static final Column KIND = LAYOUT.addBits("kind", Byte.SIZE);
 
@@ -75,10 +72,6 @@ public final class RequestTable extends RowTable {
     public int findRow(int sessionId, long number) {
         int request = toRow(findPage(sessionId, number), number);
         return KIND.isSet(getWords(), REQUESTS.getOffset(request)) ? request : NO_ROW;
-    }
-
-    public static boolean isExpired(long sendDeadlineNs, long wallClockNs) {
-        return sendDeadlineNs != 0 && wallClockNs > sendDeadlineNs;
     }
 
     public void enqueueRequest(int sessionId, int kind, int order, long argument) {

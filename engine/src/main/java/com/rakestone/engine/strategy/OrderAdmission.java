@@ -12,11 +12,11 @@ import com.rakestone.engine.state.Candidate;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.ReplaceChainTable;
-import com.rakestone.engine.state.RequestTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.protocol.OrderTerms;
+import com.rakestone.protocol.RequestRecord;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.Reason;
 
@@ -110,7 +110,7 @@ final class OrderAdmission {
     }
 
     private boolean checkDeadline(long sendDeadlineNs) {
-        return !RequestTable.isExpired(sendDeadlineNs, context.wallClockNs)
+        return !RequestRecord.isExpired(sendDeadlineNs, context.wallClockNs)
                 || outcome.deny(Reason.SEND_DEADLINE, sendDeadlineNs, context.wallClockNs, 0);
     }
 

@@ -19,6 +19,7 @@ import com.rakestone.engine.state.RequestTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.RequestRecord;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.BreakCause;
 import com.rakestone.protocol.sbe.EventType;
@@ -226,7 +227,7 @@ public final class SessionHandler {
         if (components.kills().isAwaitingCancel(order)) {
             return Reason.KILL_SWITCH;
         }
-        if (RequestTable.isExpired(sendDeadlineNs, wallClockNs)) {
+        if (RequestRecord.isExpired(sendDeadlineNs, wallClockNs)) {
             return Reason.SEND_DEADLINE;
         }
         return state.group.isSet(GroupTable.IS_DAY_OPEN) ? Reason.NONE : Reason.UNSENT;
