@@ -12,6 +12,7 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [Keeping a replaced or diverged replica out](exclusion.md)
 - [Measuring a replica's lag](lag.md)
 - [Venue reconciliation](reconciliation.md)
+- [The venue stage and report runs](report-runs.md)
 - [Venue breaks and dead venues](venue-breaks.md)
 - [Loading positions, and correcting a day](position-load.md)
 - [Moving accounts between groups](account-moves.md)
