@@ -31,6 +31,7 @@ public final class VenueState {
     private final int historyCapacity;
     private long lastExecutionId;
     private long timeNs;
+    private long lastRowTimeNs = Long.MIN_VALUE;
 
     /** Rebuilds the state from {@code ledger}. */
     public VenueState(int venueId, Ledger ledger, int expectedOrderCount, int historyCapacity) {
@@ -79,7 +80,7 @@ public final class VenueState {
         return sessions.get(sessionId);
     }
 
-    /** Sets the time of the rows that follow. */
+    /** Sets the time of the rows that follow. A row gets the previous row's time if that is later. */
     public void setTimeNs(long timeNs) {
         this.timeNs = timeNs;
     }
@@ -117,7 +118,8 @@ public final class VenueState {
 
     /** Appends and applies the row. Its columns keep their values, so an answer can follow its request directly. */
     public void recordRow(LedgerRowType type, Reason reason) {
-        row.setType(type, reason).setField(LedgerField.TIME_NS, timeNs);
+        lastRowTimeNs = Math.max(lastRowTimeNs, timeNs);
+        row.setType(type, reason).setField(LedgerField.TIME_NS, lastRowTimeNs);
         if (type.isReport()) {
             Session session = getSession(row.getSessionId());
             row.setField(LedgerField.SEQUENCE, session.getLastReportSequence() + 1)
