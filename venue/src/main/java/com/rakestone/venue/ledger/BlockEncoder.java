@@ -1,6 +1,5 @@
 package com.rakestone.venue.ledger;
 
-import static com.rakestone.protocol.LittleEndian.putLong;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import com.rakestone.protocol.NameTable;
@@ -14,8 +13,6 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** Builds one block in the {@link BlockFormat}. It grows on demand, because all rows of a request share a block. */
 final class BlockEncoder {
     private static final int MAX_RECORD_LENGTH = (1 + LedgerField.COUNT) * Varints.MAX_LENGTH;
-
-    private static final long CONTINUATION_BITS = 0x8080_8080_8080_8080L;
 
     private final long[] previousFields = new long[LedgerField.COUNT];
     private final CRC32C checksum = new CRC32C();
@@ -44,12 +41,12 @@ final class BlockEncoder {
             long changedBits = fields[index] ^ previousFields[index];
             mask |= (int) ((changedBits | -changedBits) >>> 63) << index;
         }
-        int offset = putVarint(bytes, length, mask);
+        int offset = Varints.putUnsigned(bytes, length, mask);
         for (; mask != 0; mask &= mask - 1) {
             int index = Integer.numberOfTrailingZeros(mask);
             long difference = fields[index] - previousFields[index];
             previousFields[index] = fields[index];
-            offset = putVarint(bytes, offset, (difference << 1) ^ (difference >> 63));
+            offset = Varints.putSigned(bytes, offset, difference);
         }
         length = offset;
     }
@@ -66,21 +63,6 @@ final class BlockEncoder {
         length = BlockFormat.HEADER_LENGTH;
         Arrays.fill(previousFields, 0);
         return byteBuffer;
-    }
-
-    /** As {@link Varints#putUnsigned}, without a branch for each byte. It may overwrite 8 bytes for a shorter value. */
-    static int putVarint(byte[] bytes, int offset, long value) {
-        // Spreads the low 56 bits over 8 bytes, 7 bits in each.
-        long bits = (value & 0x0FFF_FFFFL) | (value & 0x00FF_FFFF_F000_0000L) << 4;
-        bits = (bits & 0x0000_3FFF_0000_3FFFL) | (bits & 0x0FFF_C000_0FFF_C000L) << 2;
-        bits = (bits & 0x007F_007F_007F_007FL) | (bits & 0x3F80_3F80_3F80_3F80L) << 1;
-        if (value >>> 56 != 0) {
-            putLong(bytes, offset, bits | CONTINUATION_BITS);
-            return Varints.putUnsigned(bytes, offset + Long.BYTES, value >>> 56);
-        }
-        int lastByteIndex = (Long.SIZE - 1 - Long.numberOfLeadingZeros(bits | 1)) >>> 3;
-        putLong(bytes, offset, bits | (CONTINUATION_BITS & ~(-1L << (lastByteIndex * Byte.SIZE))));
-        return offset + lastByteIndex + 1;
     }
 
     private void ensureRecordCapacity() {
