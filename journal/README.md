@@ -7,7 +7,9 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [Which layout is the default](topology.md)
 - [Durability: how the journal is written](durability.md)
 - [Elections and epochs](elections.md)
+- [Failure detection and the choice of a successor](failure-detection.md)
 - [Recovery](recovery.md)
+- [Comparing before a forced join](forced-join.md)
 - [Backup, restore and old copies of all three disks](backup.md)
 - [Keeping a replaced or diverged replica out](exclusion.md)
 - [Measuring a replica's lag](lag.md)
