@@ -82,3 +82,4 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [Bounds of the admin port](admin-port-bounds.md)
 - [Closing, signals, forks and host names in the clients](client-lifecycle.md)
 - [Versions, snapshot layouts and golden files](versions.md)
+- [Stage timestamps](stage-timestamps.md)
