@@ -1,0 +1,109 @@
+"""A local cluster that is controlled through the `rakestone` command and signals."""
+
+import csv
+import json
+import os
+import shutil
+import signal
+import socket
+import subprocess
+import threading
+import time
+import tomllib
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+from record import LedgerRow
+
+from rakestone import parse_price
+
+UNKNOWN_OUTCOME_EXIT_CODE = 3
+COMMAND_TIMEOUT_S = 150
+
+
+class Cluster:
+    def __init__(self, launcher: Path, directory: Path) -> None:
+        self.launcher = launcher
+        self.directory = directory
+        self.configuration_path = directory / "cluster.toml"
+        self.environment = os.environ | {"RAKESTONE_CONFIG": str(self.configuration_path)}
+        self.configuration_lock = threading.Lock()
+
+    def run_command(self, command: str, *paths: Path, exit_codes: tuple[int, ...] = (0,)) -> dict[str, Any]:
+        """Repeat `command` while its outcome is unknown, and return its JSON output."""
+        deadline_s = time.monotonic() + COMMAND_TIMEOUT_S
+        while True:
+            arguments = [self.launcher, *command.split(), *paths, "--json"]
+            result = subprocess.run(arguments, env=self.environment, capture_output=True, text=True, check=False)
+            if result.returncode in exit_codes:
+                return json.loads(result.stdout or "{}")
+            if result.returncode != UNKNOWN_OUTCOME_EXIT_CODE or time.monotonic() > deadline_s:
+                raise RuntimeError(f"'{command}' exited with {result.returncode}: {result.stdout} {result.stderr}")
+
+    def read_configuration(self) -> dict[str, Any]:
+        return tomllib.loads(self.configuration_path.read_text())
+
+    def start_nodes(self, options: str = "") -> None:
+        """Start each node that is not running, and wait until every replica and session is up."""
+        self.run_command(f"cluster start {options} --dir", self.directory)
+
+    def stop_nodes(self) -> None:
+        self.run_command("cluster stop --dir", self.directory)
+        for path in Path("/dev/shm").glob(f"rakestone-{self.read_configuration()['cluster_id']:016x}-*.witness"):
+            path.unlink()
+
+    def find_primary(self, group_id: int) -> int:
+        deadline_s = time.monotonic() + COMMAND_TIMEOUT_S
+        while time.monotonic() < deadline_s:
+            for replica in self.run_command("status", exit_codes=(0, 1))["groups"][group_id - 1]["replicas"]:
+                if replica["role"] == "PRIMARY":
+                    return replica["replica_id"]
+        raise TimeoutError(f"group {group_id} had no primary for {COMMAND_TIMEOUT_S} s")
+
+    def send_signal(self, group_id: int, replica_id: int, signal_number: signal.Signals) -> None:
+        os.kill(int((self.directory / f"run/gateway-{group_id}-{replica_id}.pid").read_text()), signal_number)
+
+    def wipe_replica(self, group_id: int, replica_id: int) -> None:
+        data_directory = self.directory / f"data/gateway-{group_id}-{replica_id}"
+        shutil.rmtree(data_directory)
+        data_directory.mkdir()
+
+    def add_venue(self, name: str) -> None:
+        """Add and start a venue whose sessions have the same groups and accounts as those of the first venue."""
+        configuration = self.read_configuration()
+        venue_id = len(configuration["venues"]) + 1
+        text = f'\n[[venues]]\nid = {venue_id}\nname = "{name}"\ndata_directory = "data/venue-{venue_id}"\n'
+        with socket.create_server(("127.0.0.1", 0)) as trade, socket.create_server(("127.0.0.1", 0)) as cancel:
+            text += f'address = "{trade.getsockname()[1]}"\ncancel_address = "{cancel.getsockname()[1]}"\n'
+        for session in configuration["sessions"]:
+            if session["venue"] == configuration["venues"][0]["name"]:
+                text += f'\n[[sessions]]\nid = {session["id"] + 100}\nvenue = "{name}"\ngroup = {session["group"]}\n'
+                text += f"accounts = {json.dumps(session.get('accounts', []))}\n"
+        with self.configuration_lock:
+            with self.configuration_path.open("a") as file:
+                file.write(text)
+            self.run_command("keys issue")
+            self.run_command("config apply")
+            self.start_nodes()
+
+    def read_ledger(self, day: int) -> Iterator[LedgerRow]:
+        output_directory = self.directory / f"ledger-{day}"
+        self.run_command(f"export-ledger --day {day} --output", output_directory)
+        with (output_directory / "venue.csv").open(newline="") as file:
+            for row in csv.DictReader(file):
+                yield LedgerRow(
+                    day=day,
+                    time_ns=int(row["time_ns"]),
+                    venue=row["venue"],
+                    session_id=int(row["session"]),
+                    epoch=int(row["epoch"] or 0),
+                    type=row["type"],
+                    strategy_id=int(row["strategy"] or 0),
+                    client_order_id=int(row["client_order_id"] or 0),
+                    symbol=row["symbol"],
+                    side=row["side"],
+                    quantity=int(row["quantity"] or 0),
+                    price=parse_price(row["price"] or "0"),
+                    execution_id=int(row["execution_id"] or 0),
+                )

@@ -1,0 +1,94 @@
+"""The record of one run. Times are `time.monotonic_ns()`, which is also the clock of the venues' ledgers."""
+
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple
+
+from rakestone import Event
+
+SECOND_NS = 10**9
+PRICE_SCALE = 10_000
+BAND_TOP_PRICE = 110 * PRICE_SCALE
+ADDED_VENUE = "ADDED"
+SYMBOLS = ("SYM1", "SYM2", "SYM3")
+
+
+@dataclass
+class Request:
+    """`method` and `arguments` are a call of GatewayClient. `answer` is None if its instance ended first."""
+
+    day: int
+    group_id: int
+    client_order_id: int
+    method: str
+    arguments: dict[str, Any]
+    send_time_ns: int
+    answer: Event | None = None
+    answer_time_ns: int = 0
+
+
+class Receipt(NamedTuple):
+    time_ns: int
+    day: int
+    event: Event
+
+
+@dataclass
+class StrategyRecord:
+    """Strategy N is the only one that trades ACCOUNTN. `replay` is what observers received after the run."""
+
+    strategy_id: int
+    requests: list[Request] = field(default_factory=list)
+    receipts: list[Receipt] = field(default_factory=list)
+    replay: list[Receipt] = field(default_factory=list)
+    termination_reasons: list[str] = field(default_factory=list)
+
+
+class Setting(NamedTuple):
+    """A limit, or the opening position of the symbol `name`, that took effect between the two times."""
+
+    strategy_id: int
+    name: str
+    value: int
+    start_time_ns: int
+    end_time_ns: int
+
+
+class Halt(NamedTuple):
+    """A kill or a closed day, with the journal index of its start and of its end by group ID."""
+
+    strategy_id: int
+    start_indexes: dict[int, int]
+    end_indexes: dict[int, int]
+
+
+class LedgerRow(NamedTuple):
+    day: int
+    time_ns: int
+    venue: str
+    session_id: int
+    epoch: int
+    type: str
+    strategy_id: int
+    client_order_id: int
+    symbol: str
+    side: str
+    quantity: int
+    price: int
+    execution_id: int
+
+
+@dataclass
+class Record:
+    """`quorum_outages` are the time intervals in which the one-second limit does not apply."""
+
+    strategies: list[StrategyRecord] = field(default_factory=list)
+    settings: list[Setting] = field(default_factory=list)
+    halts: list[Halt] = field(default_factory=list)
+    quorum_outages: list[tuple[int, int]] = field(default_factory=list)
+    faults: list[tuple[int, str]] = field(default_factory=list)
+    ledger: list[LedgerRow] = field(default_factory=list)
+    final_positions: dict[tuple[str, str], int] = field(default_factory=dict)
+    is_revoked_key_accepted: bool = False
+
+    def has_quorum(self, start_time_ns: int, end_time_ns: int) -> bool:
+        return not any(start <= end_time_ns and start_time_ns <= end for start, end in self.quorum_outages)
