@@ -8,10 +8,13 @@ import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.engine.api.UnsupportedJournalException;
+import com.rakestone.protocol.Event;
+import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.reference.SymbolLimits;
+import com.rakestone.protocol.sbe.CancelAllEntryDecoder;
 import com.rakestone.protocol.sbe.CancelAllEntryEncoder;
 import com.rakestone.protocol.sbe.CancelEntryEncoder;
 import com.rakestone.protocol.sbe.DeadlineOrderEntryEncoder;
@@ -24,6 +27,7 @@ import com.rakestone.protocol.sbe.Side;
 import java.io.ByteArrayInputStream;
 import java.util.List;
 import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Turns fuzzer input into entries that are valid for the engine's current state, then overwrites some of their bytes.
@@ -36,7 +40,6 @@ final class EntryMutator {
     EntryMutator(byte[] data) {
         input = new ByteArrayInputStream(data);
         fixture.frameMutator = this::mutateFrame;
-        fixture.history.allowsReusedIds = true;
     }
 
     void applyEntries() {
@@ -174,6 +177,16 @@ final class EntryMutator {
         while (readChoice(16) == 1) {
             frame[readChoice(frame.length)] = (byte) input.read();
         }
+        fixture.history.allowsReusedIds = hasUsedId(frame);
+    }
+
+    /** Only an entry that repeats an ID may cause a second outcome. Every request starts like a cancel-all. */
+    private boolean hasUsedId(byte[] frame) {
+        CancelAllEntryDecoder request =
+                new CancelAllEntryDecoder().wrap(new UnsafeBuffer(frame), Frame.HEADER_LENGTH, 0, 0);
+        return frame.length >= Frame.HEADER_LENGTH + CancelAllEntryDecoder.BLOCK_LENGTH
+                && fixture.history.findOutcome(request.strategyId(), request.clientOrderId(), new Event())
+                        != MemoryHistory.NOT_FOUND;
     }
 
     private <T> T pickElement(List<T> elements) {

@@ -101,6 +101,36 @@ class RetryScenarioTest extends ClusterScenario {
     }
 
     @Test
+    void retryAndConflictStayBehindOrderThatWaitsForAllocation() {
+        options.builder.layout(Layout.PER_VENUE);
+        options.limits = account -> new AccountLimits(account, 1L << 50, QUANTITY, 0, 1000, QUANTITY, 1L << 40);
+        startCluster();
+        TraceRow order = sendOrder();
+        strategy.sendDuplicate(order);
+        strategy.sendDuplicate(copyOrder(order, order.clientOrderId, order.account, NAME));
+        cluster.runUntilSettled();
+
+        assertThat(listEventTypes(order))
+                .filteredOn(type -> type != EventType.ACCEPTED)
+                .containsExactly(EventType.ACKED, EventType.ACKED, EventType.ID_CONFLICT);
+        assertArrivedOrders(order);
+    }
+
+    @Test
+    void retryOfFinishedOrderIsAckedWithoutRateAllowanceOrVenueRequest() {
+        options.limits = account -> new AccountLimits(account, 1L << 50, 1000, 1000, 1, QUANTITY, 1L << 40);
+        startCluster();
+        TraceRow order = sendOrder(strategy, venue, CROSSING_PRICE);
+        awaitEvent(order, EventType.FILLED);
+
+        assertThat(awaitAnswer(order)).isEqualTo(EventType.ACKED);
+
+        assertThat(listEventTypes(order)).endsWith(EventType.FILLED, EventType.ACKED);
+        assertThat(awaitOutcome(sendOrder()).reason).isEqualTo(Reason.RATE_LIMIT);
+        assertArrivedOrders(order);
+    }
+
+    @Test
     void changedNameWithTheSameShortHashIsAConflict() {
         startCluster();
         TraceRow order = sendOrder();

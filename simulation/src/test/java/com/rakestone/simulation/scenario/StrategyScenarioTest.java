@@ -6,6 +6,7 @@ import com.rakestone.checker.history.TraceRow;
 import com.rakestone.client.TerminationReason;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.protocol.Event;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
@@ -13,6 +14,7 @@ import com.rakestone.simulation.cluster.GatewayNode;
 import com.rakestone.simulation.cluster.StrategyNode;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,6 +59,11 @@ class StrategyScenarioTest extends ClusterScenario {
         assertThat(listEvents(deniedOrder))
                 .extracting(event -> event.reason)
                 .containsExactly(Reason.NOTIONAL_LIMIT, Reason.NOTIONAL_LIMIT);
+        Event answer = listEvents(deniedOrder).get(1);
+        assertThat(answer.sequence).isZero();
+        assertThat(List.of(answer.limitAmount, answer.usedAmount, answer.requestedAmount))
+                .containsOnly(QUANTITY * RESTING_PRICE);
+        assertThat(answer.journalIndex).isEqualTo(listEvents(deniedOrder).get(0).journalIndex);
         assertArrivedOrders(workingOrder, newOrder);
     }
 
@@ -91,13 +98,10 @@ class StrategyScenarioTest extends ClusterScenario {
         cluster.runFor(Duration.ofMillis(200));
         group.replicas().forEach(GatewayNode::losePower);
         cluster.resetConnections(primary, venue);
+        // The standbys recover last. If one of them led, its announcement would move the strategy's logon.
+        cluster.getLink(standbyA, standbyB).setDelayNs(5_000_000);
+        cluster.getLink(standbyB, standbyA).setDelayNs(5_000_000);
         group.replicas().forEach(GatewayNode::start);
-        cluster.runUntilSettled();
-        group.findPrimary()
-                .orElseThrow()
-                .getReplica()
-                .transferPrimary(primary.getIdentity().replicaId(), "any replica may win the first election");
-        cluster.runUntil(() -> primary.getPrimaryEpoch() != 0);
         cluster.runUntilSettled();
         assertThat(group.findPrimary()).contains(primary);
         assertThat(listEventTypes(order)).doesNotContain(EventType.CANCELED);
