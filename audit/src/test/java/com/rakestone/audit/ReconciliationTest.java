@@ -107,6 +107,14 @@ class ReconciliationTest {
     }
 
     @Test
+    void missingExecutionNamesItsPosition() {
+        venue.addUnreportedFill(1, 3);
+
+        assertThat(reconcileDay(TradingDays.ALL).getBreaks().get(0).detail())
+                .contains("ACCOUNT, symbol XYZ, side BUY, quantity 3");
+    }
+
+    @Test
     void overfillThatBothSidesRecordedIsFound() {
         venue.submitAcceptedOrder(4, 1);
         venue.addFill(4, 2, JournalScript.FIRST_DAY);

@@ -85,6 +85,16 @@ final class RowComparator {
         compareNumber("order_id", orderId, row.getOrderId());
     }
 
+    /** Returns the fields that an operator needs to correct a position for {@code row}. */
+    String describeRow(LedgerRow row) {
+        String amounts = "quantity " + row.getQuantity() + ", price " + Prices.format(row.getPrice());
+        if (row.getAccountId() == LedgerRow.NO_NAME) {
+            return amounts;
+        }
+        return "account " + names.accounts().getNameOrEmpty(row.getAccountId()) + ", symbol "
+                + names.symbols().getNameOrEmpty(row.getSymbolId()) + ", side " + row.getSide() + ", " + amounts;
+    }
+
     private void compareInstrument(String account, String symbol, Side side, LedgerRow row) {
         compareValue("account", account, names.accounts().getNameOrEmpty(row.getAccountId()));
         compareValue("symbol", symbol, names.symbols().getNameOrEmpty(row.getSymbolId()));

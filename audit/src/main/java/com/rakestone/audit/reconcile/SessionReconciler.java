@@ -3,7 +3,6 @@ package com.rakestone.audit.reconcile;
 import com.rakestone.audit.reconcile.Break.Kind;
 import com.rakestone.audit.replay.Replay;
 import com.rakestone.engine.api.VenueQueue;
-import com.rakestone.protocol.Prices;
 import com.rakestone.protocol.VenueReport;
 import com.rakestone.venue.ledger.LedgerRow;
 import org.jspecify.annotations.Nullable;
@@ -124,13 +123,13 @@ final class SessionReconciler implements AutoCloseable {
     private void handleUnmatchedRow(LedgerRow row) {
         long number = row.getRequestNumber();
         if (row.getType().isReport()) {
-            addRowBreak(Kind.REPORT_MISSING_IN_JOURNAL, row, describeAmounts(row));
+            addRowBreak(Kind.REPORT_MISSING_IN_JOURNAL, row, comparator.describeRow(row));
         } else if (isDeletedByDetach(number)) {
             lastArrivalNumber = Math.max(lastArrivalNumber, number);
         } else if (number <= lastArrivalNumber) {
             addRowBreak(Kind.REQUEST_REPEATED, row, "arrived after request " + lastArrivalNumber);
         } else if (queue.findNextRequestNumber(number - 1) != number) {
-            addRowBreak(Kind.REQUEST_MISSING_IN_JOURNAL, row, describeAmounts(row));
+            addRowBreak(Kind.REQUEST_MISSING_IN_JOURNAL, row, comparator.describeRow(row));
         } else {
             compareArrival(row, number);
         }
@@ -167,10 +166,6 @@ final class SessionReconciler implements AutoCloseable {
             }
             lastArrivalNumber = number;
         }
-    }
-
-    private static String describeAmounts(LedgerRow row) {
-        return "quantity " + row.getQuantity() + ", price " + Prices.format(row.getPrice());
     }
 
     private void addRowBreak(Kind kind, LedgerRow row, String detail) {

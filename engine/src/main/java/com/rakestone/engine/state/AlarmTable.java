@@ -14,8 +14,11 @@ public final class AlarmTable extends KeyedTable {
     private static final BytesColumn DETAIL = LAYOUT.addBytes("detail", MAX_DETAIL_BYTES);
 
     /** An alarm's owner is the index of its kind in this list. */
-    static final List<Alarm.Kind> KINDS =
-            List.of(Alarm.Kind.VENUE_BREAK, Alarm.Kind.MALFORMED_ENTRY, Alarm.Kind.PREVIOUS_DAY_EXECUTION);
+    static final List<Alarm.Kind> KINDS = List.of(
+            Alarm.Kind.VENUE_BREAK,
+            Alarm.Kind.MALFORMED_ENTRY,
+            Alarm.Kind.PREVIOUS_DAY_EXECUTION,
+            Alarm.Kind.MOVED_ACCOUNT_EXECUTION);
 
     AlarmTable() {
         super(LAYOUT, KINDS.size());

@@ -74,6 +74,17 @@ public final class Alarms {
         output.onAlarm(createEntryAlarm(Alarm.Kind.VENUE_BREAK, "not booked: " + execution));
     }
 
+    /** Emits an alarm for each execution, so that the log lists every correction. The first one stays active. */
+    public void raiseMovedAccountExecution(int accountId, int symbolId, long positionChange) {
+        Alarm alarm = createEntryAlarm(
+                Alarm.Kind.MOVED_ACCOUNT_EXECUTION,
+                "account " + state.accounts.getName(accountId) + " has left this group; change its position in "
+                        + state.symbols.getName(symbolId) + " by " + positionChange
+                        + " with 'positions load --partial'");
+        state.alarms.latchAlarm(alarm, 0);
+        output.onAlarm(alarm);
+    }
+
     public void raiseOverLimit(int accountId) {
         output.onAlarm(createOverLimitAlarm(accountId));
     }

@@ -71,7 +71,18 @@ public final class ExecutionHandler {
                             report.getType() + " with executionId " + report.executionId + " for tradingDay "
                                     + report.tradingDay);
         }
+        // A route cannot be removed while its orders can fill, so today's fills skip the search.
+        if ((!isFill || !isCurrentDay) && state.group.isVersionActive(Versions.V2) && !hasRoute(report.accountId)) {
+            components.alarms().raiseMovedAccountExecution(report.accountId, report.symbolId, sign * quantity);
+        }
         return isConsistent && isKnownDay(report);
+    }
+
+    private boolean hasRoute(int accountId) {
+        return state.sessions
+                .streamIds()
+                .map(sessionId -> state.sessions.getInt(sessionId, SessionTable.VENUE_ID))
+                .anyMatch(venueId -> state.routes.findSessionId(accountId, venueId) != 0);
     }
 
     private boolean hasKnownNames(VenueReport report) {

@@ -67,6 +67,29 @@ class AccountMoveScenarioTest extends GroupChangeScenario {
         }
     }
 
+    /** Before the last step of the move, the export erases the position that the bust has changed. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void bustInFormerGroupRaisesAlarmWithTheCorrection(boolean isMoveComplete) {
+        startUncheckedCluster("bust_probability=1");
+        closeDayBeforeBust();
+        for (int stepCount = 0; !listRoutingGroupIds().contains(2); stepCount++) {
+            tryMove(2, isMoveComplete ? Integer.MAX_VALUE : stepCount);
+        }
+
+        venue.setPaused(false);
+        cluster.runUntil(() -> primary.getEngine().getSummary().counters().bustCount() == 1);
+        moveAccount(2);
+
+        assertThat(queryPosition(2)).isEqualTo(QUANTITY);
+        assertThat(primary.getEngine().getSummary().alarms())
+                .anySatisfy(alarm ->
+                        assertThat(alarm.detail()).contains("ACCOUNT1", "AAA", "-10", "positions load --partial"));
+        executeCommand(new Command.ClearBreaks());
+        assertThat(primary.getEngine().getSummary().alarms())
+                .noneMatch(alarm -> alarm.detail().contains("AAA"));
+    }
+
     @Test
     void editOfOutdatedLimitsDoesNotUndoCut() {
         startCluster();

@@ -1,5 +1,7 @@
 package com.rakestone.simulation.scenario;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.rakestone.admin.CommandOrigin;
 import com.rakestone.admin.GroupRequests;
 import com.rakestone.admin.change.DayRoll;
@@ -11,6 +13,7 @@ import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.simulation.cluster.ClusterOptions;
 import com.rakestone.simulation.cluster.ReplicaGroup;
 import com.rakestone.simulation.cluster.VenueNode;
+import com.rakestone.venue.ledger.LedgerRowType;
 import java.time.Duration;
 import java.util.function.Supplier;
 
@@ -34,6 +37,18 @@ abstract class GroupChangeScenario extends ClusterScenario {
     void closeDay() {
         cluster.getOperator().executeInEveryGroup(new Command.CloseDay());
         cluster.runUntil(() -> cluster.getGroups().stream().allMatch(ReplicaGroup::isSettled));
+    }
+
+    /** Needs bust_probability=1. Leaves {@link #venue} paused, with the bust of one fill due. */
+    void closeDayBeforeBust() {
+        fillOrder(venue);
+        cluster.getOperator().executeInEveryGroup(new Command.CloseDay());
+        cluster.runUntil(() -> venue.listRows(LedgerRowType.DAY_CLOSED).size()
+                == cluster.getGroups().size());
+        cluster.runFor(Duration.ofMillis(1));
+        venue.setPaused(true);
+        cluster.runFor(Duration.ofMillis(10));
+        assertThat(venue.listRows(LedgerRowType.BUSTED)).isEmpty();
     }
 
     DayRoll.Result openNextDay() {

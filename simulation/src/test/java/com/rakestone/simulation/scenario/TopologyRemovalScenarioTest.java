@@ -18,6 +18,7 @@ import com.rakestone.simulation.cluster.GatewayNode;
 import com.rakestone.simulation.cluster.WireFrame;
 import com.rakestone.simulation.operator.ConfigurationEdit;
 import com.rakestone.storage.memory.MemoryDisk;
+import com.rakestone.venue.ledger.LedgerRowType;
 import java.time.Duration;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -117,8 +118,29 @@ class TopologyRemovalScenarioTest extends GroupChangeScenario {
         invariants.checkAlarms();
     }
 
+    /** A venue reports only to a session that is logged on. */
+    @Test
+    void bustAfterTheRemovalOfItsSessionIsBookedWhenTheSessionReturns() {
+        startUncheckedCluster("bust_probability=1");
+        ClusterConfiguration original = cluster.getConfiguration();
+        closeDayBeforeBust();
+        applyEdit(ConfigurationEdit.MOVE_VENUES);
+        venue.setPaused(false);
+        cluster.runFor(Duration.ofSeconds(1));
+        assertThat(venue.listRows(LedgerRowType.BUSTED)).hasSize(1);
+        assertThat(queryPosition(1)).isEqualTo(QUANTITY);
+
+        applyConfiguration(original);
+
+        cluster.runUntil(() -> primary.getEngine().getSummary().counters().bustCount() == 1);
+        assertThat(queryPosition(1)).isZero();
+    }
+
     private void applyEdit(ConfigurationEdit edit) {
-        ClusterConfiguration edited = edit.applyTo(cluster.getConfiguration(), cluster.getRandom());
+        applyConfiguration(edit.applyTo(cluster.getConfiguration(), cluster.getRandom()));
+    }
+
+    private void applyConfiguration(ClusterConfiguration edited) {
         new ConfigurationChange(cluster.getOperator().createRequests(edited), Set.of())
                 .applyChange(createOrigin())
                 .forEach(GroupResult::requireDone);
