@@ -8,11 +8,6 @@ import com.rakestone.storage.snapshot.Snapshot;
  * not block, and must not call back into the replica.
  */
 public interface Application {
-    /** Experiment: returns whether batches may be delivered before they are committed. */
-    default boolean onCommitIndex(long commitIndex) {
-        return false;
-    }
-
     /**
      * Delivers the next committed batch, which is valid only during the call.
      *

@@ -13,7 +13,6 @@ public final class AppliedPosition {
     private final AtomicLongArray slots = new AtomicLongArray(2 * TIME_SLOT);
 
     private volatile long confirmedIndex;
-    public volatile long commitIndex = Long.MAX_VALUE;
 
     public void publishPosition(long index, long journalTimeNs) {
         slots.setRelease(TIME_SLOT, journalTimeNs);

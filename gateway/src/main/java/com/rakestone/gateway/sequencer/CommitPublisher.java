@@ -10,14 +10,9 @@ import com.rakestone.storage.snapshot.Snapshot;
 
 /** Passes committed batches, role changes and installed snapshots from the replica to the engine stage. */
 public final class CommitPublisher implements Application {
-    /** Experiment, unsafe: it holds back only venue requests, and a deposed primary keeps its uncommitted state. */
-    private static final boolean APPLIES_EARLY = Boolean.getBoolean("rakestone.unsafeEarlyApply");
-
     private final CommitQueue commits;
     private final AppliedPosition appliedPosition;
     private boolean isPrimary;
-    private long primaryEpoch;
-    private long deliveredEpoch;
 
     public CommitPublisher(CommitQueue commits, AppliedPosition appliedPosition) {
         this.commits = commits;
@@ -31,19 +26,7 @@ public final class CommitPublisher implements Application {
         if (isPrimary || !isQueued) {
             commits.wakeConsumer();
         }
-        deliveredEpoch = batch.getEpoch();
         return isQueued;
-    }
-
-    @Override
-    public boolean onCommitIndex(long commitIndex) {
-        if (APPLIES_EARLY && appliedPosition.commitIndex != commitIndex) {
-            appliedPosition.commitIndex = commitIndex;
-        }
-        return APPLIES_EARLY
-                && isPrimary
-                && deliveredEpoch == primaryEpoch
-                && Thread.currentThread().getName().equals("sequencer");
     }
 
     @Override
@@ -59,7 +42,6 @@ public final class CommitPublisher implements Application {
     @Override
     public void onBecamePrimary(Takeover takeover) {
         isPrimary = true;
-        primaryEpoch = takeover.epoch();
         commits.sendMessage(new ReplicaMessage.BecamePrimary(takeover));
     }
 

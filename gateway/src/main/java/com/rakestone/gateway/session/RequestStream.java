@@ -1,7 +1,6 @@
 package com.rakestone.gateway.session;
 
 import com.rakestone.engine.api.VenueQueue;
-import com.rakestone.gateway.pipeline.AppliedPosition;
 import com.rakestone.protocol.RequestRecord;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.agrona.BitUtil;
@@ -24,8 +23,6 @@ public final class RequestStream {
     private final int capacity;
     private final long[] words;
     private final Runnable producerWakeup;
-    private final long[] journalIndexes = new long[MAX_CAPACITY];
-    private AppliedPosition appliedPosition = new AppliedPosition();
 
     RequestStream(long previousNumber, int preferredCapacity, Runnable producerWakeup) {
         this.producerWakeup = producerWakeup;
@@ -42,14 +39,7 @@ public final class RequestStream {
 
     /** Returns the position after the last record. */
     public long getTail() {
-        long head = getHead();
-        long tail = positions.getAcquire(TAIL);
-        long committedTail = head;
-        while (committedTail < tail
-                && journalIndexes[(int) committedTail & (capacity - 1)] <= appliedPosition.commitIndex) {
-            committedTail++;
-        }
-        return committedTail;
+        return positions.getAcquire(TAIL);
     }
 
     /** Returns whether the next {@link #getTail} includes every unanswered request up to {@code requestNumber}. */
@@ -75,16 +65,6 @@ public final class RequestStream {
         }
     }
 
-    /** Holds the requests of the next {@link #fillFrom} until {@code journalIndex} is committed. */
-    void holdRequests(long journalIndex, AppliedPosition position) {
-        if (appliedPosition != position) {
-            appliedPosition = position;
-        }
-        if (positions.getPlain(FILLED_NUMBER + 1) != journalIndex) {
-            positions.setPlain(FILLED_NUMBER + 1, journalIndex);
-        }
-    }
-
     /** Appends the requests that fit. Returns whether the stream has advanced. */
     boolean fillFrom(VenueQueue queue) {
         long previousNumber = positions.getPlain(FILLED_NUMBER);
@@ -96,7 +76,6 @@ public final class RequestStream {
         long endPosition = getHead() + capacity;
         long number = queue.findNextRequestNumber(previousNumber);
         for (; number != VenueQueue.NO_REQUEST && tail < endPosition; number = queue.findNextRequestNumber(number)) {
-            journalIndexes[(int) tail & (capacity - 1)] = positions.getPlain(FILLED_NUMBER + 1);
             queue.copyRequest(number, words, getOffset(tail++));
         }
         long filledNumber = number == VenueQueue.NO_REQUEST ? lastNumber : number - 1;

@@ -60,10 +60,6 @@ public final class VenueFeed {
         int workCount = 0;
         if (isServing) {
             for (SessionFeed feed : feeds) {
-                RequestStream stream = feed.channel.stream;
-                if (stream != null) {
-                    stream.holdRequests(engine.getAppliedIndex(), pipeline.appliedPosition);
-                }
                 workCount += feed.poll();
             }
         }

@@ -14,7 +14,6 @@ public final class Applier {
     private static final int MAX_BATCHES_PER_CYCLE = 256;
 
     private final Application application;
-    private final Journal journal;
     private final JournalCursor cursor;
     private boolean isCursorPositioned;
     private long commitIndex;
@@ -23,7 +22,6 @@ public final class Applier {
 
     Applier(Journal journal, Application application, long restoredIndex) {
         this.application = application;
-        this.journal = journal;
         cursor = journal.openCursor();
         long restoredEpoch = journal.getEpochAt(restoredIndex);
         if (restoredEpoch == Journal.UNKNOWN) {
@@ -67,15 +65,14 @@ public final class Applier {
     /** Returns the number of batches that the application accepted. */
     public int deliverCommittedBatches() {
         int batchCount = 0;
-        long limitIndex = application.onCommitIndex(commitIndex) ? journal.getLastIndex() : commitIndex;
-        while (appliedIndex < limitIndex && batchCount < MAX_BATCHES_PER_CYCLE && deliverNextBatch(limitIndex)) {
+        while (appliedIndex < commitIndex && batchCount < MAX_BATCHES_PER_CYCLE && deliverNextBatch()) {
 
             batchCount++;
         }
         return batchCount;
     }
 
-    private boolean deliverNextBatch(long limitIndex) {
+    private boolean deliverNextBatch() {
         if (!isCursorPositioned) {
             cursor.seek(appliedIndex + 1);
             isCursorPositioned = true;
@@ -88,7 +85,7 @@ public final class Applier {
             return false;
         }
         Batch batch = cursor.getBatch();
-        if (batch.getLastIndex() > limitIndex || !application.onCommittedBatch(batch)) {
+        if (batch.getLastIndex() > commitIndex || !application.onCommittedBatch(batch)) {
             return false;
         }
         appliedIndex = batch.getLastIndex();
