@@ -54,6 +54,7 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [Which CPU runs the journal thread](journal-cpu.md)
 - [Keeping a flood out of the journal](flood-control.md)
 - [Thread layout](thread-layout.md)
+- [The event stage, and applying before the commit](event-stage.md)
 - [JIT warm-up](warm-up.md)
 - [Throughput](throughput.md)
 - [The peer and floor benchmarks](peer-benchmark.md)

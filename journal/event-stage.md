@@ -73,3 +73,23 @@ Four clusters at once on that machine, JDK 25, with about 800 scrapes per gatewa
 
 **Wrong guess: a small young generation gives pauses under 2 ms.** It only makes them frequent. The options are unchanged, so the
 gateway relies on allocating little. Shenandoah's cost to the state machine was not measured.
+
+## Applying before the commit
+
+The commit "Try applying entries before their commit" applies sealed batches on the primary and holds only the venue requests. It was
+measured before it was ported to `CommitQueue`. Alternating runs of `bench --rate 200000 --duration 4` on the 32-vCPU machine, with 220 to
+610 ms/s of steal:
+
+| To the venue, µs | After the commit | Before the commit |
+|---|---|---|
+| p50 | 400, 388 | 382, 382 |
+| p90 | 606, 580 | 538, 546 |
+| p99 | 1,733, 1,682 | 1,134, 1,371 |
+
+The p99 gain is large but weakly supported: two noisy runs each, and the experiment sends its acks early, which changes the strategy
+threads' load. In a quiet run, an earlier build had a p99 of 686 µs without it. A safe version must also hold events, session state,
+allocation messages, queries, digests and snapshots, and reload a deposed primary. The next commit reverts the experiment. Repeat
+it on a quiet host, with events held, before building that.
+
+In one 8 s run each, p99 during snapshots was 1.21 times the steady p99 (826 and 681 µs) with encoding on the engine thread, and 1.03
+times (1,798 and 1,739 µs) on the history thread. The second run had 540 ms/s of steal, which can hide the difference.
