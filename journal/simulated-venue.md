@@ -31,11 +31,31 @@ and the symbol table, on loads that miss the cache. The versions ran alternately
 | The same with `-XX:+UseTransparentHugePages` | 1.15 (0.95 to 1.48) | 3.1 to 3.4 s |
 
 The ranges with and without prefetching overlap, but prefetching had the higher mean in each of the three rounds. Huge pages were a wrong guess. The flag covers
-only the heap, and the order records are off-heap so that a collection never copies them.
+only the heap, and the order records were then off-heap.
 
 With uniformly random symbols and cancel targets, the chosen version held 0.74 to 0.79 million requests/s (one run), against 0.35 to 0.40 for the first.
 Traffic that rests mostly within 5 ticks uses the price levels for every order, and was not measured. Canceling 1.27 million orders at once took 0.9 s,
 during which the venue answers nothing.
+
+## Random IDs at 1,000,000 requests a second
+
+`VenueBenchmark` uses 500,000 resting orders, with random IDs, symbols and cancel targets. Four variants at a time ran on 8 vCPUs each of a 32-vCPU
+machine, three times. Each row adds to the previous one.
+
+| Version | Million requests/s |
+|---|---|
+| As above | 1.08, 1.13, 1.31 |
+| Ledger varints without a branch for each byte | 1.09, 1.11, 1.34 |
+| Order records in preallocated heap arrays, which get huge pages | 1.21, 1.49, 1.55 |
+| Prefetch for replaces and price levels | 1.35, 1.42, 1.42 |
+| `ArrivalReader`, a thread that only reads and timestamps | 1.21, 1.23, 1.63 |
+
+The varints were a wrong guess, although the encoder had 22% of a profile: 426b549 added them, and "Revert the ledger's branch-free varints" removed them.
+The further prefetching shows no gain either. Beyond 1,048,576 orders the table grows by 20 MiB at a time, a pause that was not measured.
+
+The reader is meant to keep matching out of the arrival times, and **its gain is not established**. At a paced 1,000,000 requests/s, the median delay from write
+to timestamp was 0.04, 22 and 57 ms with it, and 0.23, 0.24 and 139 ms without; p99 ranged from 2 to 322 ms. Those runs were paced from a cold JVM, whose backlog is
+the suspected cause. The benchmark now warms up unpaced, and has since run only on an overloaded machine.
 
 ## Syncing the ledger
 
