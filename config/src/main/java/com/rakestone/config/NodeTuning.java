@@ -6,8 +6,11 @@ import java.time.Duration;
  * The {@code [gateway]} settings of one node, with each automatic value chosen from the node's share of its host.
  *
  * @param coreCount the host's cores divided by its gateways, where its venues together count as one more
+ * @param hostCoreCount the host's cores. Standbys use less than their share, which leaves more for a primary
  */
-public record NodeTuning(GatewaySettings settings, int coreCount) {
+public record NodeTuning(GatewaySettings settings, int coreCount, int hostCoreCount) {
+    private static final int MIN_CORES_FOR_FOUR_STRATEGY_THREADS = 8;
+    private static final int MIN_HOST_CORES_FOR_FOUR_STRATEGY_THREADS = 16;
     private static final int MIN_CORES_TO_WARM_UP = 2;
     private static final int MIN_CORES_TO_SPIN = 4;
     private static final int MIN_CORES_TO_PIPELINE = 6;
@@ -24,6 +27,11 @@ public record NodeTuning(GatewaySettings settings, int coreCount) {
     /** Longer than the gaps at a few dozen requests a second, so that light traffic waits for no wakeup. */
     private static final Duration SPIN_DURATION = Duration.ofMillis(200);
 
+    /** The tuning of a node that has its host to itself. */
+    public NodeTuning(GatewaySettings settings, int coreCount) {
+        this(settings, coreCount, coreCount);
+    }
+
     /** Returns the tuning of the node that listens on {@code address}, on a host with this JVM's cores. */
     public static NodeTuning of(ClusterConfiguration configuration, Address address) {
         long gatewayCount = configuration.groups().stream()
@@ -33,8 +41,8 @@ public record NodeTuning(GatewaySettings settings, int coreCount) {
         boolean hasVenue = configuration.venues().stream()
                 .anyMatch(venue -> venue.address().host().equals(address.host()));
         long shareCount = gatewayCount + (hasVenue ? 1 : 0);
-        return new NodeTuning(
-                configuration.gateway(), (int) (Runtime.getRuntime().availableProcessors() / shareCount));
+        int hostCoreCount = Runtime.getRuntime().availableProcessors();
+        return new NodeTuning(configuration.gateway(), (int) (hostCoreCount / shareCount), hostCoreCount);
     }
 
     /** Returns how long a thread of the order path busy-waits after its last work. */
@@ -79,6 +87,13 @@ public record NodeTuning(GatewaySettings settings, int coreCount) {
         if (settings.strategyThreads() > 0) {
             return settings.strategyThreads();
         }
-        return getThreadLayout() == GatewaySettings.ThreadLayout.PIPELINED ? 2 : 1;
+        if (getThreadLayout() != GatewaySettings.ThreadLayout.PIPELINED) {
+            return 1;
+        }
+        // Each thread writes one commit's events to its sockets in turn. See journal/strategy-stage.md.
+        return coreCount >= MIN_CORES_FOR_FOUR_STRATEGY_THREADS
+                        && hostCoreCount >= MIN_HOST_CORES_FOR_FOUR_STRATEGY_THREADS
+                ? 4
+                : 2;
     }
 }
