@@ -53,6 +53,8 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [Where an order's time goes](order-path-latency.md)
 - [Which CPU runs the journal thread](journal-cpu.md)
 - [Keeping a flood out of the journal](flood-control.md)
+- [The strategy stage above a million requests a second](strategy-stage.md)
+- [Denying old orders without a common clock](overload.md)
 - [Thread layout](thread-layout.md)
 - [The event stage, and applying before the commit](event-stage.md)
 - [JIT warm-up](warm-up.md)

@@ -7,6 +7,7 @@ import signal
 import socket
 import subprocess
 import sys
+import time
 import unittest
 from pathlib import Path
 
@@ -171,6 +172,19 @@ class ClusterTest(unittest.TestCase):
         client_order_id = submit_buy(client)
 
         self.assertEqual(wait_for_event(client, EventType.ACCEPTED).client_order_id, client_order_id)
+
+    def test_order_with_an_old_creation_time_is_denied(self) -> None:
+        client = self.connect_client(8)
+        client.submit_order(
+            venue="ALPHA",
+            account="ACCOUNT8",
+            symbol="SYM1",
+            side=Side.SELL,
+            quantity=1,
+            price=parse_price("105"),
+            creation_time_ns=time.monotonic_ns() - 5 * 10**9,
+        )
+        self.assertEqual(wait_for_event(client, EventType.DENIED).reason, Reason.ORDER_TOO_OLD)
 
     def test_wrong_secret_is_refused(self) -> None:
         configuration = ClientConfiguration.read(self.cluster.configuration_path, 9)

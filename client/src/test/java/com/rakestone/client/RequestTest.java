@@ -106,6 +106,9 @@ class RequestTest {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> client.submitOrder(createOrder().setSide(Side.NULL_VAL)))
                 .withMessageStartingWith("side");
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> client.submitOrder(createOrder().setCreationTimeNs(1L << 60)))
+                .withMessageStartingWith("creationTimeNs");
 
         assertThat(client.getPendingRequestCount()).isZero();
     }
