@@ -86,3 +86,4 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [Closing, signals, forks and host names in the clients](client-lifecycle.md)
 - [Versions, snapshot layouts and golden files](versions.md)
 - [Stage timestamps](stage-timestamps.md)
+- [The sequencer and the journal writer](commit-path.md)

@@ -42,7 +42,7 @@ class StateImageHeapTest extends ClusterScenario implements ClusterListener {
     /** The frames of all images total 108 MB. The heap also holds three gateways and the clients. */
     @Test
     void simultaneousImagesFitASmallHeap() throws IOException, InterruptedException {
-        List<String> command = JavaCommand.build(List.of("-Xmx96m"), StateImageHeapTest.class.getName(), List.of());
+        List<String> command = JavaCommand.build(List.of("-Xmx88m"), StateImageHeapTest.class.getName(), List.of());
         Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
         List<String> outputLines =
                 process.inputReader(StandardCharsets.UTF_8).lines().toList();
@@ -78,9 +78,12 @@ class StateImageHeapTest extends ClusterScenario implements ClusterListener {
         options.bufferScale = 16;
         startUncheckedCluster();
         executeCommand(new Command.ApplySymbols(symbols));
-        executeCommand(new Command.LoadPositions(accounts.stream()
-                .flatMap(account -> symbols.stream().map(symbol -> new OpeningPosition(account, symbol.symbol(), 1)))
-                .toList()));
+        // One file for all accounts would leave about 17 MB of staging tables in the heap.
+        for (String account : accounts) {
+            executeCommand(new Command.LoadPositions(symbols.stream()
+                    .map(symbol -> new OpeningPosition(account, symbol.symbol(), 1))
+                    .toList()));
+        }
     }
 
     private void receiveImages() {
