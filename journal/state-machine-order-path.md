@@ -79,6 +79,11 @@ The earlier build and this one replayed the journals of 100 simulator seeds in e
 journals with 543,879 entries. Events, alarms, logouts, venue requests, allocation messages and final account exposures were equal.
 Merging the fast paths also kept each final digest equal.
 
+## Adding a limit
+
+In a trial, a seventh `LimitType` needed edits of `LimitType`, `LimitValues` and the audit's `LimitUsage`. `limits set` and `limits show`
+then worked on a cluster, and the golden journals replayed. Its check goes in `LimitChecks`.
+
 ## Long steps
 
 - The first batch after a pause expired the whole rate window. A window of over 65,536 admissions now requests a tick every 20 ms.

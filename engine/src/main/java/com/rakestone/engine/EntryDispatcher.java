@@ -84,12 +84,21 @@ final class EntryDispatcher implements RequestProcessor {
     EntryDispatcher(Components components) {
 
         alarms = components.alarms();
-        timers = new DisconnectTimers(components);
+        timers = new DisconnectTimers(
+                components.state().group,
+                components.state().strategies,
+                components.context(),
+                components.bulkCancels());
         requests = new RequestHandler(components);
         logons = new LogonHandler(components, timers);
         sessions = new SessionHandler(components);
         sessionResets = new SessionResets(components);
-        coldStartCheck = new ColdStartCheck(components);
+        coldStartCheck = new ColdStartCheck(
+                components.state().group,
+                components.state().sessions,
+                components.state().shared,
+                components.context(),
+                components.alarms());
         reports = new ReportEntries(components, sessions);
         commands = new CommandHandler(components, logons);
         staging = commands.getStaging();
@@ -97,7 +106,12 @@ final class EntryDispatcher implements RequestProcessor {
         group = components.state().group;
         allocations = components.allocations();
         waitingRequests = new WaitingRequests(allocations, this);
-        heldRequests = new HeldRequests(components, frame -> dispatchValidEntry(frame, 0));
+        heldRequests = new HeldRequests(
+                components.state().group,
+                components.state().strategies,
+                components.state().heldRequests,
+                components.bulkCancels(),
+                frame -> dispatchValidEntry(frame, 0));
     }
 
     /** Decodes a request or a report in place, unless it may have to wait. */

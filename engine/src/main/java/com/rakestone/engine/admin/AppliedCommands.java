@@ -5,7 +5,7 @@ import com.rakestone.engine.api.CommandResult.Status;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.state.CommandTable;
 import com.rakestone.engine.state.StagingStatusTable;
-import com.rakestone.engine.state.State;
+import com.rakestone.engine.state.StagingTable;
 import com.rakestone.engine.table.Hashes;
 import com.rakestone.protocol.sbe.CommandEntryDecoder;
 import com.rakestone.protocol.sbe.CommandType;
@@ -17,9 +17,9 @@ final class AppliedCommands {
     private final CommandTable commands;
     private final StagingStatusTable stagingStatus;
 
-    AppliedCommands(State state) {
-        commands = state.commands;
-        stagingStatus = state.staging.status;
+    AppliedCommands(CommandTable commands, StagingTable staging) {
+        this.commands = commands;
+        stagingStatus = staging.status;
     }
 
     /** Covers the arguments and the staged rows. The author and the reason may differ in a retry. */

@@ -55,7 +55,7 @@ public final class CommandHandler {
         this.components = components;
         stagedRows = components.state().staging;
         reviews = new AccountReviews(components);
-        appliedCommands = new AppliedCommands(components.state());
+        appliedCommands = new AppliedCommands(components.state().commands, components.state().staging);
         Queries queries = new Queries(components);
         topology = new TopologyCommands(components, logons, queries);
         keys = new KeyCommands(components, logons);

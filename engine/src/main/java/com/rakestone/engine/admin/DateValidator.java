@@ -1,9 +1,8 @@
 package com.rakestone.engine.admin;
 
-import com.rakestone.engine.order.Components;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
-import com.rakestone.engine.state.State;
+import com.rakestone.engine.state.IdSetTable;
 import com.rakestone.protocol.TradingDays;
 import com.rakestone.protocol.Versions;
 import java.time.DateTimeException;
@@ -18,26 +17,25 @@ final class DateValidator {
 
     private static final String CONFIRMATION_HINT = "; add --confirm-date if it is correct";
 
-    private final State state;
+    private final GroupTable group;
+    private final IdSetTable usedDays;
     private final EntryContext context;
 
-    DateValidator(Components components) {
-        state = components.state();
-        context = components.context();
+    DateValidator(GroupTable group, IdSetTable usedDays, EntryContext context) {
+        this.group = group;
+        this.usedDays = usedDays;
+        this.context = context;
     }
 
     void validateDate(int tradingDay, boolean isConfirmed) {
         LocalDate date = parseDate(tradingDay);
-        int currentDay = state.group.getTradingDay();
-        if (!state.group.isVersionActive(Versions.V2)) {
+        int currentDay = group.getTradingDay();
+        if (!group.isVersionActive(Versions.V2)) {
             require(tradingDay > currentDay, tradingDay, "must be after " + currentDay);
             return;
         }
         require(tradingDay != currentDay, tradingDay, "is the closed day; 'day reopen' continues it");
-        require(
-                !state.usedDays.containsId(tradingDay),
-                tradingDay,
-                "has ended, and its client order IDs would be reused");
+        require(!usedDays.containsId(tradingDay), tradingDay, "has ended, and its client order IDs would be reused");
         if (!isConfirmed && currentDay != 0) {
             requirePlausibleDate(date, TradingDays.toDate(currentDay));
         }
@@ -56,7 +54,7 @@ final class DateValidator {
             // The local date can be one day behind the date in UTC.
             require(!date.isBefore(today.minusDays(1)), tradingDay, "is before" + references + CONFIRMATION_HINT);
             require(
-                    tradingDay > state.group.getInt(GroupTable.LAST_UNRECORDED_DAY),
+                    tradingDay > group.getInt(GroupTable.LAST_UNRECORDED_DAY),
                     tradingDay,
                     "may have been traded before the upgrade to version 2" + CONFIRMATION_HINT);
         }

@@ -28,7 +28,7 @@ final class DayCommands {
         this.components = components;
         this.logons = logons;
         state = components.state();
-        dates = new DateValidator(components);
+        dates = new DateValidator(components.state().group, components.state().usedDays, components.context());
     }
 
     /** Returns the number of sessions that were told. */
@@ -58,9 +58,16 @@ final class DayCommands {
         if (state.review.isSet(ReviewTable.IS_PENDING)) {
             throw CommandRefusal.ofTemporary("the latest limits or opening positions are still being reviewed");
         }
-        new ColdStartCheck(components).findOpeningProblem(tradingDay).ifPresent(problem -> {
-            throw new CommandRefusal(problem);
-        });
+        new ColdStartCheck(
+                        components.state().group,
+                        components.state().sessions,
+                        components.state().shared,
+                        components.context(),
+                        components.alarms())
+                .findOpeningProblem(tradingDay)
+                .ifPresent(problem -> {
+                    throw new CommandRefusal(problem);
+                });
         state.group.setFlag(GroupTable.IS_HISTORY_LOST, false);
         boolean isCorrection = tradingDay < state.group.getTradingDay();
         if (state.group.isVersionActive(Versions.V2)) {

@@ -29,8 +29,9 @@ final class LimitCommands implements RowHandler {
         this.reviews = reviews;
         accounts = state.accounts;
         limits = state.limits;
-        staged = new StagedLimitRow(state);
-        diff = new LimitDiff(state);
+        staged = new StagedLimitRow(state.staging, state.accounts, state.symbols, state.positions, state.limits);
+        diff = new LimitDiff(
+                state.staging, state.accounts, state.symbols, state.positions, state.limits, state.changedRows);
     }
 
     @Override

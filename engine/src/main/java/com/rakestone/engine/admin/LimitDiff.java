@@ -11,9 +11,12 @@ import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData.LimitChange;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.ChangedRowTable;
+import com.rakestone.engine.state.Limits;
 import com.rakestone.engine.state.OverrideTable;
+import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.StagingStatusTable;
-import com.rakestone.engine.state.State;
+import com.rakestone.engine.state.StagingTable;
+import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.engine.table.SlotTable;
 import com.rakestone.protocol.reference.LimitType;
 import java.util.ArrayList;
@@ -21,39 +24,49 @@ import java.util.List;
 
 /** Compares a staged limits file with the limits in force. */
 final class LimitDiff {
-    private final State state;
+    private final AccountTable accounts;
+    private final Limits limits;
+    private final ChangedRowTable changedRows;
     private final StagingStatusTable status;
     private final StagedLimitRow changedRow;
 
-    LimitDiff(State state) {
-        this.state = state;
-        status = state.staging.status;
-        changedRow = new StagedLimitRow(state);
+    LimitDiff(
+            StagingTable staging,
+            AccountTable accounts,
+            SymbolTable symbols,
+            PositionTable positions,
+            Limits limits,
+            ChangedRowTable changedRows) {
+        this.accounts = accounts;
+        this.limits = limits;
+        this.changedRows = changedRows;
+        status = staging.status;
+        changedRow = new StagedLimitRow(staging, accounts, symbols, positions, limits);
     }
 
     void compareRow(int row, StagedLimitRow staged) {
         int changeCount = staged.countChanges();
         if (changeCount > 0 && status.get(CHANGED_LIMIT_COUNT) < MAX_CHANGES_PER_COMMAND) {
-            state.changedRows.set(state.changedRows.appendRow(), ChangedRowTable.STAGED_ROW, row);
+            changedRows.set(changedRows.appendRow(), ChangedRowTable.STAGED_ROW, row);
         }
         status.add(CHANGED_LIMIT_COUNT, changeCount);
         if (staged.isOverride()) {
             retainOverride(staged.position);
         } else if (staged.accountId >= 0) {
-            state.accounts.set(staged.accountId, AccountTable.STAGED_LIMITS_ROW, row);
+            accounts.set(staged.accountId, AccountTable.STAGED_LIMITS_ROW, row);
         }
     }
 
     /** Adds the limits that the file omits. Returns the first changes. */
     List<LimitChange> completeDiff(Attribution attribution) {
         List<LimitChange> changes = new ArrayList<>();
-        for (int row = 1; row <= state.changedRows.size(); row++) {
-            changedRow.loadRow(state.changedRows.getInt(row, ChangedRowTable.STAGED_ROW));
+        for (int row = 1; row <= changedRows.size(); row++) {
+            changedRow.loadRow(changedRows.getInt(row, ChangedRowTable.STAGED_ROW));
             listChanges(changedRow, attribution, changes);
         }
-        for (int accountId = 0; accountId < state.accounts.size(); accountId++) {
-            if (!state.accounts.isSet(accountId, AccountTable.STAGED_LIMITS_ROW)) {
-                int limitCount = listRemovals(state.limits.getAccountRow(accountId), attribution, changes);
+        for (int accountId = 0; accountId < accounts.size(); accountId++) {
+            if (!accounts.isSet(accountId, AccountTable.STAGED_LIMITS_ROW)) {
+                int limitCount = listRemovals(limits.getAccountRow(accountId), attribution, changes);
                 if (limitCount > 0) {
                     status.add(CHANGED_LIMIT_COUNT, limitCount);
                     markChanged(accountId);
@@ -76,7 +89,7 @@ final class LimitDiff {
     }
 
     private void retainOverride(int position) {
-        OverrideTable overrides = state.limits.getActiveOverrides();
+        OverrideTable overrides = limits.getActiveOverrides();
         int row = overrides.findOverride(position);
         if (row != SlotTable.NO_ROW && overrides.get(row, OverrideTable.RETAINED_INDEX) != status.get(BEGIN_INDEX)) {
             overrides.set(row, OverrideTable.RETAINED_INDEX, status.get(BEGIN_INDEX));
@@ -86,32 +99,31 @@ final class LimitDiff {
 
     /** Stops once {@code changes} is full, and then marks every account instead of finding the others. */
     private void compareOverrides(Attribution attribution, List<LimitChange> changes) {
-        long remainingCount = state.limits.getActiveOverrides().getLimitCount() - status.get(RETAINED_OVERRIDE_COUNT);
+        long remainingCount = limits.getActiveOverrides().getLimitCount() - status.get(RETAINED_OVERRIDE_COUNT);
         status.add(CHANGED_LIMIT_COUNT, remainingCount);
         for (int row = 1; remainingCount > 0 && changes.size() < MAX_CHANGES_PER_COMMAND; row++) {
             remainingCount -= checkOverride(row, attribution, changes);
         }
-        for (int accountId = 0; remainingCount > 0 && accountId < state.accounts.size(); accountId++) {
+        for (int accountId = 0; remainingCount > 0 && accountId < accounts.size(); accountId++) {
             markChanged(accountId);
         }
     }
 
     /** Returns the number of limits that the file removes with this override. */
     private int checkOverride(int row, Attribution attribution, List<LimitChange> changes) {
-        OverrideTable overrides = state.limits.getActiveOverrides();
+        OverrideTable overrides = limits.getActiveOverrides();
         if (overrides.get(row, OverrideTable.RETAINED_INDEX) == status.get(BEGIN_INDEX)) {
             return 0;
         }
         markChanged(overrides.getInt(row, OverrideTable.ACCOUNT_ID));
         if (changes.size() < MAX_CHANGES_PER_COMMAND) {
-            listRemovals(
-                    state.limits.getOverrideRow(overrides.getInt(row, OverrideTable.POSITION)), attribution, changes);
+            listRemovals(limits.getOverrideRow(overrides.getInt(row, OverrideTable.POSITION)), attribution, changes);
         }
         return overrides.countLimits(row);
     }
 
     private void markChanged(int accountId) {
-        state.accounts.setFlag(accountId, AccountTable.HAS_STAGED_CHANGE, true);
+        accounts.setFlag(accountId, AccountTable.HAS_STAGED_CHANGE, true);
     }
 
     /** Returns the number of limits that are set in {@code row}. */

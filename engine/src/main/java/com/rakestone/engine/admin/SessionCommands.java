@@ -13,7 +13,12 @@ final class SessionCommands {
     private final ColdStartCheck coldStartCheck;
 
     SessionCommands(Components components) {
-        coldStartCheck = new ColdStartCheck(components);
+        coldStartCheck = new ColdStartCheck(
+                components.state().group,
+                components.state().sessions,
+                components.state().shared,
+                components.context(),
+                components.alarms());
         state = components.state();
         resets = new SessionResets(components);
     }

@@ -4,8 +4,12 @@ import static com.rakestone.engine.api.LimitValues.UNSET;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.api.LimitValues;
+import com.rakestone.engine.state.AccountTable;
+import com.rakestone.engine.state.Limits;
+import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.StagedLimitsLayout;
-import com.rakestone.engine.state.State;
+import com.rakestone.engine.state.StagingTable;
+import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.sbe.StagedLimitsDecoder;
 
@@ -20,19 +24,27 @@ final class StagedLimitRow {
     /** {@code NO_ROW} if there is none yet, and for an account's own row. */
     int position;
 
-    private final State state;
+    private final StagingTable staging;
+    private final AccountTable accounts;
+    private final SymbolTable symbols;
+    private final PositionTable positions;
+    private final Limits limits;
     private final StagedLimitsDecoder decoder = new StagedLimitsDecoder();
 
-    StagedLimitRow(State state) {
-        this.state = state;
+    StagedLimitRow(
+            StagingTable staging, AccountTable accounts, SymbolTable symbols, PositionTable positions, Limits limits) {
+        this.staging = staging;
+        this.accounts = accounts;
+        this.symbols = symbols;
+        this.positions = positions;
+        this.limits = limits;
     }
 
     void loadRow(int row) {
-        state.staging.decodeRow(row, decoder);
-        accountId = state.accounts.findId(decoder.buffer(), StagedLimitsDecoder.accountEncodingOffset());
-        symbolId =
-                isOverride() ? state.symbols.findId(decoder.buffer(), StagedLimitsDecoder.symbolEncodingOffset()) : -1;
-        position = accountId < 0 || symbolId < 0 ? NO_ROW : state.positions.findRow(accountId, symbolId);
+        staging.decodeRow(row, decoder);
+        accountId = accounts.findId(decoder.buffer(), StagedLimitsDecoder.accountEncodingOffset());
+        symbolId = isOverride() ? symbols.findId(decoder.buffer(), StagedLimitsDecoder.symbolEncodingOffset()) : -1;
+        position = accountId < 0 || symbolId < 0 ? NO_ROW : positions.findRow(accountId, symbolId);
     }
 
     boolean isOverride() {
@@ -54,9 +66,9 @@ final class StagedLimitRow {
 
     long getOldValue(LimitType type) {
         if (isOverride()) {
-            return state.limits.getActiveOverrides().getLimit(position, type);
+            return limits.getActiveOverrides().getLimit(position, type);
         }
-        return accountId < 0 ? UNSET : state.limits.getAccountLimit(accountId, type);
+        return accountId < 0 ? UNSET : limits.getAccountLimit(accountId, type);
     }
 
     int countChanges() {

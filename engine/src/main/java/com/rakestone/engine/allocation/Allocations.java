@@ -38,8 +38,12 @@ public final class Allocations {
     public Allocations(State state, EntryContext entry, Exposure exposure, Alarms alarms) {
         this.state = state;
         this.alarms = alarms;
-        context =
-                new AllocationContext(state, entry, exposure, new Balances(state, exposure), new Mailbox(state, entry));
+        context = new AllocationContext(
+                state,
+                entry,
+                exposure,
+                new Balances(state.shared.allocations, state.accounts, state.limits, state.positions, exposure),
+                new Mailbox(state.shared, state.accounts, state.symbols, state.group, state.review, entry));
         allocations = state.shared.allocations;
         accounts = new SharedAccounts(state);
         home = new HomeRole(context);

@@ -8,8 +8,8 @@ import static com.rakestone.engine.table.SlotTable.NO_ROW;
 import com.rakestone.engine.risk.Exposure;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.AllocationTable;
+import com.rakestone.engine.state.Limits;
 import com.rakestone.engine.state.PositionTable;
-import com.rakestone.engine.state.State;
 import com.rakestone.protocol.reference.LimitType;
 import java.util.stream.IntStream;
 
@@ -18,23 +18,33 @@ final class Balances {
     /** The most of a limit that is allocated. The rest of the range keeps sums of signed allocations exact. */
     private static final long MAX_LIMIT = Long.MAX_VALUE / 4;
 
-    private final State state;
+    private final AccountTable accounts;
+    private final Limits limits;
+    private final PositionTable positions;
     private final AllocationTable allocations;
     private final Exposure exposure;
 
-    Balances(State state, Exposure exposure) {
-        this.state = state;
+    Balances(
+            AllocationTable allocations,
+            AccountTable accounts,
+            Limits limits,
+            PositionTable positions,
+            Exposure exposure) {
+
+        this.accounts = accounts;
+        this.limits = limits;
+        this.positions = positions;
         this.exposure = exposure;
-        allocations = state.shared.allocations;
+        this.allocations = allocations;
     }
 
     boolean isHome(int accountId) {
-        return state.accounts.isSet(accountId, AccountTable.IS_HOME);
+        return accounts.isSet(accountId, AccountTable.IS_HOME);
     }
 
     /** Returns the firm-wide limit as this group knows it, or {@code UNSET}. */
     long getLimit(int accountId, LimitType type, int symbolId) {
-        return state.limits.getPositionLimit(accountId, findPosition(accountId, symbolId), type);
+        return limits.getPositionLimit(accountId, findPosition(accountId, symbolId), type);
     }
 
     long getLimit(int row) {
@@ -57,14 +67,14 @@ final class Balances {
                     amount, allocations.get(allocations.findAllocation(accountId, type, symbolId), AMOUNT));
         }
         return isHome(accountId)
-                ? addSaturated(amount, toAllocatable(state.limits.getPositionLimit(accountId, position, type)))
+                ? addSaturated(amount, toAllocatable(limits.getPositionLimit(accountId, position, type)))
                 : amount;
     }
 
     long getUsage(int accountId, LimitType type, int symbolId) {
         return switch (type) {
             case MAX_GROSS_NOTIONAL -> exposure.getGrossNotional(accountId);
-            case MAX_ORDERS_PER_SECOND -> state.accounts.get(accountId, AccountTable.ORDERS_IN_WINDOW);
+            case MAX_ORDERS_PER_SECOND -> accounts.get(accountId, AccountTable.ORDERS_IN_WINDOW);
             default -> exposure.getPositionUsage(findPosition(accountId, symbolId), type);
         };
     }
@@ -103,9 +113,9 @@ final class Balances {
 
     /** Returns the symbols of a base row whose allocation or usage may differ from that of the base row. */
     IntStream streamSymbolIds(int baseRow) {
-        IntStream positionSymbols = state.positions
+        IntStream positionSymbols = positions
                 .streamPositions(allocations.getAccountId(baseRow))
-                .map(position -> state.positions.getInt(position, PositionTable.SYMBOL_ID));
+                .map(position -> positions.getInt(position, PositionTable.SYMBOL_ID));
         return IntStream.concat(positionSymbols, streamSymbolsWithoutPosition(baseRow));
     }
 
@@ -120,10 +130,10 @@ final class Balances {
         int accountId = allocations.getAccountId(baseRow);
         LimitType type = allocations.getType(baseRow);
         IntStream.Builder symbolIds = IntStream.builder();
-        for (int position = state.accounts.getInt(accountId, AccountTable.FIRST_POSITION);
+        for (int position = accounts.getInt(accountId, AccountTable.FIRST_POSITION);
                 position != NO_ROW;
-                position = state.positions.getInt(position, PositionTable.NEXT_POSITION)) {
-            int symbolId = state.positions.getInt(position, PositionTable.SYMBOL_ID);
+                position = positions.getInt(position, PositionTable.NEXT_POSITION)) {
+            int symbolId = positions.getInt(position, PositionTable.SYMBOL_ID);
             if (addSaturated(
                             sumAllocation(accountId, type, baseRow, symbolId, position),
                             -exposure.getPositionUsage(position, type))
@@ -152,6 +162,6 @@ final class Balances {
     }
 
     private int findPosition(int accountId, int symbolId) {
-        return symbolId == NO_SYMBOL ? NO_ROW : state.positions.findRow(accountId, symbolId);
+        return symbolId == NO_SYMBOL ? NO_ROW : positions.findRow(accountId, symbolId);
     }
 }

@@ -6,13 +6,15 @@ import static com.rakestone.engine.state.PeerTable.RECEIVED_NUMBER;
 
 import com.rakestone.engine.api.AllocationOutbox;
 import com.rakestone.engine.api.AllocationSummary;
+import com.rakestone.engine.state.AccountTable;
+import com.rakestone.engine.state.AllocationState;
 import com.rakestone.engine.state.AllocationTable;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.OutboxTable;
 import com.rakestone.engine.state.PeerTable;
 import com.rakestone.engine.state.ReviewTable;
-import com.rakestone.engine.state.State;
+import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.protocol.sbe.AllocationEntryDecoder;
 import com.rakestone.protocol.sbe.AllocationEntryEncoder;
 import com.rakestone.protocol.sbe.AllocationKind;
@@ -22,7 +24,11 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Numbers the messages to each peer, keeps them until they are confirmed, and accepts each received one once. */
 final class Mailbox implements AllocationOutbox {
-    private final State state;
+
+    private final AccountTable accounts;
+    private final SymbolTable symbols;
+    private final GroupTable group;
+    private final ReviewTable review;
     private final EntryContext context;
     private final PeerTable peers;
     private final OutboxTable outbox;
@@ -32,12 +38,22 @@ final class Mailbox implements AllocationOutbox {
     private final AllocationEntryDecoder decoder =
             new AllocationEntryDecoder().wrap(body, 0, AllocationEntryDecoder.BLOCK_LENGTH, 0);
 
-    Mailbox(State state, EntryContext context) {
+    Mailbox(
+            AllocationState shared,
+            AccountTable accounts,
+            SymbolTable symbols,
+            GroupTable group,
+            ReviewTable review,
+            EntryContext context) {
+
+        this.accounts = accounts;
+        this.symbols = symbols;
+        this.group = group;
+        this.review = review;
         this.context = context;
-        this.state = state;
-        peers = state.shared.peers;
-        outbox = state.shared.outbox;
-        allocations = state.shared.allocations;
+        peers = shared.peers;
+        outbox = shared.outbox;
+        allocations = shared.allocations;
     }
 
     @Override
@@ -79,16 +95,16 @@ final class Mailbox implements AllocationOutbox {
     /** Starts a message about the allocation {@code row}, for {@link #sendPreparedMessage}. */
     AllocationEntryEncoder prepareMessage(int row, AllocationKind kind, long amount) {
         body.setMemory(0, body.capacity(), (byte) 0);
-        state.accounts.putName(
+        accounts.putName(
                 allocations.getAccountId(row), body.byteArray(), AllocationEntryEncoder.accountEncodingOffset());
         if (allocations.getSymbolId(row) != AllocationTable.NO_SYMBOL) {
-            state.symbols.putName(
+            symbols.putName(
                     allocations.getSymbolId(row), body.byteArray(), AllocationEntryEncoder.symbolEncodingOffset());
         }
         return encoder.kind(kind)
                 .amount(amount)
                 .limitType((short) allocations.getType(row).getIndex())
-                .groupId(state.group.getInt(GroupTable.GROUP_ID))
+                .groupId(group.getInt(GroupTable.GROUP_ID))
                 .tradingDay(getLatestDay());
     }
 
@@ -108,14 +124,14 @@ final class Mailbox implements AllocationOutbox {
      */
     boolean acceptMessage(AllocationEntryDecoder message) {
         int groupId = message.groupId();
-        boolean isEarly = state.group.getTradingDay() == 0
-                || (message.tradingDay() > state.group.getTradingDay() && state.group.isSet(GroupTable.IS_DAY_OPEN));
+        boolean isEarly = group.getTradingDay() == 0
+                || (message.tradingDay() > group.getTradingDay() && group.isSet(GroupTable.IS_DAY_OPEN));
         if (isEarly || message.number() != (isPeer(groupId) ? getReceivedNumber(groupId) : 0) + 1) {
             return false;
         }
         peers.addId(groupId);
         peers.set(groupId, RECEIVED_NUMBER, message.number());
-        state.group.set(GroupTable.LATEST_PEER_DAY, Math.max(getLatestDay(), message.tradingDay()));
+        group.set(GroupTable.LATEST_PEER_DAY, Math.max(getLatestDay(), message.tradingDay()));
         return true;
     }
 
@@ -131,7 +147,7 @@ final class Mailbox implements AllocationOutbox {
         return isPeer(groupId)
                 && getConfirmedNumber(groupId) < getLastNumber(groupId)
                 && context.journalTimeNs - peers.get(groupId, PeerTable.UNCONFIRMED_SINCE_NS)
-                        >= state.group.getMaxAllocationWaitNs();
+                        >= group.getMaxAllocationWaitNs();
     }
 
     List<AllocationSummary.Peer> listPeers() {
@@ -141,12 +157,12 @@ final class Mailbox implements AllocationOutbox {
                         getLastNumber(groupId),
                         getLastNumber(groupId) - getConfirmedNumber(groupId),
                         getReceivedNumber(groupId),
-                        state.review.isSet(ReviewTable.IS_PENDING)
+                        review.isSet(ReviewTable.IS_PENDING)
                                 || getConfirmedNumber(groupId) < peers.get(groupId, PeerTable.LAST_CUT_NUMBER)))
                 .toList();
     }
 
     private int getLatestDay() {
-        return Math.max(state.group.getTradingDay(), state.group.getInt(GroupTable.LATEST_PEER_DAY));
+        return Math.max(group.getTradingDay(), group.getInt(GroupTable.LATEST_PEER_DAY));
     }
 }

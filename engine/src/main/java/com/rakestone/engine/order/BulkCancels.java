@@ -3,9 +3,11 @@ package com.rakestone.engine.order;
 import static com.rakestone.engine.state.GroupTable.BULK_CANCEL_COUNT;
 import static com.rakestone.engine.state.StrategyTable.BULK_CANCEL_REASON;
 
+import com.rakestone.engine.state.CancelableOrderIndex;
 import com.rakestone.engine.state.EntryContext;
+import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.OrderTable;
-import com.rakestone.engine.state.State;
+import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.Reason;
 import java.util.function.IntPredicate;
@@ -18,7 +20,10 @@ public final class BulkCancels {
     /** For all strategies together, because the grace periods of many can end in one entry. */
     private static final int MAX_CANCELS_PER_ENTRY = 4096;
 
-    private final State state;
+    private final StrategyTable strategies;
+    private final GroupTable group;
+    private final OrderTable orders;
+    private final CancelableOrderIndex cancelableOrders;
     private final EntryContext context;
     private final IntPredicate cancelAction;
 
@@ -27,8 +32,17 @@ public final class BulkCancels {
 
     private int remainingBudget;
 
-    BulkCancels(State state, EntryContext context, OrderLifecycle lifecycle) {
-        this.state = state;
+    BulkCancels(
+            StrategyTable strategies,
+            GroupTable group,
+            OrderTable orders,
+            CancelableOrderIndex cancelableOrders,
+            EntryContext context,
+            OrderLifecycle lifecycle) {
+        this.strategies = strategies;
+        this.group = group;
+        this.orders = orders;
+        this.cancelableOrders = cancelableOrders;
         this.context = context;
         cancelAction = order -> lifecycle.tryCancelOrder(order, getPendingReason(order));
     }
@@ -36,20 +50,19 @@ public final class BulkCancels {
     /** Takes the first step. An unfinished bulk cancel of the strategy keeps its reason. */
     public void startCancel(int strategyId, Reason reason) {
         if (!isPending(strategyId)) {
-            state.strategies.set(strategyId, BULK_CANCEL_REASON, reason.value());
-            state.group.add(BULK_CANCEL_COUNT, 1);
+            strategies.set(strategyId, BULK_CANCEL_REASON, reason.value());
+            group.add(BULK_CANCEL_COUNT, 1);
         }
         continueCancel(strategyId);
     }
 
     public boolean isPending(int strategyId) {
-        return state.strategies.hasBulkCancel(strategyId);
+        return strategies.hasBulkCancel(strategyId);
     }
 
     /** Returns the reason with which a later step would cancel {@code order}, or NONE. */
     public Reason getPendingReason(int order) {
-        return Reason.get(
-                (short) state.strategies.get(state.orders.getInt(order, OrderTable.STRATEGY_ID), BULK_CANCEL_REASON));
+        return Reason.get((short) strategies.get(orders.getInt(order, OrderTable.STRATEGY_ID), BULK_CANCEL_REASON));
     }
 
     public void continueCancel(int strategyId) {
@@ -58,12 +71,12 @@ public final class BulkCancels {
         }
         if (budgetIndex != context.index) {
             budgetIndex = context.index;
-            remainingBudget = state.group.isVersionActive(Versions.V2) ? MAX_CANCELS_PER_ENTRY : Integer.MAX_VALUE;
+            remainingBudget = group.isVersionActive(Versions.V2) ? MAX_CANCELS_PER_ENTRY : Integer.MAX_VALUE;
         }
-        remainingBudget -= state.cancelableOrders.drainOrders(strategyId, remainingBudget, cancelAction);
+        remainingBudget -= cancelableOrders.drainOrders(strategyId, remainingBudget, cancelAction);
         if (remainingBudget > 0) {
-            state.strategies.set(strategyId, BULK_CANCEL_REASON, Reason.NONE.value());
-            state.group.add(BULK_CANCEL_COUNT, -1);
+            strategies.set(strategyId, BULK_CANCEL_REASON, Reason.NONE.value());
+            group.add(BULK_CANCEL_COUNT, -1);
         }
     }
 }

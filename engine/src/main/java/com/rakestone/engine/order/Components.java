@@ -27,8 +27,9 @@ public record Components(
         EntryContext context = new EntryContext();
         Alarms alarms = new Alarms(state, context, output);
         StateImages images = new StateImages(state, output);
-        Exposure exposure = new Exposure(state, alarms, images::preservePosition);
-        EventPublisher events = new EventPublisher(state, context, history, output);
+        Exposure exposure =
+                new Exposure(state.accounts, state.positions, state.limits, alarms, images::preservePosition);
+        EventPublisher events = new EventPublisher(state.strategies, state.group, context, history, output);
 
         OrderLifecycle lifecycle = new OrderLifecycle(state, exposure, events, images);
         return new Components(
@@ -39,8 +40,9 @@ public record Components(
                 exposure,
                 events,
                 lifecycle,
-                new Kills(state, lifecycle),
-                new BulkCancels(state, context, lifecycle),
+                new Kills(state.halts, state.orderScopes, state.group, lifecycle),
+                new BulkCancels(
+                        state.strategies, state.group, state.orders, state.cancelableOrders, context, lifecycle),
                 images,
                 new Allocations(state, context, exposure, alarms));
     }

@@ -4,7 +4,6 @@ import com.rakestone.engine.api.DecodedOutput;
 import com.rakestone.engine.api.EngineOutput;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
-import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.engine.table.Hashes;
 import com.rakestone.protocol.Event;
@@ -31,11 +30,16 @@ public final class EventPublisher {
     /** One instance per type code, so that {@link Event#reset} rarely stores a reference. */
     private final Event[] reusedEvents = new Event[1 << Byte.SIZE];
 
-    EventPublisher(State state, EntryContext context, EventHistory history, EngineOutput output) {
+    EventPublisher(
+            StrategyTable strategies,
+            GroupTable group,
+            EntryContext context,
+            EventHistory history,
+            EngineOutput output) {
         this.context = context;
         this.history = history;
-        strategies = state.strategies;
-        group = state.group;
+        this.strategies = strategies;
+        this.group = group;
         records = output.getEventRecords();
         decodedOutput = output instanceof DecodedOutput decoded ? decoded : null;
         for (EventType type : EventType.values()) {

@@ -4,8 +4,9 @@ import static com.rakestone.engine.state.GroupTable.UNFINISHED_KILL_COUNT;
 import static com.rakestone.engine.state.HaltTable.NEXT_ORDER;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
+import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.HaltTable;
-import com.rakestone.engine.state.State;
+import com.rakestone.engine.state.OrderScopeIndex;
 import com.rakestone.protocol.sbe.Reason;
 import java.util.stream.IntStream;
 
@@ -13,14 +14,16 @@ import java.util.stream.IntStream;
 public final class Kills {
     private static final int MAX_ORDERS_PER_STEP = 8192;
 
-    private final State state;
+    private final OrderScopeIndex orderScopes;
+    private final GroupTable group;
     private final HaltTable halts;
     private final OrderLifecycle lifecycle;
 
-    Kills(State state, OrderLifecycle lifecycle) {
-        this.state = state;
+    Kills(HaltTable halts, OrderScopeIndex orderScopes, GroupTable group, OrderLifecycle lifecycle) {
+        this.orderScopes = orderScopes;
+        this.group = group;
         this.lifecycle = lifecycle;
-        halts = state.halts;
+        this.halts = halts;
     }
 
     /** Takes the first step. Returns the number of cancels that it queued, plus the open orders left for later steps. */
@@ -29,13 +32,12 @@ public final class Kills {
         if (!halts.isSet(halt, NEXT_ORDER)) {
             return cancelCount;
         }
-        int openOrderCount =
-                state.orderScopes.countOpenOrders(halts.getScope(halt), halts.getInt(halt, HaltTable.TARGET_ID));
+        int openOrderCount = orderScopes.countOpenOrders(halts.getScope(halt), halts.getInt(halt, HaltTable.TARGET_ID));
         return cancelCount + openOrderCount - MAX_ORDERS_PER_STEP;
     }
 
     public boolean isPending() {
-        return state.group.isSet(UNFINISHED_KILL_COUNT);
+        return group.isSet(UNFINISHED_KILL_COUNT);
     }
 
     public void continueKills() {
@@ -49,7 +51,7 @@ public final class Kills {
     public boolean isAwaitingCancel(int order) {
         return isPending()
                 && streamUnfinishedKills()
-                        .anyMatch(halt -> state.orderScopes.isInScope(
+                        .anyMatch(halt -> orderScopes.isInScope(
                                 order, halts.getScope(halt), halts.getInt(halt, HaltTable.TARGET_ID)));
     }
 
@@ -59,15 +61,14 @@ public final class Kills {
 
     private int cancelOrders(int halt, int firstOrder) {
         int[] orders = new int[MAX_ORDERS_PER_STEP];
-        int orderCount = state.orderScopes.findOpenOrders(
+        int orderCount = orderScopes.findOpenOrders(
                 halts.getScope(halt), halts.getInt(halt, HaltTable.TARGET_ID), firstOrder, orders);
         int cancelCount = 0;
         for (int index = 0; index < orderCount; index++) {
             cancelCount += lifecycle.tryCancelOrder(orders[index], Reason.KILL_SWITCH) ? 1 : 0;
         }
         int nextOrder = orderCount == orders.length ? orders[orderCount - 1] + 1 : NO_ROW;
-        state.group.add(
-                UNFINISHED_KILL_COUNT, Integer.signum(nextOrder) - Integer.signum(halts.getInt(halt, NEXT_ORDER)));
+        group.add(UNFINISHED_KILL_COUNT, Integer.signum(nextOrder) - Integer.signum(halts.getInt(halt, NEXT_ORDER)));
         halts.set(halt, NEXT_ORDER, nextOrder);
         return cancelCount;
     }

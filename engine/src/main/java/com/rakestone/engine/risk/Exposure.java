@@ -10,7 +10,6 @@ import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.Alarms;
 import com.rakestone.engine.state.Limits;
 import com.rakestone.engine.state.PositionTable;
-import com.rakestone.engine.state.State;
 import com.rakestone.protocol.reference.LimitType;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -24,11 +23,12 @@ public final class Exposure {
     private final IntConsumer beforeExecution;
 
     /** {@code beforeExecution} gets each position that a fill or bust is about to change. */
-    public Exposure(State state, Alarms alarms, IntConsumer beforeExecution) {
+    public Exposure(
+            AccountTable accounts, PositionTable positions, Limits limits, Alarms alarms, IntConsumer beforeExecution) {
         this.beforeExecution = beforeExecution;
-        accounts = state.accounts;
-        positions = state.positions;
-        limits = state.limits;
+        this.accounts = accounts;
+        this.positions = positions;
+        this.limits = limits;
         this.alarms = alarms;
     }
 

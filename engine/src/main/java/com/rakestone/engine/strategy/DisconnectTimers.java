@@ -4,7 +4,6 @@ import static com.rakestone.engine.state.GroupTable.NEXT_TIMER_NS;
 import static com.rakestone.engine.state.StrategyTable.CANCEL_DEADLINE_NS;
 
 import com.rakestone.engine.order.BulkCancels;
-import com.rakestone.engine.order.Components;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.StrategyTable;
@@ -23,11 +22,11 @@ public final class DisconnectTimers {
     /** A deadline changed in the current entry, so NEXT_TIMER_NS is stale until {@link #fireDueTimers}. */
     private boolean hasChanged;
 
-    public DisconnectTimers(Components components) {
-        group = components.state().group;
-        strategies = components.state().strategies;
-        context = components.context();
-        bulkCancels = components.bulkCancels();
+    public DisconnectTimers(GroupTable group, StrategyTable strategies, EntryContext context, BulkCancels bulkCancels) {
+        this.group = group;
+        this.strategies = strategies;
+        this.context = context;
+        this.bulkCancels = bulkCancels;
     }
 
     /** Must be called at the end of every entry. */

@@ -3,7 +3,6 @@ package com.rakestone.engine.strategy;
 import static com.rakestone.engine.state.GroupTable.BULK_CANCEL_STRATEGY_ID;
 
 import com.rakestone.engine.order.BulkCancels;
-import com.rakestone.engine.order.Components;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.HeldRequestTable;
 import com.rakestone.engine.state.StrategyTable;
@@ -34,12 +33,17 @@ public final class HeldRequests {
     private final CancelAllEntryDecoder fields = new CancelAllEntryDecoder();
 
     /** {@code requestProcessor} applies the released entry at the start of its buffer. */
-    public HeldRequests(Components components, Consumer<DirectBuffer> requestProcessor) {
+    public HeldRequests(
+            GroupTable group,
+            StrategyTable strategies,
+            HeldRequestTable queues,
+            BulkCancels bulkCancels,
+            Consumer<DirectBuffer> requestProcessor) {
         this.requestProcessor = requestProcessor;
-        group = components.state().group;
-        strategies = components.state().strategies;
-        queues = components.state().heldRequests;
-        bulkCancels = components.bulkCancels();
+        this.group = group;
+        this.strategies = strategies;
+        this.queues = queues;
+        this.bulkCancels = bulkCancels;
     }
 
     public boolean hasPendingWork() {

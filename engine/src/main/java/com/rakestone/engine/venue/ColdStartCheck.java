@@ -5,7 +5,9 @@ import static com.rakestone.engine.state.GroupTable.IS_HISTORY_LOST;
 import static com.rakestone.engine.state.GroupTable.LAST_DAY_IN_DOUBT;
 import static com.rakestone.engine.state.SessionTable.FIRST_UNKNOWN_NUMBER;
 
-import com.rakestone.engine.order.Components;
+import com.rakestone.engine.state.Alarms;
+import com.rakestone.engine.state.AllocationState;
+import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.PeerTable;
 import com.rakestone.engine.state.SessionTable;
@@ -18,19 +20,24 @@ import java.util.Optional;
  * trading day. See journal/backup.md.
  */
 public final class ColdStartCheck {
-    private final Components components;
+    private final AllocationState shared;
+    private final EntryContext context;
+    private final Alarms alarms;
     private final GroupTable group;
     private final SessionTable sessions;
 
-    public ColdStartCheck(Components components) {
-        this.components = components;
-        group = components.state().group;
-        sessions = components.state().sessions;
+    public ColdStartCheck(
+            GroupTable group, SessionTable sessions, AllocationState shared, EntryContext context, Alarms alarms) {
+        this.shared = shared;
+        this.context = context;
+        this.alarms = alarms;
+        this.group = group;
+        this.sessions = sessions;
     }
 
     /** The limit is fixed now, since a later request, such as a kill's cancel, would take the number of a lost one. */
     public void applyColdStart() {
-        group.set(GroupTable.HISTORY_CHECK_EPOCH, components.context().epoch);
+        group.set(GroupTable.HISTORY_CHECK_EPOCH, context.epoch);
         sessions.streamIds()
                 .filter(sessionId -> !sessions.isSet(sessionId, FIRST_UNKNOWN_NUMBER))
                 .forEach(sessionId -> sessions.set(
@@ -46,7 +53,7 @@ public final class ColdStartCheck {
             return;
         }
         if (venueRequestNumber >= sessions.get(sessionId, FIRST_UNKNOWN_NUMBER)) {
-            components.alarms().raiseBreak(sessionId, BreakCause.UNKNOWN_REQUEST, venueRequestNumber);
+            alarms.raiseBreak(sessionId, BreakCause.UNKNOWN_REQUEST, venueRequestNumber);
             group.setFlag(IS_HISTORY_LOST, true);
             recordReportedDay(group.getTradingDay());
         }
@@ -58,7 +65,7 @@ public final class ColdStartCheck {
 
     /** A group that confirms an unknown message may have received allocation that this journal still holds. */
     public void checkConfirmation(int groupId, long messageNumber) {
-        PeerTable peers = components.state().shared.peers;
+        PeerTable peers = shared.peers;
         if (group.isSet(GroupTable.HISTORY_CHECK_EPOCH)
                 && peers.isConfigured(groupId)
                 && messageNumber > peers.get(groupId, PeerTable.LAST_NUMBER)) {

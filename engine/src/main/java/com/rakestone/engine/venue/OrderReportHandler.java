@@ -46,7 +46,12 @@ public final class OrderReportHandler {
         events = components.events();
         lifecycle = components.lifecycle();
         alarms = components.alarms();
-        coldStartCheck = new ColdStartCheck(components);
+        coldStartCheck = new ColdStartCheck(
+                components.state().group,
+                components.state().sessions,
+                components.state().shared,
+                components.context(),
+                components.alarms());
         sessionOrders = new SessionOrders(components);
     }
 
