@@ -74,6 +74,9 @@ Four clusters at once on that machine, JDK 25, with about 800 scrapes per gatewa
 **Wrong guess: a small young generation gives pauses under 2 ms.** It only makes them frequent. The options are unchanged, so the
 gateway relies on allocating little. Shenandoah's cost to the state machine was not measured.
 
+That is not enough. In 30 minutes at 2,000 requests/s with a scrape every 5 s, on JDK 17 and an overloaded machine, each gateway had one
+young collection after its start: 11.6, 13.7 and 26.8 ms, after 21 to 29 minutes. It had no other safepoint. Shenandoah is the next candidate.
+
 ## Applying before the commit
 
 The commit "Try applying entries before their commit" applies sealed batches on the primary and holds only the venue requests. It was
