@@ -213,8 +213,8 @@ def check_halts(history: History) -> Iterator[str]:
     for group_id, steps in history.steps.items():
         for _, step, request in list_admissions(steps):
             for strategy_id, start_indexes, end_indexes in history.record.halts:
-                is_halted = start_indexes[group_id] < step.receipt.event.journal_index < end_indexes[group_id]
-                if is_halted and strategy_id == history.strategy.strategy_id:
+                is_in_scope = strategy_id == history.strategy.strategy_id
+                if is_in_scope and start_indexes[group_id] < step.receipt.event.journal_index < end_indexes[group_id]:
                     yield f"{request} was admitted after the halt at index {start_indexes[group_id]}"
 
 

@@ -48,7 +48,7 @@ def generate_defects(record: Record) -> Iterator[tuple[str, Check, Record]]:
     yield "undetected conflict", checks.check_retries, change_strategy(requests=requests)
     requests = [*strategy.requests, replace(request, send_time_ns=0, answer_time_ns=SECOND_NS + 1)]
     yield "late answer", checks.check_waits, change_strategy(requests=requests)
-    group_ids = record.halts[0].start_indexes
+    group_ids = {request.group_id for request in strategy.requests}
     halt = Halt(strategy.strategy_id, dict.fromkeys(group_ids, 0), dict.fromkeys(group_ids, 2**62))
     yield "admission during a kill", checks.check_halts, replace(record, halts=[halt])
 
