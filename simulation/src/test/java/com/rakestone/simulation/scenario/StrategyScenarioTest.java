@@ -101,6 +101,8 @@ class StrategyScenarioTest extends ClusterScenario {
         // The standbys recover last. If one of them led, its announcement would move the strategy's logon.
         cluster.getLink(standbyA, standbyB).setDelayNs(5_000_000);
         cluster.getLink(standbyB, standbyA).setDelayNs(5_000_000);
+        // A relay through a standby would also bypass the half-open connection.
+        cluster.setPartitioned(strategy, List.of(standbyA, standbyB), true);
         group.replicas().forEach(GatewayNode::start);
         cluster.runUntilSettled();
         assertThat(group.findPrimary()).contains(primary);
