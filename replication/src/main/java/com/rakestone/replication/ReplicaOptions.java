@@ -114,7 +114,7 @@ public final class ReplicaOptions {
 
     /** The silence after which a connection is replaced, rather than left to TCP's retransmission backoff. */
     public long connectionTimeoutNs() {
-        return 5 * failureTimeoutNs;
+        return 10 * failureTimeoutNs;
     }
 
     public long reconnectIntervalNs() {

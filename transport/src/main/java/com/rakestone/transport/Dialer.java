@@ -13,9 +13,6 @@ public final class Dialer implements AutoCloseable {
     /** An attempt whose SYN was lost is replaced before TCP's own exponential backoff delays it further. */
     static final long CONNECT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    /** The timeout of the first attempt after a successful one. It doubles up to {@link #CONNECT_TIMEOUT_NS}. */
-    private static final long RECONNECT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(50);
-
     private static final long HANDSHAKE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
 
     private final TransportContext context;
@@ -32,7 +29,6 @@ public final class Dialer implements AutoCloseable {
     private InetSocketAddress address;
     private Route firstRoute = Route.DIRECT;
     private long attemptStartTimeNs;
-    private long connectTimeoutNs = CONNECT_TIMEOUT_NS;
 
     /** Rotates a host's addresses, so that one that accepts connections but is not the peer hides no other. */
     private int failedHandshakeCount;
@@ -136,9 +132,7 @@ public final class Dialer implements AutoCloseable {
                 handshake = new InitiatorHandshake(connectingSocket, context.random(), credential, firstRoute);
                 handshake.connection.flush();
                 connectingSocket = null;
-                connectTimeoutNs = RECONNECT_TIMEOUT_NS;
-            } else if (nowNs - attemptStartTimeNs > connectTimeoutNs) {
-                connectTimeoutNs = Math.min(2 * connectTimeoutNs, CONNECT_TIMEOUT_NS);
+            } else if (nowNs - attemptStartTimeNs > CONNECT_TIMEOUT_NS) {
                 abandonConnect("connect timed out");
             }
         } catch (IOException cause) {
