@@ -87,3 +87,4 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [Versions, snapshot layouts and golden files](versions.md)
 - [Stage timestamps](stage-timestamps.md)
 - [The sequencer and the journal writer](commit-path.md)
+- [Partial partitions and packet loss](partial-partitions.md)
