@@ -41,7 +41,7 @@ final class PipelineControl implements GatewayControl {
 
     @Override
     public long getPrimaryEpoch() {
-        return pipeline.servingEpoch;
+        return pipeline.adminEpoch;
     }
 
     @Override

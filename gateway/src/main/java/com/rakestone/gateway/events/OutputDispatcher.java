@@ -42,9 +42,9 @@ final class OutputDispatcher implements OutputQueue.Handler {
         if (message instanceof OutputMessage.DigestDue due) {
             due.listener().accept(getEventStore().getEventHash());
         } else if (message instanceof OutputMessage.BecamePrimary primary) {
-            primaryEpoch = primary.epoch();
+            setPrimaryEpoch(primary.epoch());
         } else if (message instanceof OutputMessage.SteppedDown) {
-            primaryEpoch = 0;
+            setPrimaryEpoch(0);
         } else if (message instanceof OutputMessage.HistoryChecked check) {
             isHistoryInDoubt = check.isInDoubt();
         } else if (message instanceof OutputMessage.SnapshotInstalled installed) {
@@ -68,6 +68,12 @@ final class OutputDispatcher implements OutputQueue.Handler {
         // A new group accepts no logon until its first trading day is journaled.
         boolean acceptsLogons = pipeline.referenceData.tradingDay() != 0 && !isHistoryInDoubt;
         notifier.setServingEpoch(acceptsLogons ? primaryEpoch : 0, this::getEventStore);
+    }
+
+    private void setPrimaryEpoch(long epoch) {
+        primaryEpoch = epoch;
+        pipeline.adminEpoch = epoch;
+        pipeline.adminWakeup.run();
     }
 
     private EventStore getEventStore() {

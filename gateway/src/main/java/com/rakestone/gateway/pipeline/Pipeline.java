@@ -65,6 +65,12 @@ public final class Pipeline {
     /** The epoch in which this replica is the primary and has applied EpochStarted; otherwise 0. */
     public volatile long servingEpoch;
 
+    /**
+     * As {@link #servingEpoch}, but set by the event stage, after the {@link #referenceData} of every earlier entry. With
+     * older reference data, the admin stage would initialize an existing group again.
+     */
+    public volatile long adminEpoch;
+
     /** Since when committed batches have been waiting for the engine stage without a break, or {@link #NO_BACKLOG}. */
     public volatile long backlogStartTimeNs = NO_BACKLOG;
 

@@ -170,7 +170,6 @@ public final class EngineAgent implements Agent, AutoCloseable {
             pipeline.engineEntries.setEpoch(epoch);
             outputQueue.appendMessage(
                     epoch == 0 ? new OutputMessage.SteppedDown() : new OutputMessage.BecamePrimary(epoch));
-            pipeline.adminWakeup.run();
             venueFeed.setTakeover(activeTakeover);
         }
     }
