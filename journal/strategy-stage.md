@@ -37,3 +37,21 @@ A stage writes one commit's events to its sockets in turn, and polls for request
 
 No thread hop was removed. In the last run the handoff to the engine thread took 1.5 µs at the median, and each stage that includes a
 socket call took 8 to 14.
+
+## Yielding to the lookup thread
+
+The slowest 1% of requests showed stalls of 3 ms before the sequencer. The suspected cause is a lookup thread that is woken on the CPU of
+a busy strategy thread, while a logon's requests wait behind its lookup. The stage now yields after that wakeup. Both pairs improved, but
+their runs also had less steal, so the cause is unproven. One run each at 200,000 requests/s:
+
+| Strategy threads | Yield | p99 before the sequencer, µs | p99 to the venue, µs | Steal, ms/s |
+|---|---|---|---|---|
+| 2 | No | 766 | 3,766 | 665 |
+| 2 | Yes | 182 | 1,139 | 572 |
+| 4 | No | 160 | 3,170 | 155 |
+| 4 | Yes | 109 | 1,674 | 68 |
+
+## Cost per order
+
+`StrategyStageBenchmark`, five warm rounds on a busy shared machine, with increasing IDs, two events per order and the socket calls: 203 to
+219 ns in the client, 212 to 230 ns in the stage, and no allocation. Writing and reading only the orders' bytes takes 72 ns.

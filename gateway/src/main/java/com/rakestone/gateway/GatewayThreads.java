@@ -49,8 +49,17 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
     }
 
     @Override
+    @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the yield.
     public Runnable getWakeup(Stage stage, int instanceIndex) {
-        return getWorker(stage, instanceIndex).thread()::wake;
+        AgentThread thread = getWorker(stage, instanceIndex).thread();
+        if (stage != Stage.LOOKUP || tuning.getSpinDuration().isZero()) {
+            return thread::wake;
+        }
+        // The kernel often wakes the lookup thread on the CPU of a strategy thread that has no idle cycle to yield in.
+        return () -> {
+            thread.wake();
+            Thread.yield();
+        };
     }
 
     /** On a shared thread, agents run in the order of their stages, so an order crosses them in one duty cycle. */
