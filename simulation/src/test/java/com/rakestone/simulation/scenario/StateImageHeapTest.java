@@ -28,6 +28,7 @@ class StateImageHeapTest extends ClusterScenario implements ClusterListener {
     private static final int IMAGE_COUNT = 60;
     private static final int ACCOUNT_COUNT = 20;
     private static final int SYMBOL_COUNT = 1500;
+    private static final long MAX_IMAGE_HEAP_BYTES = 16 << 20;
 
     private final Set<Node> startedObservers = new HashSet<>();
     private final Map<Node, Integer> positionCountsByObserver = new HashMap<>();
@@ -87,11 +88,13 @@ class StateImageHeapTest extends ClusterScenario implements ClusterListener {
     }
 
     private void receiveImages() {
+        long initialHeapBytes = measureLiveHeapBytes();
         cluster.addListener(this);
         List<ObserverNode> observers = IntStream.rangeClosed(1, IMAGE_COUNT)
                 .mapToObj(cluster::addObserver)
                 .toList();
         cluster.runUntil(() -> startedObservers.size() == IMAGE_COUNT);
+        assertThat(measureLiveHeapBytes() - initialHeapBytes).isLessThan(MAX_IMAGE_HEAP_BYTES);
         for (ObserverNode observer : observers) {
             observer.setPaused(false);
             cluster.runUntil(() -> positionCountsByObserver.containsKey(observer));
@@ -99,5 +102,10 @@ class StateImageHeapTest extends ClusterScenario implements ClusterListener {
         }
         assertThat(positionCountsByObserver.values()).containsOnly(ACCOUNT_COUNT * SYMBOL_COUNT);
         assertThat(group.findPrimary()).contains(primary);
+    }
+
+    private static long measureLiveHeapBytes() {
+        System.gc();
+        return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
     }
 }
