@@ -90,6 +90,7 @@ def main() -> int:
     parser.add_argument("--output-directory", type=Path, required=True, help="a new directory for cluster and record")
     parser.add_argument("--check-only", action="store_true", help="check the record of an earlier run of yours")
     parser.add_argument("--layout", choices=("shared", "per-account", "per-venue"), default="shared")
+    parser.add_argument("--threads", default="auto", help="the value of gateway.threads")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--load-rate", type=int, default=10_000, help="--rate of the background load")
     parser.add_argument("--launcher", type=Path, default=Path(__file__).resolve().parents[2] / "bin/rakestone")
@@ -105,7 +106,8 @@ def main() -> int:
         switches = " ".join(f"--set-venue {name}_probability={value}" for name, value in VENUE_PROBABILITIES.items())
         cluster.start_nodes(
             f"--layout {options.layout} --venues ALPHA,BRAVO --strategies 24 {switches} --set gateway.spin=off "
-            "--set gateway.warm_up=off --set gateway.preallocation=off --set gateway.snapshot_interval_entries=100000"
+            "--set gateway.warm_up=off --set gateway.preallocation=off --set gateway.snapshot_interval_entries=100000 "
+            f"--set gateway.threads={options.threads}"
         )
         try:
             record = record_run(cluster, options.seed, options.load_rate)
