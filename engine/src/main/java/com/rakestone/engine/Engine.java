@@ -117,7 +117,7 @@ public final class Engine {
         return state.group.get(GroupTable.APPLIED_INDEX);
     }
 
-    /** Returns a hash of the whole state and of every event so far. Its cost does not depend on the orders. */
+    /** Returns a hash of the whole state and of the events of version 1. Its cost does not depend on the orders. */
     public long getDigest() {
         return state.tables.getDigest();
     }
