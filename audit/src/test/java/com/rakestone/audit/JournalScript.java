@@ -56,13 +56,7 @@ final class JournalScript {
     private int logonNumber;
 
     JournalScript() {
-        addCommand(new Command.ApplyTopology(new Topology(
-                Topology.RULES_VERSION,
-                Capacities.DEFAULTS,
-                List.of(new Topology.Session(1, 1, "ALPHA")),
-                List.of(new Topology.Route(ACCOUNT, 1)),
-                List.of(new Topology.Strategy(1, List.of(ACCOUNT))),
-                Topology.Sharing.SINGLE_GROUP)));
+        applyTopology(1);
         addCommand(new Command.ApplySymbols(List.of(new SymbolDefinition(SYMBOL, PRICE, 1, 1, 1000))));
         AccountLimits limits =
                 new AccountLimits(ACCOUNT, 1000 * Prices.SCALE, 500, 500, 10_000, 200, 3000 * Prices.SCALE);
@@ -72,6 +66,16 @@ final class JournalScript {
 
     int getLastIndex() {
         return entries.size();
+    }
+
+    void applyTopology(int sessionId) {
+        addCommand(new Command.ApplyTopology(new Topology(
+                Topology.RULES_VERSION,
+                Capacities.DEFAULTS,
+                List.of(new Topology.Session(sessionId, 1, "ALPHA")),
+                List.of(new Topology.Route(ACCOUNT, sessionId)),
+                List.of(new Topology.Strategy(1, List.of(ACCOUNT))),
+                Topology.Sharing.SINGLE_GROUP)));
     }
 
     void openDay(int day) {

@@ -8,8 +8,10 @@ import com.rakestone.audit.reconcile.LedgerFile;
 import com.rakestone.audit.reconcile.Reconciliation;
 import com.rakestone.audit.reconcile.SessionSummary;
 import com.rakestone.protocol.TradingDays;
+import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.venue.ledger.LedgerField;
 import com.rakestone.venue.ledger.LedgerRow;
+import com.rakestone.venue.ledger.LedgerRowType;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -107,11 +109,16 @@ class ReconciliationTest {
     }
 
     @Test
-    void missingExecutionNamesItsPosition() {
-        venue.addUnreportedFill(1, 3);
+    void bustOfRemovedSessionIsFoundWithItsPosition() {
+        venue.closeDay();
+        journal.applyTopology(2);
+        journal.openDay(journal.tradingDay + 1);
+        venue.addUnreportedFill(1, 3)
+                .setType(LedgerRowType.BUSTED, Reason.NONE)
+                .setField(LedgerField.TRADING_DAY, JournalScript.FIRST_DAY);
 
         assertThat(reconcileDay(TradingDays.ALL).getBreaks().get(0).detail())
-                .contains("ACCOUNT, symbol XYZ, side BUY, quantity 3");
+                .contains("BUSTED", "ACCOUNT, symbol XYZ, side BUY, quantity 3");
     }
 
     @Test

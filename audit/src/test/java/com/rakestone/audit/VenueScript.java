@@ -49,11 +49,15 @@ final class VenueScript {
     }
 
     void startNextDay() {
+        closeDay();
+        journal.openDay(journal.tradingDay + 1);
+    }
+
+    void closeDay() {
         journal.addCommand(new Command.CloseDay());
         answerRequest(
                 createRow(LedgerRowType.END_OF_DAY, 0, 0, 0).setField(LedgerField.STRATEGY_ID, 0),
                 LedgerRowType.DAY_CLOSED);
-        journal.openDay(journal.tradingDay + 1);
     }
 
     /** The venue receives an order, and its answer arrives only after the day has closed without it. */
