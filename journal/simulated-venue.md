@@ -53,9 +53,12 @@ machine, three times. Each row adds to the previous one.
 The varints were a wrong guess, although the encoder had 22% of a profile: 426b549 added them, and "Revert the ledger's branch-free varints" removed them.
 The further prefetching shows no gain either. Beyond 1,048,576 orders the table grows by 20 MiB at a time, a pause that was not measured.
 
-The reader is meant to keep matching out of the arrival times, and **its gain is not established**. At a paced 1,000,000 requests/s, the median delay from write
+The reader (`ebe3d18`, reverted) was meant to keep matching out of the arrival times, and **showed no gain**. At a paced 1,000,000 requests/s, the median delay from write
 to timestamp was 0.04, 22 and 57 ms with it, and 0.23, 0.24 and 139 ms without; p99 ranged from 2 to 322 ms. Those runs were paced from a cold JVM, whose backlog is
 the suspected cause. The benchmark now warms up unpaced, and has since run only on an overloaded machine.
+
+In a cluster on 32 vCPUs that was offered 1,300,000 requests/s, alternating runs achieved 1,207,000 and 1,223,000 with the readers, and 1,283,000 and
+1,237,000 without, although those had more steal (up to 780 ms/s against 160). Four more spinning threads were not worth keeping.
 
 ## Syncing the ledger
 

@@ -7,7 +7,6 @@ import com.rakestone.protocol.sbe.RefusalReason;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.function.Function;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -28,7 +27,7 @@ public final class Connection implements AutoCloseable {
     private static final int HANDSHAKE_BUFFER_CAPACITY = 256;
     private static final ByteBuffer NO_STORAGE = ByteBuffer.allocate(0);
 
-    private Socket socket;
+    private final Socket socket;
     private final ByteQueue inbound = new ByteQueue(HANDSHAKE_BUFFER_CAPACITY);
     private final ByteQueue outbound = new ByteQueue(HANDSHAKE_BUFFER_CAPACITY);
     private @Nullable Runnable bufferRelease;
@@ -214,13 +213,6 @@ public final class Connection implements AutoCloseable {
         if (isOpen()) {
             socket.attach(poller);
         }
-    }
-
-    /** Replaces the socket by a wrapper around it, which is returned. Buffered bytes are kept. */
-    public <S extends Socket> S wrapSocket(Function<Socket, S> wrapperFactory) {
-        S wrapper = wrapperFactory.apply(socket);
-        socket = wrapper;
-        return wrapper;
     }
 
     /** Refuses the connection because of a frame whose type is unexpected or whose body is invalid. */

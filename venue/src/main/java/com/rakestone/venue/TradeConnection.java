@@ -45,7 +45,6 @@ final class TradeConnection extends VenueConnection {
     private final VenueSwitches switches;
     private final Throttle throttle;
     private final String venueName;
-    private final @Nullable ArrivalReader reader;
 
     private @Nullable Session session;
     private long epoch;
@@ -57,15 +56,8 @@ final class TradeConnection extends VenueConnection {
     /** Set from an accepted logon until the gateway has been told that it is fenced. */
     private @Nullable ReportCursor reportCursor;
 
-    TradeConnection(
-            Connection connection,
-            VenueState state,
-            Market market,
-            NanoClock clock,
-            VenueOptions options,
-            @Nullable ArrivalReader reader) {
+    TradeConnection(Connection connection, VenueState state, Market market, NanoClock clock, VenueOptions options) {
         super(connection, state, market, clock);
-        this.reader = reader;
         switches = options.switches();
         venueName = options.name();
         requestDecoder = new RequestDecoder(state.getLedger());
@@ -186,9 +178,6 @@ final class TradeConnection extends VenueConnection {
         if (isFirstLogon && requestedSession.acceptsLogon(logon.epoch(), logon.logonNumber())) {
             state.recordRow(LedgerRowType.LOGON, Reason.NONE);
             completeLogon(requestedSession, logon);
-            if (reader != null) {
-                startReadAhead(reader);
-            }
         } else {
             state.recordRow(LedgerRowType.LOGON_REFUSED, Reason.NONE);
             offerRefusal(requestedSession);

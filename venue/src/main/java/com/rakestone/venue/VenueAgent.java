@@ -41,7 +41,6 @@ public final class VenueAgent implements Agent {
     private final Market market;
     private final Acceptor tradeAcceptor;
     private final Acceptor cancelAcceptor;
-    private @Nullable ArrivalReader reader;
     private volatile boolean isTrading = true;
 
     /**
@@ -66,18 +65,13 @@ public final class VenueAgent implements Agent {
         }
         market = new Market(state, options.switches(), random, clock.nanoTime());
         tradeHandler = (principal, connection) ->
-                addConnection(new TradeConnection(connection, state, market, clock, options, reader));
+                addConnection(new TradeConnection(connection, state, market, clock, options));
         cancelHandler =
                 (principal, connection) -> addConnection(new CancelConnection(connection, state, market, clock));
         state.setTimeNs(clock.nanoTime());
         state.recordStart(startUnixTimeNs);
         // A restart has ended every logon.
         market.onDisconnect(Market.ALL_SESSIONS);
-    }
-
-    /** Must precede the first duty cycle. */
-    void setArrivalReader(ArrivalReader arrivalReader) {
-        reader = arrivalReader;
     }
 
     /** Replaces the listed symbols at the start of the next duty cycle. Any thread may call this. */
@@ -106,16 +100,14 @@ public final class VenueAgent implements Agent {
         if (symbolUpdate.get() != null) {
             market.setSymbols(Objects.requireNonNull(symbolUpdate.getAndSet(null)));
         }
-        boolean hasBacklog = false;
         for (int index = 0; index < connections.size(); index++) {
-            hasBacklog |= connections.get(index).receiveFrames();
+            connections.get(index).receiveFrames();
         }
         long nowNs = clock.nanoTime();
-        // Row times never decrease, so a background row with the current time would raise the backlog's arrival times.
-        state.setTimeNs(hasBacklog ? Long.MIN_VALUE : nowNs);
+        state.setTimeNs(nowNs);
         removeClosedConnections(nowNs);
         market.advanceTime(nowNs);
-        int workCount = state.getLedger().commit() || hasBacklog ? 1 : 0;
+        int workCount = state.getLedger().commit() ? 1 : 0;
         return workCount + tradeAcceptor.poll(tradeHandler) + cancelAcceptor.poll(cancelHandler);
     }
 

@@ -7,15 +7,11 @@ import com.rakestone.venue.market.VenueState;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.NanoClock;
-import org.jspecify.annotations.Nullable;
 
 /** An authenticated connection to one of the venue's ports. */
 abstract class VenueConnection implements FrameHandler {
     /** Reclaims the connections of hosts that vanished. A live gateway sends heartbeats far more often. */
     private static final long IDLE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(60);
-
-    /** Bounds how long a backlog delays the reports and the other connections. */
-    private static final int MAX_READ_AHEAD_FRAMES_PER_CYCLE = 512;
 
     final Connection connection;
     final VenueState state;
@@ -23,8 +19,6 @@ abstract class VenueConnection implements FrameHandler {
     private final NanoClock clock;
     private long readTimeNs;
     private boolean hasReadTime;
-    private boolean isBackPressured;
-    private @Nullable ReadAheadSocket readAheadSocket;
 
     VenueConnection(Connection connection, VenueState state, Market market, NanoClock clock) {
         this.connection = connection;
@@ -34,24 +28,10 @@ abstract class VenueConnection implements FrameHandler {
         readTimeNs = clock.nanoTime();
     }
 
-    /**
-     * Processes the frames of one socket read, or of several that were read ahead. Replies are only buffered. Returns
-     * whether it left frames that already have their arrival time.
-     */
-    final boolean receiveFrames() {
-        for (int frameCount = 0; frameCount < MAX_READ_AHEAD_FRAMES_PER_CYCLE; ) {
-            hasReadTime = false;
-            isBackPressured = false;
-            frameCount += Math.max(1, connection.poll(this));
-            if (readAheadSocket == null || isBackPressured || !connection.isOpen() || !readAheadSocket.isReadable()) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    final void startReadAhead(ArrivalReader reader) {
-        readAheadSocket = reader.tryAddConnection(connection, readTimeNs);
+    /** Processes the frames of one socket read. Replies are only buffered. */
+    final void receiveFrames() {
+        hasReadTime = false;
+        connection.poll(this);
     }
 
     final void closeIfIdle(long nowNs) {
@@ -65,11 +45,10 @@ abstract class VenueConnection implements FrameHandler {
         if (!hasReadTime) {
             // All frames of a read share the time just after it, so an arrival time excludes the venue's processing.
             hasReadTime = true;
-            readTimeNs = readAheadSocket == null ? clock.nanoTime() : readAheadSocket.getReadTimeNs();
+            readTimeNs = clock.nanoTime();
             state.setTimeNs(readTimeNs);
         }
-        isBackPressured = !handleFrame(type, buffer, offset, length);
-        return !isBackPressured;
+        return handleFrame(type, buffer, offset, length);
     }
 
     final long getReadTimeNs() {

@@ -19,7 +19,7 @@ import org.agrona.concurrent.SystemEpochNanoClock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs one venue on real sockets and files: a trading thread, a background thread and, with enough cores, a reader. */
+/** Runs one venue on real sockets and files: a trading thread, and a background thread for syncs and the symbols file. */
 public final class VenueProcess implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(VenueProcess.class);
 
@@ -28,12 +28,6 @@ public final class VenueProcess implements AutoCloseable {
 
     /** How long the gateways have to read the last reports. Closing a socket with unread requests resets it. */
     private static final long DRAIN_DURATION_MS = 50;
-
-    /** The venues of a host share these cores. Four venues then have two each. */
-    private static final int MIN_CORES_TO_READ_AHEAD = 8;
-
-    /** About 30 ms of 1,000,000 requests a second. */
-    private static final int READ_AHEAD_CAPACITY = 2 << 20;
 
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
 
@@ -74,17 +68,6 @@ public final class VenueProcess implements AutoCloseable {
         }
     }
 
-    private ArrivalReader startReader(AgentThread tradingThread, long spinDurationNs) {
-        TransportContext context = TransportContext.createTcp();
-        ArrivalReader reader =
-                new ArrivalReader(context.poller(), context.clock(), READ_AHEAD_CAPACITY, tradingThread::wake);
-        AgentThread thread =
-                new AgentThread(reader.roleName(), context.poller(), spinDurationNs, IDLE_BLOCK_TIMEOUT_MS);
-        resources.push(thread);
-        thread.start(List.of(reader), termination::completeExceptionally);
-        return reader;
-    }
-
     private void startThreads(ClusterConfiguration configuration, VenueOptions options) {
         Disk disk = FileSystemDisk.create(configuration.getVenue(options.name()).dataDirectory());
         resources.push(disk.lock());
@@ -93,11 +76,10 @@ public final class VenueProcess implements AutoCloseable {
                 options.switches().reportLatencyUs() > 0 ? LATENCY_BLOCK_TIMEOUT_MS : IDLE_BLOCK_TIMEOUT_MS;
         NodeTuning tuning = NodeTuning.of(
                 configuration, configuration.getVenue(options.name()).address());
-        boolean isAlwaysSpinning =
-                options.switches().idleSpin() && !tuning.getSpinDuration().isZero();
-        long spinDurationNs =
-                isAlwaysSpinning ? Long.MAX_VALUE : tuning.getSpinDuration().toNanos();
-        AgentThread tradingThread = new AgentThread("venue", context.poller(), spinDurationNs, blockTimeoutMs);
+        long spinDurationNs = tuning.getSpinDuration().toNanos();
+        boolean isAlwaysSpinning = options.switches().idleSpin() && spinDurationNs > 0;
+        AgentThread tradingThread = new AgentThread(
+                "venue", context.poller(), isAlwaysSpinning ? Long.MAX_VALUE : spinDurationNs, blockTimeoutMs);
         AgentThread backgroundThread =
                 new AgentThread("venue-background", context.network().createPoller(), 0, IDLE_BLOCK_TIMEOUT_MS);
         backgroundThread.enableIdleBackoff(() -> true);
@@ -110,9 +92,6 @@ public final class VenueProcess implements AutoCloseable {
                 disk,
                 new SplittableRandom(options.getLedgerHeader().venueId()),
                 new SystemEpochNanoClock().nanoTime());
-        if (spinDurationNs > 0 && tuning.coreCount() >= MIN_CORES_TO_READ_AHEAD) {
-            agent.setArrivalReader(startReader(tradingThread, spinDurationNs));
-        }
         // The thread does not close an agent that never started or that threw.
         resources.push(agent::onClose);
         Agent watcher = new SymbolsFileWatcher(configuration.symbolsFile(), context.clock(), agent::updateSymbols);

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.agrona.concurrent.CachedNanoClock;
-import org.jspecify.annotations.Nullable;
 
 /** One venue on a simulated network, disk and clock. Its symbol ABC has reference price 100.00 and tick size 0.01. */
 final class VenueFixture {
@@ -30,11 +29,10 @@ final class VenueFixture {
 
     final MemoryDisk disk = new MemoryDisk();
     final VenueOptions options;
-    final CachedNanoClock clock = new CachedNanoClock();
+    private final CachedNanoClock clock = new CachedNanoClock();
     private final RandomGenerator random = new SplittableRandom(2);
     final MemoryNetwork network = new MemoryNetwork(clock, 32 * 1024);
     VenueAgent agent;
-    private @Nullable ArrivalReader reader;
     private long startCount;
 
     VenueFixture(String... switches) {
@@ -69,16 +67,6 @@ final class VenueFixture {
         agent.updateSymbols(List.of(SYMBOL));
     }
 
-    ArrivalReader enableReadAhead(int queueCapacity) {
-        reader = new ArrivalReader(network.createContext("venue", random).poller(), clock, queueCapacity, () -> {});
-        agent.setArrivalReader(reader);
-        return reader;
-    }
-
-    private int runCycle() {
-        return (reader == null ? 0 : reader.doWork()) + agent.doWork();
-    }
-
     void advanceMillis(int durationMs) {
         for (int step = 0; step < durationMs; step++) {
             clock.advance(1_000_000);
@@ -99,7 +87,7 @@ final class VenueFixture {
 
     FakeGateway connectTo(String host, VenueOptions.Port port) {
         FakeGateway gateway = new FakeGateway(
-                dialPort(host, port.address(), port.credential()).poll(clock.nanoTime()), this::runCycle);
+                dialPort(host, port.address(), port.credential()).poll(clock.nanoTime()), () -> agent.doWork());
         gateway.incarnation = startCount;
         return gateway;
     }

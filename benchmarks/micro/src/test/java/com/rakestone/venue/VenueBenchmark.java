@@ -85,10 +85,7 @@ public final class VenueBenchmark {
                         keys.loadVenueTradeKey(venue.id()),
                         new BufferSizes(BUFFER_CAPACITY, BUFFER_CAPACITY),
                         TimeUnit.SECONDS.toNanos(1))) {
-            Connection connection = logOn(dialer);
-            // A paced warm-up would leave the backlog of the uncompiled code in the measurement.
-            sendRequests(connection, 0, writeTimesNs.length / 2);
-            sendRequests(connection, requestsPerSecond, writeTimesNs.length);
+            sendRequests(logOn(dialer), requestsPerSecond);
         }
         printResults(LedgerReader.getLedgerPath(venue.dataDirectory()));
     }
@@ -110,16 +107,15 @@ public final class VenueBenchmark {
         return connection;
     }
 
-    private void sendRequests(Connection connection, long requestsPerSecond, int lastNumber) {
-        int previousCount = sentCount;
+    private void sendRequests(Connection connection, long requestsPerSecond) {
         long startNs = System.nanoTime();
-        while (answeredCount < lastNumber && connection.isOpen()) {
+        while (answeredCount < writeTimesNs.length && connection.isOpen()) {
             long dueCount = requestsPerSecond == 0
                     ? answeredCount + MAX_UNANSWERED_COUNT
-                    : previousCount + (System.nanoTime() - startNs) * requestsPerSecond / TimeUnit.SECONDS.toNanos(1);
+                    : (System.nanoTime() - startNs) * requestsPerSecond / TimeUnit.SECONDS.toNanos(1);
             if (connection.getUnsentByteCount() == 0) {
-                appendRequests(
-                        connection, (int) Math.min(Math.min(dueCount, lastNumber), sentCount + MAX_REQUESTS_PER_WRITE));
+                appendRequests(connection, (int)
+                        Math.min(Math.min(dueCount, writeTimesNs.length), sentCount + MAX_REQUESTS_PER_WRITE));
             }
             connection.flush();
             transport.poller().poll();

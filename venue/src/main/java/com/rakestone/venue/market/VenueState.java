@@ -31,7 +31,6 @@ public final class VenueState {
     private final int historyCapacity;
     private long lastExecutionId;
     private long timeNs;
-    private long lastRowTimeNs = Long.MIN_VALUE;
 
     /** Rebuilds the state from {@code ledger}. */
     public VenueState(int venueId, Ledger ledger, int expectedOrderCount, int historyCapacity) {
@@ -80,7 +79,7 @@ public final class VenueState {
         return sessions.get(sessionId);
     }
 
-    /** Sets the time of the rows that follow. A row gets the previous row's time if that is later. */
+    /** Sets the time of the rows that follow. */
     public void setTimeNs(long timeNs) {
         this.timeNs = timeNs;
     }
@@ -118,8 +117,7 @@ public final class VenueState {
 
     /** Appends and applies the row. Its columns keep their values, so an answer can follow its request directly. */
     public void recordRow(LedgerRowType type, Reason reason) {
-        lastRowTimeNs = Math.max(lastRowTimeNs, timeNs);
-        row.setType(type, reason).setField(LedgerField.TIME_NS, lastRowTimeNs);
+        row.setType(type, reason).setField(LedgerField.TIME_NS, timeNs);
         if (type.isReport()) {
             Session session = getSession(row.getSessionId());
             row.setField(LedgerField.SEQUENCE, session.getLastReportSequence() + 1)
