@@ -1,6 +1,7 @@
 package com.rakestone.gateway.session;
 
 import com.rakestone.engine.api.VenueQueue;
+import java.lang.invoke.VarHandle;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
@@ -42,8 +43,12 @@ final class SessionFeed {
     @SuppressWarnings("ReferenceEquality")
     boolean publishState() {
         publishValue(channel.lastRequestNumber, queue.getLastRequestNumber());
-        if (publishValue(channel.lastReportSequence, queue.getLastReportSequence()) && channel.isReportWindowFull) {
-            venueWakeup.run();
+        if (publishValue(channel.lastReportSequence, queue.getLastReportSequence())) {
+            // The sequence must be visible before the flag is read, or both threads could miss each other's write.
+            VarHandle.fullFence();
+            if (channel.isReportWindowFull) {
+                venueWakeup.run();
+            }
         }
         ReplicatedSessionState newState = state.updateFrom(queue);
         if (newState == state) {

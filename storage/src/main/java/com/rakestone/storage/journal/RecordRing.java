@@ -1,5 +1,6 @@
 package com.rakestone.storage.journal;
 
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.BitUtil;
@@ -55,6 +56,8 @@ final class RecordRing {
     /** Producer: adds a record for which there is capacity, and returns the position of its body. */
     long publish(int tag, DirectBuffer source, int sourceOffset, int length) {
         long position = publishedPosition.getPlain();
+        // A RingFollower that sees an overwritten record must also see the earlier position.
+        VarHandle.storeStoreFence();
         int paddingLength = getPaddingLength(position, length);
         if (paddingLength > 0) {
             putHeader(position, PADDING_TAG, paddingLength - HEADER_LENGTH);
