@@ -84,6 +84,7 @@ public record GroupStatus(int groupId, TradingState state, List<String> reasons,
                                 .filter(replica -> replica.role() == ReplicaStatus.Role.STANDBY)
                                 .count()
                         == replicas.size() - 1
+                && replicas.stream().allMatch(replica -> replica.replication().isCaughtUp())
                 && replicas.stream().map(ReplicaStatus::epoch).distinct().count() == 1;
     }
 
