@@ -1,5 +1,6 @@
 package com.rakestone.simulation.operator;
 
+import com.rakestone.admin.AdminException;
 import com.rakestone.admin.AdminRequest;
 import com.rakestone.admin.GroupCommands;
 import com.rakestone.admin.GroupResult;
@@ -59,9 +60,7 @@ final class ConfigurationOperations {
         LOG.info("Applying {}", edit);
         ClusterConfiguration edited = edit.applyTo(cluster.getConfiguration(), random);
         List<ResultData.GroupState> states = queryStates();
-        List<GroupResult> results =
-                Outcomes.listDoneResults(() -> new ConfigurationChange(operator.createRequests(edited), Set.of())
-                        .applyChange(operator.createOrigin()));
+        List<GroupResult> results = Outcomes.listDoneResults(() -> applyOrRevert(edited));
         if (!results.isEmpty()) {
             counter.accept(edited.equals(cluster.getConfiguration()) ? "UNCHANGED_CONFIGURATION" : edit.name());
             operator.executeInEveryGroup(new Command.ApplyKeys(GroupCommands.listKeys(edited)));
@@ -70,6 +69,20 @@ final class ConfigurationOperations {
             throw new AssertionError("ADMIN_COMMAND: " + edit + " was refused on an open trading day");
         }
         requireJournaledConfiguration(edit);
+    }
+
+    /** A cold start after the check makes a group refuse a later step. The old file then undoes the rest. */
+    private List<GroupResult> applyOrRevert(ClusterConfiguration edited) {
+        ConfigurationChange change = new ConfigurationChange(operator.createRequests(edited), Set.of());
+        try {
+            return change.applyChange(operator.createOrigin());
+        } catch (AdminException failure) {
+            if (failure.getMessage().contains("has not confirmed the journal")) {
+                new ConfigurationChange(operator.createRequests(cluster.getConfiguration()), Set.of())
+                        .applyChange(operator.createOrigin());
+            }
+            throw failure;
+        }
     }
 
     /** The old process keeps running, with its disk and its old file. */
