@@ -449,4 +449,10 @@
   <sbe:message name="VersionEntry" id="60">
     <field name="version" id="1" type="uint16"/>
   </sbe:message>
+
+  <!-- The venue's own last request number, before a SessionReconciledEntry that counts more requests as received. -->
+  <sbe:message name="VenueRequestNumberEntry" id="130">
+    <field name="lastRequestNumber" id="1" type="int64"/>
+    <field name="sessionId" id="2" type="uint16"/>
+  </sbe:message>
 </sbe:messageSchema>

@@ -44,6 +44,7 @@ import com.rakestone.protocol.sbe.StagedSharingDecoder;
 import com.rakestone.protocol.sbe.StagedSymbolDecoder;
 import com.rakestone.protocol.sbe.TickEntryDecoder;
 import com.rakestone.protocol.sbe.UnknownNameOrderEntryDecoder;
+import com.rakestone.protocol.sbe.VenueRequestNumberEntryDecoder;
 import com.rakestone.protocol.sbe.VenueRestartEntryDecoder;
 import com.rakestone.protocol.sbe.VersionEntryDecoder;
 import java.util.stream.IntStream;
@@ -74,6 +75,7 @@ final class EntryDecoders {
     final SessionReconciledEntryDecoder reconciled = registerDecoder(new SessionReconciledEntryDecoder());
     final SessionDownEntryDecoder sessionDown = registerDecoder(new SessionDownEntryDecoder());
     final SessionBreakEntryDecoder sessionBreak = registerDecoder(new SessionBreakEntryDecoder());
+    final VenueRequestNumberEntryDecoder venueNumber = registerDecoder(new VenueRequestNumberEntryDecoder());
     final VenueRestartEntryDecoder venueRestart = registerDecoder(new VenueRestartEntryDecoder());
     final SessionResetEntryDecoder sessionReset = registerDecoder(new SessionResetEntryDecoder());
     final OrderWithheldEntryDecoder orderWithheld = registerDecoder(new OrderWithheldEntryDecoder());

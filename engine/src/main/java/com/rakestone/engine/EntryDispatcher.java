@@ -50,6 +50,7 @@ import com.rakestone.protocol.sbe.StageBeginEntryDecoder;
 import com.rakestone.protocol.sbe.StagePrepareEntryDecoder;
 import com.rakestone.protocol.sbe.TickEntryDecoder;
 import com.rakestone.protocol.sbe.UnknownNameOrderEntryDecoder;
+import com.rakestone.protocol.sbe.VenueRequestNumberEntryDecoder;
 import com.rakestone.protocol.sbe.VenueRestartEntryDecoder;
 import com.rakestone.protocol.sbe.VersionEntryDecoder;
 import java.util.function.Consumer;
@@ -251,6 +252,8 @@ final class EntryDispatcher implements RequestProcessor {
             case ColdStartEntryDecoder.TEMPLATE_ID -> coldStartCheck.applyColdStart();
             case SessionDownEntryDecoder.TEMPLATE_ID -> sessions.applyDown(decoders.sessionDown.sessionId());
             case SessionBreakEntryDecoder.TEMPLATE_ID -> sessions.applyBreak(decoders.sessionBreak);
+            case VenueRequestNumberEntryDecoder.TEMPLATE_ID ->
+                coldStartCheck.checkSession(decoders.venueNumber.sessionId(), decoders.venueNumber.lastRequestNumber());
             case VenueRestartEntryDecoder.TEMPLATE_ID -> sessions.applyVenueRestart(decoders.venueRestart);
             case SessionResetEntryDecoder.TEMPLATE_ID -> {
                 coldStartCheck.checkSession(

@@ -13,6 +13,7 @@ import com.rakestone.protocol.sbe.VenueExecutionReportDecoder;
 import com.rakestone.protocol.sbe.VenueLogonAcceptedDecoder;
 import com.rakestone.protocol.sbe.VenueLogonRefusedDecoder;
 import com.rakestone.protocol.sbe.VenueOrderReportDecoder;
+import com.rakestone.protocol.sbe.VenueRequestNumberEntryDecoder;
 import com.rakestone.protocol.sbe.VenueStatusReplyDecoder;
 import java.util.List;
 import java.util.Map;
@@ -81,6 +82,10 @@ class VenueSessionTest {
         fixture.acceptLogon(1, 0, 0);
 
         assertThat(fixture.getBreakCauses()).containsExactly(BreakCause.STATUS_MISMATCH);
+        assertThat(fixture.getEntries(VenueRequestNumberEntryDecoder.TEMPLATE_ID))
+                .map(entry ->
+                        entry.decodeWith(new VenueRequestNumberEntryDecoder()).lastRequestNumber())
+                .containsExactly(1L);
         assertThat(fixture.getEntries(SessionReconciledEntryDecoder.TEMPLATE_ID))
                 .map(entry ->
                         entry.decodeWith(new SessionReconciledEntryDecoder()).lastRequestNumber())

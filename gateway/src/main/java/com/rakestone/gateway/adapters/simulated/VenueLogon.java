@@ -12,6 +12,7 @@ import com.rakestone.protocol.sbe.VenueLogonAcceptedDecoder;
 import com.rakestone.protocol.sbe.VenueLogonEncoder;
 import com.rakestone.protocol.sbe.VenueLogonRefusedDecoder;
 import com.rakestone.protocol.sbe.VenueOrderReportDecoder;
+import com.rakestone.protocol.sbe.VenueRequestNumberEntryEncoder;
 import com.rakestone.protocol.sbe.VenueStatusReplyDecoder;
 import com.rakestone.replication.Membership;
 import com.rakestone.transport.Connection;
@@ -230,6 +231,10 @@ final class VenueLogon {
     private void recordBreak(BreakCause cause, long number) {
         reports.recordBreak(cause, number);
         if (!isReset) {
+            // After a cold start, the higher number would be taken for lost history.
+            journal.claimEntry(new VenueRequestNumberEntryEncoder())
+                    .sessionId(id.sessionId())
+                    .lastRequestNumber(lastRequestNumber);
             lastRequestNumber = Math.max(lastRequestNumber, statusQuery.getLastInDoubtNumber());
             recordReconciliation();
         }
