@@ -57,6 +57,8 @@ def execute_command(arguments: argparse.Namespace) -> int:
     create_empty_directory(arguments.output)
     plan.write_file(arguments.output)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
+    if arguments.data_dir is not None:
+        arguments.data_dir.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(prefix="rakestone-host-", dir=arguments.data_dir) as directory:
         cluster_directory = shutil.copytree(arguments.directory, Path(directory) / "cluster")
         errors = HostRun(plan, arguments, cluster_directory).execute_plan()
