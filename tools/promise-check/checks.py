@@ -1,7 +1,7 @@
 """Checks a record against docs/guarantees.md. Each check yields a description of each violation."""
 
 from bisect import bisect_left, bisect_right
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from history import NOTIONAL_KEY, History, Step, get_event_key, get_request_key
@@ -177,10 +177,15 @@ def check_retries(history: History) -> Iterator[str]:
 def list_waits(history: History) -> Iterator[tuple[int, Request]]:
     """Yield the time to each answer and to each arrival at a venue, except while a group had no quorum."""
     ends = [(request.answer_time_ns, request) for request in history.strategy.requests if request.answer]
+    attempts_by_key: defaultdict[tuple[int, int, int], list[Request]] = defaultdict(list)
+    for request in history.strategy.requests:
+        attempts_by_key[request.day, request.group_id, request.client_order_id].append(request)
     for row in history.ledger:
-        request = history.originals.get((row.day, history.group_ids[row.venue], row.client_order_id))
-        if request and row.type in ARRIVAL_METHODS:
-            ends.append((row.time_ns, request))
+        key = (row.day, history.group_ids[row.venue], row.client_order_id)
+        attempts = [request for request in attempts_by_key[key] if request.send_time_ns <= row.time_ns]
+        if attempts and row.type in ARRIVAL_METHODS:
+            # If a client instance ended without the answer, the wait starts when the next instance resends.
+            ends.append((row.time_ns, next((request for request in attempts if request.answer), attempts[-1])))
     for end_time_ns, request in ends:
         if history.record.has_quorum(request.send_time_ns, end_time_ns):
             yield end_time_ns - request.send_time_ns, request
