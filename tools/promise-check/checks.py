@@ -176,7 +176,9 @@ def check_retries(history: History) -> Iterator[str]:
 
 def list_waits(history: History) -> Iterator[tuple[int, Request]]:
     """Yield the time to each answer and to each arrival at a venue, except while a group had no quorum."""
-    ends = [(request.answer_time_ns, request) for request in history.strategy.requests if request.answer]
+    waits = [(r.send_time_ns, r.answer_time_ns, r) for r in history.strategy.requests if r.answer]
+    # ADDED_VENUE starts after its sessions exist, and the limit does not apply until a gateway has reached it.
+    first_logon = next(row for row in history.record.ledger if row.venue == ADDED_VENUE)
     attempts_by_key: defaultdict[tuple[int, int, int], list[Request]] = defaultdict(list)
     for request in history.strategy.requests:
         attempts_by_key[request.day, request.group_id, request.client_order_id].append(request)
@@ -185,10 +187,12 @@ def list_waits(history: History) -> Iterator[tuple[int, Request]]:
         attempts = [request for request in attempts_by_key[key] if request.send_time_ns <= row.time_ns]
         if attempts and row.type in ARRIVAL_METHODS:
             # If a client instance ended without the answer, the wait starts when the next instance resends.
-            ends.append((row.time_ns, next((request for request in attempts if request.answer), attempts[-1])))
-    for end_time_ns, request in ends:
-        if history.record.has_quorum(request.send_time_ns, end_time_ns):
-            yield end_time_ns - request.send_time_ns, request
+            request = next((request for request in attempts if request.answer), attempts[-1])
+            start_time_ns = max(request.send_time_ns, first_logon.time_ns if row.venue == ADDED_VENUE else 0)
+            waits.append((start_time_ns, row.time_ns, request))
+    for start_time_ns, end_time_ns, request in waits:
+        if history.record.has_quorum(start_time_ns, end_time_ns):
+            yield end_time_ns - start_time_ns, request
 
 
 def check_waits(history: History) -> Iterator[str]:
