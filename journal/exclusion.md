@@ -27,6 +27,9 @@ It counts as having lost data.
 The cost: a recovery now waits for one sync on each peer, so a peer with a stalled disk delays it. One test had used such a stall to hold an
 election open, and uses a partition now.
 
+A peer answers `move-replica` only after it has synced the address. At first it answered at once, and the simulator crashed both peers before
+the sync (seeds 4604, 70071167 and 70121461). They then accepted the old process and refused the new one, although the command had succeeded.
+
 Two cases remain. After a `force-join`, the absent peer and the old process can still form a quorum. A virtual machine that is cloned with its
 memory has a valid witness, so it takes no new generation.
 

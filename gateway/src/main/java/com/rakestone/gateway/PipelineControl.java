@@ -80,7 +80,12 @@ final class PipelineControl implements GatewayControl {
 
     @Override
     public CompletableFuture<CommandReply> setPeerAddress(int peerId, Address address) {
-        return callReplica(target -> target.setPeerAddress(peerId, address.toSocketAddress()));
+        record Move(CommandReply reply, CompletableFuture<Void> sync) {}
+        return callReplica(target ->
+                        new Move(target.setPeerAddress(peerId, address.toSocketAddress()), target.getMembersSync()))
+                .thenCompose(move -> move.reply().isAccepted()
+                        ? move.sync().thenApply(unused -> move.reply())
+                        : CompletableFuture.completedFuture(move.reply()));
     }
 
     @Override

@@ -27,6 +27,7 @@ import com.rakestone.transport.TransportContext;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.agrona.DirectBuffer;
 
@@ -228,6 +229,11 @@ public final class Replica implements AutoCloseable {
             }
         }
         return new CommandReply(false, "replica " + replicaId + " is not a peer of replica " + replicaId);
+    }
+
+    /** Returns a future that completes when every accepted {@link #setPeerAddress} call is synced. */
+    public CompletableFuture<Void> getMembersSync() {
+        return log.durableState.getMembersSync();
     }
 
     /** Starts to archive the committed entries. The reply is accepted once those through {@code index} are archived. */

@@ -46,7 +46,7 @@ public interface GatewayControl {
     /** Compares the journal with the reachable peers' journals and with the venues. */
     CompletableFuture<List<Finding>> compareJournal();
 
-    /** Calls {@link com.rakestone.replication.Replica#setPeerAddress} on the replication thread. */
+    /** Calls {@link com.rakestone.replication.Replica#setPeerAddress}. An accepted move completes after its sync. */
     CompletableFuture<CommandReply> setPeerAddress(int peerId, Address address);
 
     /** Calls {@link com.rakestone.replication.Replica#archiveJournal} on the replication thread. */

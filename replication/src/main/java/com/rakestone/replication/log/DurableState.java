@@ -8,6 +8,7 @@ import com.rakestone.storage.metadata.MemberTable;
 import com.rakestone.storage.metadata.MetadataStore;
 import com.rakestone.storage.metadata.ReplicaMetadata;
 import com.rakestone.storage.metadata.Witness;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,7 @@ public final class DurableState {
     private long syncedIndex;
     private long observedEpoch;
     private MemberTable syncedMembers;
+    private CompletableFuture<Void> membersSync = CompletableFuture.completedFuture(null);
 
     DurableState(Storage storage, Witness witness, boolean isMemoryDurability) {
         this.witness = witness;
@@ -49,6 +51,9 @@ public final class DurableState {
         if (!synced.members().equals(syncedMembers)) {
             syncedMembers = synced.members();
             witness.setMembersRevision(syncedMembers.computeRevision());
+            if (syncedMembers.equals(getMembers())) {
+                membersSync.complete(null);
+            }
         }
         long promisedEpoch = synced.promisedEpoch();
         long index = journal.getSyncedIndex();
@@ -135,6 +140,14 @@ public final class DurableState {
 
     public MemberTable getSyncedMembers() {
         return syncedMembers;
+    }
+
+    /** Returns a future that {@link #poll} completes when the member table has no unsynced change. */
+    public CompletableFuture<Void> getMembersSync() {
+        if (membersSync.isDone() && !syncedMembers.equals(getMembers())) {
+            membersSync = new CompletableFuture<>();
+        }
+        return membersSync;
     }
 
     public void updateMembers(MemberTable members) {

@@ -1,6 +1,10 @@
 package com.rakestone.simulation.scenario;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.rakestone.admin.AdminRequest;
+import com.rakestone.admin.GroupResult;
+import com.rakestone.admin.Outcome;
 import com.rakestone.config.Address;
 import com.rakestone.simulation.cluster.GatewayNode;
 import com.rakestone.storage.memory.MemoryDisk;
@@ -23,27 +27,50 @@ class ReplicaMoveScenarioTest extends ClusterScenario {
         invariants.settleAndCheck();
     }
 
+    @Test
+    void moveIsDoneOnlyAfterThePeerHasSyncedIt() {
+        startCluster();
+        List<GatewayNode> peers = group.listPeers(standbyB);
+        peers.forEach(peer -> peer.getDisk().setLatency(Duration.ofHours(1)));
+        GatewayNode moved = replaceGateway(standbyB);
+
+        for (GatewayNode peer : peers) {
+            assertThat(sendMove(moved, peer).outcome()).isEqualTo(Outcome.UNKNOWN);
+
+            peer.getDisk().setLatency(Duration.ZERO);
+            sendMove(moved, peer).requireDone();
+            peer.losePower();
+        }
+        peers.forEach(GatewayNode::start);
+
+        invariants.settleAndCheck();
+    }
+
     private void movePeers() {
         for (GatewayNode old : group.listPeers(primary)) {
-            List<Address> oldAddresses = old.getIdentity().getReplica().getAddresses();
-            GatewayNode moved = cluster.replaceGateway(
-                    old,
-                    cluster.getConfiguration()
-                            .mapAddresses(address -> oldAddresses.contains(address)
-                                    ? Address.ofLoopback(address.port() + 100)
-                                    : address));
-            AdminRequest request = new AdminRequest.SetPeerAddress(
-                    cluster.getOperator().createOrigin(),
-                    moved.getIdentity().replicaId(),
-                    moved.getIdentity().getReplica().replicationAddress());
-            for (GatewayNode peer : group.listPeers(moved)) {
-                cluster.getOperator()
-                        .getClient()
-                        .sendToReplica(group.id(), peer.getIdentity().replicaId(), request, Duration.ofSeconds(1))
-                        .requireDone();
-            }
+            GatewayNode moved = replaceGateway(old);
+            group.listPeers(moved).forEach(peer -> sendMove(moved, peer).requireDone());
             old.kill();
             cluster.runUntilSettled();
         }
+    }
+
+    private GatewayNode replaceGateway(GatewayNode old) {
+        List<Address> oldAddresses = old.getIdentity().getReplica().getAddresses();
+        return cluster.replaceGateway(
+                old,
+                cluster.getConfiguration()
+                        .mapAddresses(address ->
+                                oldAddresses.contains(address) ? Address.ofLoopback(address.port() + 100) : address));
+    }
+
+    private GroupResult sendMove(GatewayNode moved, GatewayNode peer) {
+        AdminRequest request = new AdminRequest.SetPeerAddress(
+                cluster.getOperator().createOrigin(),
+                moved.getIdentity().replicaId(),
+                moved.getIdentity().getReplica().replicationAddress());
+        return cluster.getOperator()
+                .getClient()
+                .sendToReplica(group.id(), peer.getIdentity().replicaId(), request, Duration.ofSeconds(1));
     }
 }
