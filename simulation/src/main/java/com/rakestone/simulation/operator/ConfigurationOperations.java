@@ -77,7 +77,7 @@ final class ConfigurationOperations {
         try {
             return change.applyChange(operator.createOrigin());
         } catch (AdminException failure) {
-            if (failure.getMessage().contains("has not confirmed the journal")) {
+            if (String.valueOf(failure.getMessage()).contains("has not confirmed the journal")) {
                 new ConfigurationChange(operator.createRequests(cluster.getConfiguration()), Set.of())
                         .applyChange(operator.createOrigin());
             }
