@@ -210,3 +210,84 @@ A restarted replica usually caught up 3 to 11 s after it answered again, and onc
 
 - The systemd units: the machines did not run systemd.
 - The other layouts on 9993015.
+
+## The fourth check
+
+The order path was rebuilt, retries left the journal, and no earlier check had an operator. A model that had written none of the code wrote
+`tools/promise-check` from the docs and the Python client.
+
+Four recording strategies use increasing, decreasing, permuted and random IDs, the same ones on both trading days. They send retries of any age, conflicts
+and bursts of up to 40 replaces, and restart up to 5,000 sequences back with requests pending. Three stay at a limit. `load` runs 20 more for 50 s.
+Meanwhile gateways are killed, stopped, frozen and wiped, and a whole group is killed. The operator kills and resumes, cuts limits, loads positions,
+revokes a key, transfers the primary, adds a venue, and closes, reopens and opens the day.
+
+| Promise | Check |
+|---|---|
+| 1. Only acked requests arrive, unchanged. An acked order arrives or is canceled, and `day close` ends it. | `check_arrivals` |
+| 1. Each report arrives once. Positions are the loaded ones plus the ledgers' executions, across days. | `check_reports` |
+| 2. An ID arrives once, and never from a superseded epoch. | `check_duplicates` |
+| 3. No admission exceeds a limit or adds to an excess, firm-wide and after a cut. | `check_exposure`, `check_rate` |
+| A notional denial states the true exposure (with one group). | `check_denials` |
+| 4. Events are dense and ordered, and equal in every resume and in the previous day's replay. | `check_sequences` |
+| 5. A retry returns every field of the outcome. Other fields get `ID_CONFLICT`. | `check_retries` |
+| 5. Delays and refusals last at most one second, except from a group's kill until one second after its start. | `check_waits`, `check_refusals` |
+| Nothing is admitted during a kill or a closed day. A revoked key cannot log on. | `check_halts`, `check_revocation` |
+
+Each run also inserts 11 defects into its own record, such as a lost fill and a limit exceeded by 1. All were detected in every run below.
+
+### Results
+
+No run broke promises 1 to 4 or the retry rule. Peak use of the notional and position limits was 100%. The runs had 12 cores of a machine
+that other work shared, at load averages of 7 to 33, so the waits are no speed claim.
+
+| Build | Layout, threads | Seed | Recorded answers; all arrivals | Longest wait (ms) |
+|---|---|---|---|---|
+| 9fd371e | `per-account` | 5 | 214,559; 309,702 | 517 |
+| 9fd371e | `per-venue` | 6 | 223,281; 311,325 | 522 |
+| 3782ffb | `shared`, pipelined | 7 | 132,121; 862,527 | 261 |
+| 95c40c8, three clusters at once | `shared`, pipelined | 8 | 210,874; 903,202 | **1,360** |
+| | `per-account`, split | 9 | 199,499; 301,836 | 406 |
+| | `per-venue` | 10 | 198,351; 292,561 | 436 |
+| e9e0b02 | `shared`, pipelined | 8 | 133,540; 857,185 | 258 |
+| | `per-account`, split | 9 | 144,988; 274,745 | 230 |
+| | `per-venue` | 10 | 136,254; 264,760 | 339 |
+| 4a07e2d | `shared`, pipelined | 8 | 158,647; 872,582 | 293 |
+| | `per-account`, split | 9 | 190,597; 298,466 | 664 |
+| | `per-venue` | 10 | 165,343; 276,317 | 324 |
+
+The failed run had 119 waits over one second. The longest began 12.4 s after all three replicas were killed, and 0.14 s after the exemption ended.
+The outage had left 61,455 pending requests for three cold JVMs. Lack of spare CPU is the likely cause, but was not proven. The exemption was not extended.
+
+### Wrong guesses
+
+The checker was wrong four times. The table has the waits after these corrections, except that runs which had passed were not all checked again.
+
+- Conflicts seemed to get the original outcome. The recorder had taken a replayed outcome for the answer.
+- Arrivals seemed to come from old epochs. Each day's `venue.csv` has the logons of all days.
+- A wait of 1,011 ms was the strategy's own restart and replay after its key was revoked. An abandoned request now counts from its resend.
+- Waits of 1,382 and 1,436 ms were orders for the added venue before its process ran. They now count from its first logon.
+
+### Late busts
+
+| The bust arrives | Before | Now |
+|---|---|---|
+| During an account's move, after its positions were copied | Booked in the former group and then erased, without an alarm | `MOVED_ACCOUNT_EXECUTION` names the account, the symbol and the correction. |
+| After the move | Only `OVER_LIMIT` in the former group | The same alarm |
+| After its session was removed | Not booked, without an alarm | Still no alarm: a venue reports only to a session that is logged on. `reconcile` names the account and symbol, and restoring the session books it. |
+
+### Changed fault tests
+
+| Test | Verdict against 6971359, or its first version |
+|---|---|
+| `r4WipedVoterAdoptsEpochThatHasNoEntries` | As strict: it still fails if recovery does not adopt the epoch. |
+| `strategyOnHalfOpenConnectionReceivesLaterEvents` | Weaker: it passed without the client's silence timeout. The old primary now leads first and no relay is reachable, so it fails. |
+| `digestCoversStateAndEvents` | Weaker: its successors tested the two hashes, but not that replicas compare both. A scenario now fails without the event hash. |
+| The retry tests that left the engine | Weaker: the denial's amounts, the rate allowance and a conflict behind a waiting order are asserted again. |
+| `EngineFuzzTest` | Weaker: any entry could cause a second outcome. Now only one that repeats an ID can. |
+| `StateImageHeapTest` | Weaker by 4 MiB: the setup shrank by 12 MiB and the cap by 8. The images' 14 MiB now have their own bound of 16. |
+| `BadInputTest`, `CatchUpPacerTest`, two outages that expect `ORDER_TOO_OLD` | As strict, by reading; they follow intended changes. |
+
+### Not tested
+
+Partitions, power losses, disk and venue faults, memory durability, cancel-on-disconnect, send deadlines, backup and restore, upgrades, and rates above
+20,000 requests/s. A client's record cannot show that two replicas held an entry.
