@@ -156,3 +156,13 @@ After a kill, detection took 19 to 35 ms, and the election, the epoch start and 
 The new warning for slow writes explained the one long wait. The takeover had taken 56 ms. From 2.7 s later, for two seconds, all three
 replicas logged simultaneous writes of 58 to 228 ms. The killed replica was catching up then, but none of the other 42 restarts had a slow
 write. Why the shared disk stalled is not known.
+
+## Separate machines, with the relay and adaptive timeouts
+
+`tools/multi-host` on commit `e9e0b02`, `shared` layout, six 8-vCPU virtual machines, one run per row. No request was unanswered.
+
+| Run | Longest wait after each fault, ms | Mean steal by host | Ledgers |
+|---|---|---|---|
+| 200,000/s for 60 s | Freeze 130, crash 88, freeze 140 | 0.9 to 14% | Not checked |
+| 1,000/s for 50 s | Crash 77 | 0.1 to 11% | Verified |
+| 1,000/s for 50 s | A gateway cut from every host 324 and 165, crash 69, a load host cut from two gateways 300 and from the third 21 | 0.1 to 38% | Verified |

@@ -37,3 +37,17 @@ The checker also skipped any limit below zero, because -1 meant undefined.
 - An ack at the index of a resume seemed to ignore the halt. That entry also admits the orders that waited for allocation.
 - Six mutations seemed to be detected at seed 188, which failed without them too. `tools/mutations/run` now checks that.
 - `any-reconciliation-permits-sending` survived 8,000 seeds. With resets soon after each venue logon in one of eight seeds, it takes 240.
+
+## Two runs of 102,000 seeds
+
+The first 10,500 seeds had suggested that nothing was left. The first large run had four failures, and a mutation run found seed 4604.
+
+| Seeds | Cause | Result |
+|---|---|---|
+| 4604, 70071167, 70121461 | A peer answered `move-replica` before it had synced the address, and then crashed. | The answer follows the sync. |
+| 70250522 | After a contradictory status reply, the gateway counts every request in doubt as received. After a cold start, that number included a kill's cancels and was taken for lost history, which locked every strategy out. | `VenueRequestNumberEntry` journals the venue's own number first. |
+| 70341501, `per-account` | A cold start between the steps of an account move made one group refuse. The product said so, but the simulated operator assumed that a refusal changes nothing. | The operator reverts with the old file. |
+| 80112311, the only failure of the second run | The new process had recovered, but `move-replica` had not reached the peers. The old process restarted and took a later generation, so the new one stopped as replaced. | **Open.** It is safe, but costs a rebuild. |
+
+The rewritten `no-reconciliation` mutation survived 4,603 seeds. It resent only after the replay, when no received request is unanswered any more, so it
+changed nothing. It now skips the replay too.
