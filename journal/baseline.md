@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit `34f609f0967e`. [performance.md](../docs/performance.md) compares the current build with it, and
+The tag `baseline` is commit `34f609f0967e`. [performance-0.1.0.md](performance-0.1.0.md) compares release 0.1.0 with it, and
 gives the method and the hardware.
 
 ## Steady load

@@ -144,7 +144,7 @@ The failure timeout went from 75 to 60 ms. [flood-control.md](flood-control.md) 
 
 ## A third series
 
-Commit e1d0d29, on 24 cores of a shared machine. [performance.md](../docs/performance.md#failover) has the distribution.
+Commit e1d0d29, on 24 cores of a shared machine. [performance-0.1.0.md](performance-0.1.0.md#failover) has the distribution.
 
 | Seed | Actions | Seconds | Takeovers | Fenced messages | Longest wait, ms | Violations |
 |---|---|---|---|---|---|---|
