@@ -9,26 +9,26 @@
   <description>Rakestone replicated order gateway</description>
 
   <modules>
-    <module>protocol</module>
-    <module>transport</module>
-    <module>storage</module>
-    <module>replication</module>
-    <module>engine</module>
-    <module>eventstore</module>
-    <module>client</module>
-    <module>config</module>
-    <module>admin</module>
-    <module>venue</module>
-    <module>gateway</module>
-    <module>warmup</module>
-    <module>audit</module>
-    <module>checker</module>
-    <module>supervisor</module>
-    <module>bench</module>
-    <module>simulation</module>
-    <module>fuzz</module>
-    <module>examples</module>
-    <module>cli</module>
+    <module>core/protocol</module>
+    <module>core/transport</module>
+    <module>core/storage</module>
+    <module>core/replication</module>
+    <module>core/engine</module>
+    <module>core/eventstore</module>
+    <module>clients/java</module>
+    <module>server/config</module>
+    <module>server/admin</module>
+    <module>testing/venue-simulator</module>
+    <module>server/gateway</module>
+    <module>server/warmup</module>
+    <module>server/audit</module>
+    <module>testing/checker</module>
+    <module>testing/local-cluster</module>
+    <module>benchmarks/bench</module>
+    <module>testing/simulation</module>
+    <module>testing/fuzz</module>
+    <module>clients/examples</module>
+    <module>server/cli</module>
     <module>benchmarks/micro</module>
   </modules>
 
@@ -218,7 +218,7 @@
     <profile>
       <id>peer</id>
       <modules>
-        <module>peer-benchmark</module>
+        <module>benchmarks/peer</module>
       </modules>
     </profile>
     <!-- The formatter check, Error Prone and NullAway. -Dquick omits them, as the launcher does. -->

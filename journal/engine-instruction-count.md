@@ -33,8 +33,8 @@ The synthetic journal has batches of at most seven entries, as a cluster has at 
 also accepts a replica's data directory. It has no sockets, and no other thread shares its cache lines.
 
 ```sh
-mvn -q -pl cli -am -Dquick -DskipTests package dependency:build-classpath -Dmdep.outputFile=target/classpath
-classes="engine/target/test-classes:gateway/target/test-classes:cli/target/lib/*:$(cat engine/target/classpath)"
+mvn -q -pl server/cli -am -Dquick -DskipTests package dependency:build-classpath -Dmdep.outputFile=target/classpath
+classes="core/engine/target/test-classes:server/gateway/target/test-classes:server/cli/target/lib/*:$(cat core/engine/target/classpath)"
 java @conf/node.jvm.options -cp "$classes" com.rakestone.engine.SyntheticJournal target/batches 2500000 20000 INCREASING
 java @conf/node.jvm.options @conf/gateway.jvm.options -Xms2g -Xmx2g -cp "$classes" \
   com.rakestone.gateway.state.EngineStageBenchmark target/batches

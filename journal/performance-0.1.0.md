@@ -18,7 +18,7 @@ tools/compare.py --common="--rate 200000 --durability disk" \
 - **Gateway:** commit `7d646b5`, one group, 60 strategy connections in two processes, skewed traffic, risk checks and the history
   checker. Latency counts from the intended send time, from the first request. See [benchmarking.md](../docs/benchmarking.md).
 - **Peer and floor:** an Aeron Cluster echo service, and a bare three-process group commit. Both have one connection, even pacing,
-  no order logic and an unmeasured warm-up. See [the peer benchmark](../peer-benchmark/README.md).
+  no order logic and an unmeasured warm-up. See [the peer benchmark](../benchmarks/peer/README.md).
 - **Noise:** the machines ran nothing else, but their hosts had other tenants. *Steal* is the time that all vCPUs together waited for a
   host CPU. It was at most 5 ms/s in the gateway's runs unless stated. With 1,100 ms/s, p99 at the peak rate was 4.3 ms.
 
@@ -92,7 +92,7 @@ A third run, on commit `89e6de3` with steal of 93 ms/s, had 520 takeovers and no
 `PAUSE`, 72 and 95 ms for `PARTITION`, and 6 and 24 ms for `TRANSFER_PRIMARY`.
 
 The wait of 856 ms came three seconds after a takeover of 56 ms, when the shared disk took up to 230 ms for each write of all three replicas.
-Aeron's figures are from `peer-benchmark/run aeron --durability memory --duration 4 --fault KILL`, or `STOP`, on another machine of the same kind.
+Aeron's figures are from `benchmarks/peer/run aeron --durability memory --duration 4 --fault KILL`, or `STOP`, on another machine of the same kind.
 
 ## Targets
 

@@ -19,8 +19,8 @@ prints thread CPU time per entry, allocated bytes and the digest. It needs a rep
 archives start at index 1, such as that of a stopped cluster after `load`.
 
 ```sh
-mvn -q -pl cli -am -Dquick -DskipTests package
-java @conf/node.jvm.options @conf/gateway.jvm.options -cp 'gateway/target/test-classes:cli/target/lib/*' \
+mvn -q -pl server/cli -am -Dquick -DskipTests package
+java @conf/node.jvm.options @conf/gateway.jvm.options -cp 'server/gateway/target/test-classes:server/cli/target/lib/*' \
   com.rakestone.gateway.state.EngineStageBenchmark /tmp/cluster/data/gateway-1-0
 ```
 

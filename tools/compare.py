@@ -2,7 +2,7 @@
 """Runs benchmark variants alternately. Prints one line per run, then each variant's medians and worst runs.
 
 Each variant is NAME=ARGUMENTS. Arguments that start with "aeron", "aeron-orders" or "floor" go to
-peer-benchmark/run, and all others to "bin/rakestone bench". For example:
+benchmarks/peer/run, and all others to "bin/rakestone bench". For example:
 
     tools/compare.py --common="--rate 200000 --duration 30" --checkout old=../previous \\
         gateway= old= echo=aeron orders=aeron-orders floor=floor
@@ -150,7 +150,7 @@ def format_stage(stage: Report) -> str:
 
 
 def run_peer(arguments: list[str], checkout: Path) -> Run:
-    command = [str(checkout / "peer-benchmark/run"), *arguments]
+    command = [str(checkout / "benchmarks/peer/run"), *arguments]
     steal_samples = []
     with ThreadPoolExecutor() as executor:
         future = executor.submit(subprocess.run, command, capture_output=True, text=True, check=False)

@@ -7,6 +7,7 @@
     <groupId>com.rakestone</groupId>
     <artifactId>rakestone-parent</artifactId>
     <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>peer-benchmark</artifactId>
   <description>Aeron Cluster and a bare group commit, as references for the gateway's figures</description>

@@ -6,6 +6,7 @@
     <groupId>com.rakestone</groupId>
     <artifactId>rakestone-parent</artifactId>
     <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>rakestone-replication</artifactId>
   <description>Epochs, elections, commit and recovery</description>

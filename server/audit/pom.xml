@@ -6,6 +6,7 @@
     <groupId>com.rakestone</groupId>
     <artifactId>rakestone-parent</artifactId>
     <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>rakestone-audit</artifactId>
   <description>Reconciliation, order histories and exports from a replayed journal</description>

@@ -6,6 +6,7 @@
     <groupId>com.rakestone</groupId>
     <artifactId>rakestone-parent</artifactId>
     <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>rakestone-supervisor</artifactId>
   <description>Runs a local cluster as child processes</description>
@@ -26,7 +27,7 @@
   <build>
     <resources>
       <resource>
-        <directory>../conf</directory>
+        <directory>../../conf</directory>
         <targetPath>com/rakestone/supervisor</targetPath>
         <includes>
           <include>*.jvm.options</include>

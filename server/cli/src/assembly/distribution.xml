@@ -6,12 +6,12 @@
   </formats>
   <fileSets>
     <fileSet>
-      <directory>../bin</directory>
+      <directory>../../bin</directory>
       <outputDirectory>bin</outputDirectory>
       <fileMode>0755</fileMode>
     </fileSet>
     <fileSet>
-      <directory>..</directory>
+      <directory>../..</directory>
       <outputDirectory/>
       <includes>
         <include>README.md</include>

@@ -8,7 +8,7 @@ import picocli.CommandLine.Command;
 
 /** The entry point. Exit codes: 0 done, 1 the run failed, 2 bad usage. */
 @Command(
-        name = "peer-benchmark/run",
+        name = "benchmarks/peer/run",
         scope = CommandLine.ScopeType.INHERIT,
         showDefaultValues = true,
         subcommands = {EchoCommand.class, OrdersCommand.class, FloorCommand.class},

@@ -73,12 +73,12 @@ class MonitoringTest extends ClusterTestBase {
 
     @Test
     void alertRulesUseExportedMetricsAndHaveRunbooks() {
-        String rules = TextFiles.read(Path.of("../deploy/prometheus/alerts.yml"));
+        String rules = TextFiles.read(Path.of("../../deploy/prometheus/alerts.yml"));
 
         assertThat(findMatches("rakestone_\\w+", metrics))
                 // PerVenueCommandsTest checks the metric that only its layout exports.
                 .containsAll(findMatches("rakestone_(?!shared_limit_use_ratio)\\w+", rules));
-        assertThat(findMatches("(?<=# )Rakestone\\w+", TextFiles.read(Path.of("../docs/runbooks.md"))))
+        assertThat(findMatches("(?<=# )Rakestone\\w+", TextFiles.read(Path.of("../../docs/runbooks.md"))))
                 .containsExactlyInAnyOrderElementsOf(findMatches("(?<=alert: )\\w+", rules));
     }
 
