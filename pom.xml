@@ -15,20 +15,22 @@
     <module>core/replication</module>
     <module>core/engine</module>
     <module>core/eventstore</module>
-    <module>clients/java</module>
-    <module>server/config</module>
-    <module>server/admin</module>
-    <module>testing/venue-simulator</module>
     <module>server/gateway</module>
-    <module>server/warmup</module>
+    <module>server/admin</module>
+    <module>server/config</module>
     <module>server/audit</module>
+    <module>server/warmup</module>
+    <module>server/cli</module>
+    <module>adapters/simulated</module>
+    <module>clients/java</module>
+    <module>clients/examples</module>
+    <module>testing/fakes</module>
+    <module>testing/venue-simulator</module>
+    <module>testing/simulation</module>
     <module>testing/checker</module>
+    <module>testing/fuzz</module>
     <module>testing/local-cluster</module>
     <module>benchmarks/bench</module>
-    <module>testing/simulation</module>
-    <module>testing/fuzz</module>
-    <module>clients/examples</module>
-    <module>server/cli</module>
     <module>benchmarks/micro</module>
   </modules>
 
@@ -100,11 +102,6 @@
         <groupId>org.awaitility</groupId>
         <artifactId>awaitility</artifactId>
         <version>4.4.0</version>
-      </dependency>
-      <dependency>
-        <groupId>net.jqwik</groupId>
-        <artifactId>jqwik</artifactId>
-        <version>1.9.3</version>
       </dependency>
       <dependency>
         <groupId>com.tngtech.archunit</groupId>

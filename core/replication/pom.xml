@@ -22,5 +22,11 @@
       <artifactId>rakestone-storage</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>com.rakestone</groupId>
+      <artifactId>rakestone-fakes</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -51,5 +51,11 @@
       <groupId>net.openhft</groupId>
       <artifactId>affinity</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.rakestone</groupId>
+      <artifactId>rakestone-fakes</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

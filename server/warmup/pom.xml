@@ -22,5 +22,10 @@
       <artifactId>rakestone-venue</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>com.rakestone</groupId>
+      <artifactId>rakestone-simulated-adapter</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

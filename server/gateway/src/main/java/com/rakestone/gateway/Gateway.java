@@ -3,7 +3,6 @@ package com.rakestone.gateway;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.ReplicaConfiguration;
 import com.rakestone.engine.Engine;
-import com.rakestone.gateway.adapters.simulated.SimulatedAdapter;
 import com.rakestone.gateway.admin.AdminAgent;
 import com.rakestone.gateway.admin.AdminAuthorizer;
 import com.rakestone.gateway.admin.AdminOptions;
@@ -207,7 +206,7 @@ public final class Gateway implements AutoCloseable {
                 options.replica().failureTimeoutNs(),
                 identity.listRelayAddresses(),
                 this::onVenueRefusal);
-        VenueStage stage = addResource(new VenueStage(context, SimulatedAdapter.PROTOCOL, pipeline));
+        VenueStage stage = addResource(new VenueStage(context, environment.venueProtocol(), pipeline));
         addAgent(Stage.VENUE, stage);
         return stage;
     }
@@ -246,6 +245,7 @@ public final class Gateway implements AutoCloseable {
     private ComparisonAgent createRecoveryAgents() {
         ComparisonAgent comparisons = addResource(new ComparisonAgent(
                 getTransport(Stage.ADMIN),
+                environment.venueProtocol().probeFactory(),
                 pipeline,
                 identity.replicaId(),
                 replica,

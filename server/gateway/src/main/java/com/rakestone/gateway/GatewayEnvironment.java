@@ -1,6 +1,7 @@
 package com.rakestone.gateway;
 
 import com.rakestone.gateway.admin.InitialData;
+import com.rakestone.gateway.session.VenueProtocol;
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.metadata.Witness;
 import java.util.function.Supplier;
@@ -13,4 +14,5 @@ public record GatewayEnvironment(
         Disk disk,
         Disk archiveDisk,
         Witness witness,
+        VenueProtocol venueProtocol,
         Supplier<InitialData> initialData) {}

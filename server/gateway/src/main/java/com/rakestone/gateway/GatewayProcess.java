@@ -5,6 +5,7 @@ import com.rakestone.config.GatewaySettings;
 import com.rakestone.config.KeyDirectory;
 import com.rakestone.gateway.admin.InitialData;
 import com.rakestone.gateway.monitoring.MonitoringServer;
+import com.rakestone.gateway.session.VenueProtocol;
 import com.rakestone.replication.Replica;
 import com.rakestone.storage.Storage;
 import com.rakestone.storage.disk.Disk;
@@ -55,14 +56,16 @@ public final class GatewayProcess implements AutoCloseable {
                 GatewayOptions.create(identity).storage());
     }
 
-    public static GatewayProcess start(ClusterConfiguration configuration, int groupId, int replicaId) {
+    public static GatewayProcess start(
+            ClusterConfiguration configuration, int groupId, int replicaId, VenueProtocol venueProtocol) {
         GatewayIdentity identity = loadIdentity(configuration, groupId, replicaId);
         GatewayThreads threads =
                 new GatewayThreads(identity.getTuning(), identity.getReplica().dataDirectory());
         Gateway gateway = null;
         MonitoringServer monitoring = null;
         try {
-            gateway = Gateway.open(identity, GatewayOptions.create(identity), openEnvironment(identity, threads));
+            gateway = Gateway.open(
+                    identity, GatewayOptions.create(identity), openEnvironment(identity, threads, venueProtocol));
             monitoring = MonitoringServer.bindPort(gateway.createMonitoringOptions(LIVENESS_TIMEOUT));
             GatewayProcess process = new GatewayProcess(gateway, threads, monitoring);
             threads.start(gateway.getAgents(), gateway.getPipeline(), process::onStageFailure);
@@ -166,7 +169,8 @@ public final class GatewayProcess implements AutoCloseable {
                 configuration, new KeyDirectory(configuration).loadClusterSecret(), groupId, replicaId);
     }
 
-    private static GatewayEnvironment openEnvironment(GatewayIdentity identity, GatewayThreads threads) {
+    private static GatewayEnvironment openEnvironment(
+            GatewayIdentity identity, GatewayThreads threads, VenueProtocol venueProtocol) {
         GatewaySettings settings = identity.configuration().gateway();
         Disk disk = FileSystemDisk.create(identity.getReplica().dataDirectory());
         Disk archiveDisk = settings.findArchiveDirectory(identity.groupId(), identity.replicaId())
@@ -180,6 +184,7 @@ public final class GatewayProcess implements AutoCloseable {
                 disk,
                 archiveDisk,
                 witness,
+                venueProtocol,
                 () -> InitialData.read(identity.configuration(), wallClock));
     }
 }

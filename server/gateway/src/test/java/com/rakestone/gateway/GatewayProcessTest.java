@@ -8,6 +8,7 @@ import com.rakestone.config.ClusterBuilder;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.KeyDirectory;
 import com.rakestone.config.ReplicaConfiguration;
+import com.rakestone.gateway.pipeline.PipelineFixture;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -46,7 +47,7 @@ class GatewayProcessTest {
                 List.of(replica.strategyAddress(), replica.replicationAddress(), replica.adminAddress());
         freeAddresses.forEach(address -> CloseHelper.close(reservedPorts.remove(address)));
 
-        assertThatThrownBy(() -> GatewayProcess.start(configuration, 1, 0))
+        assertThatThrownBy(() -> GatewayProcess.start(configuration, 1, 0, PipelineFixture.UNUSED_VENUE_PROTOCOL))
                 .hasMessageContaining(":" + replica.httpAddress().port());
 
         for (Address address : freeAddresses) {

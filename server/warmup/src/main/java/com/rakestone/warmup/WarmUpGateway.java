@@ -7,6 +7,7 @@ import com.rakestone.gateway.GatewayIdentity;
 import com.rakestone.gateway.GatewayOptions;
 import com.rakestone.gateway.StageAgent;
 import com.rakestone.gateway.StageThreads;
+import com.rakestone.gateway.adapters.simulated.SimulatedAdapter;
 import com.rakestone.gateway.state.HeapBudget;
 import com.rakestone.gateway.state.StateOptions;
 import com.rakestone.replication.Replica;
@@ -44,6 +45,7 @@ final class WarmUpGateway implements AutoCloseable {
                 disk,
                 disk,
                 Witness.inMemory(identity.toReplicaIdentity()),
+                SimulatedAdapter.PROTOCOL,
                 WarmUpMarket::createInitialData);
         Storage.format(disk, identity.toReplicaIdentity(), createOptions().storage());
         openGateway();

@@ -4,6 +4,7 @@ import com.rakestone.cli.GroupOption;
 import com.rakestone.config.Address;
 import com.rakestone.config.GroupConfiguration;
 import com.rakestone.gateway.GatewayProcess;
+import com.rakestone.gateway.adapters.simulated.SimulatedAdapter;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -28,8 +29,8 @@ public final class GatewayCommand extends NodeCommand {
     @Override
     RunningNode startNode() {
         int groupId = groupOption.selectGroup(configuration.get()).id();
-        GatewayProcess gateway =
-                GatewayProcess.start(configuration.get(), groupId, GroupConfiguration.checkReplicaId(replicaId));
+        GatewayProcess gateway = GatewayProcess.start(
+                configuration.get(), groupId, GroupConfiguration.checkReplicaId(replicaId), SimulatedAdapter.PROTOCOL);
         return new RunningNode(
                 gateway::awaitCatchUp, gateway::isServingStrategies, gateway::awaitTermination, gateway::close);
     }

@@ -5,6 +5,7 @@ import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.gateway.pipeline.Pipeline;
 import com.rakestone.gateway.recovery.SessionCheck.JournaledSession;
 import com.rakestone.gateway.session.SessionEndpoints;
+import com.rakestone.gateway.session.SessionProbe;
 import com.rakestone.replication.DiskComparison;
 import com.rakestone.replication.Replica;
 import com.rakestone.transport.TransportContext;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs one {@link JournalComparison} at a time. Only the admin stage's thread calls it. */
 public final class ComparisonAgent implements Agent, AutoCloseable {
     private final TransportContext transport;
+    private final SessionProbe.Factory probeFactory;
     private final Pipeline pipeline;
     private final int replicaId;
     private final Replica replica;
@@ -28,12 +30,14 @@ public final class ComparisonAgent implements Agent, AutoCloseable {
 
     public ComparisonAgent(
             TransportContext transport,
+            SessionProbe.Factory probeFactory,
             Pipeline pipeline,
             int replicaId,
             Replica replica,
             Engine engine,
             SessionEndpoints endpoints) {
         this.transport = transport;
+        this.probeFactory = probeFactory;
         this.pipeline = pipeline;
         this.replicaId = replicaId;
         this.replica = replica;
@@ -47,6 +51,7 @@ public final class ComparisonAgent implements Agent, AutoCloseable {
             result = new CompletableFuture<>();
             comparison = new JournalComparison(
                     transport,
+                    probeFactory,
                     replicaId,
                     pipeline.sequencerTasks.submitCall(replica::compareDisks),
                     disks -> pipeline.engineTasks.submitCall(() -> readSessions(disks)));

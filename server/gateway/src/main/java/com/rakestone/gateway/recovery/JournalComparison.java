@@ -2,6 +2,7 @@ package com.rakestone.gateway.recovery;
 
 import com.rakestone.gateway.recovery.Finding.Verdict;
 import com.rakestone.gateway.recovery.SessionCheck.JournaledSession;
+import com.rakestone.gateway.session.SessionProbe;
 import com.rakestone.replication.DiskComparison;
 import com.rakestone.transport.TransportContext;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ final class JournalComparison implements AutoCloseable {
     private static final long REPLAY_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
     private final TransportContext transport;
+    private final SessionProbe.Factory probeFactory;
     private final int replicaId;
     private final CompletableFuture<DiskComparison> disks;
     private final Function<DiskComparison, CompletableFuture<Optional<List<JournaledSession>>>> sessionReader;
@@ -29,10 +31,12 @@ final class JournalComparison implements AutoCloseable {
     /** The result of {@code sessionReader} is empty while the state machine has not applied the committed entries. */
     JournalComparison(
             TransportContext transport,
+            SessionProbe.Factory probeFactory,
             int replicaId,
             CompletableFuture<DiskComparison> disks,
             Function<DiskComparison, CompletableFuture<Optional<List<JournaledSession>>>> sessionReader) {
         this.transport = transport;
+        this.probeFactory = probeFactory;
         this.replicaId = replicaId;
         this.disks = disks;
         this.sessionReader = sessionReader;
@@ -70,7 +74,7 @@ final class JournalComparison implements AutoCloseable {
         }
         if (sessionChecks.isEmpty()) {
             sessionChecks = journaled.stream()
-                    .map(session -> new SessionCheck(transport, session))
+                    .map(session -> new SessionCheck(transport, probeFactory, session))
                     .toList();
         }
         List<Finding> findings = new ArrayList<>(List.of(diskFinding));

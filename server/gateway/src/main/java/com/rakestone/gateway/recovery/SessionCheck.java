@@ -1,8 +1,8 @@
 package com.rakestone.gateway.recovery;
 
-import com.rakestone.gateway.adapters.simulated.SessionProbe;
 import com.rakestone.gateway.recovery.Finding.Verdict;
 import com.rakestone.gateway.session.SessionEndpoint;
+import com.rakestone.gateway.session.SessionProbe;
 import com.rakestone.transport.TransportContext;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -23,9 +23,9 @@ final class SessionCheck implements AutoCloseable {
     private final SessionProbe probe;
     private final long deadlineNs;
 
-    SessionCheck(TransportContext transport, JournaledSession session) {
+    SessionCheck(TransportContext transport, SessionProbe.Factory probeFactory, JournaledSession session) {
         this.session = session;
-        probe = new SessionProbe(transport, session.endpoint());
+        probe = probeFactory.createProbe(transport, session.endpoint());
         deadlineNs = transport.clock().nanoTime() + TIMEOUT_NS;
     }
 

@@ -5,7 +5,11 @@ package com.rakestone.gateway.session;
  *
  * @param hasOrderedAnswers whether each request gets exactly one answer, with its number and in request order
  */
-public record VenueProtocol(FencingModel fencingModel, boolean hasOrderedAnswers, AdapterFactory adapterFactory) {
+public record VenueProtocol(
+        FencingModel fencingModel,
+        boolean hasOrderedAnswers,
+        AdapterFactory adapterFactory,
+        SessionProbe.Factory probeFactory) {
     /** Creates the adapter of one session. */
     @FunctionalInterface
     public interface AdapterFactory {

@@ -2,6 +2,8 @@ package com.rakestone.gateway.pipeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rakestone.gateway.session.FencingModel;
+import com.rakestone.gateway.session.VenueProtocol;
 import com.rakestone.protocol.Frame;
 import com.rakestone.transport.BufferSizes;
 import com.rakestone.transport.ClusterSecret;
@@ -34,6 +36,17 @@ public final class PipelineFixture {
     }
 
     public static final int BUFFER_CAPACITY = 1024;
+    /** For tests that connect to no venue. */
+    public static final VenueProtocol UNUSED_VENUE_PROTOCOL = new VenueProtocol(
+            FencingModel.EPOCH,
+            true,
+            (context, endpoint, journal) -> {
+                throw new AssertionError("unexpected adapter for " + endpoint);
+            },
+            (transport, endpoint) -> {
+                throw new AssertionError("unexpected probe for " + endpoint);
+            });
+
     public static final BufferSizes BUFFER_SIZES = new BufferSizes(BUFFER_CAPACITY, BUFFER_CAPACITY);
     public static final InetSocketAddress ADDRESS = InetSocketAddress.createUnresolved("server", 1);
     public static final ClusterSecret SECRET = ClusterSecret.generate(1, new Random(1));

@@ -1,6 +1,5 @@
 package com.rakestone.gateway.state;
 
-import com.rakestone.gateway.adapters.simulated.SimulatedAdapter;
 import com.rakestone.gateway.pipeline.Pipeline;
 import com.rakestone.gateway.pipeline.PipelineFixture;
 import com.rakestone.gateway.session.SessionContext;
@@ -18,7 +17,7 @@ final class TestVenueFeeds {
         SessionContext context = new SessionContext(
                 transport, () -> 0, PipelineFixture.BUFFER_SIZES, pipeline.venueEntries, 1, 1, List.of(), epoch -> {});
         return new VenueFeed(
-                new VenueStage(context, SimulatedAdapter.PROTOCOL, pipeline),
+                new VenueStage(context, PipelineFixture.UNUSED_VENUE_PROTOCOL, pipeline),
                 new SessionEndpoints(List.of(), PipelineFixture.SECRET),
                 pipeline);
     }

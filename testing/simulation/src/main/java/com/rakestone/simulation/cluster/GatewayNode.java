@@ -9,6 +9,7 @@ import com.rakestone.gateway.GatewayIdentity;
 import com.rakestone.gateway.GatewayOptions;
 import com.rakestone.gateway.StageAgent;
 import com.rakestone.gateway.StageThreads;
+import com.rakestone.gateway.adapters.simulated.SimulatedAdapter;
 import com.rakestone.gateway.admin.InitialData;
 import com.rakestone.gateway.pipeline.Stage;
 import com.rakestone.protocol.VersionRange;
@@ -229,6 +230,7 @@ public final class GatewayNode extends Node {
                 disk.getFiles(),
                 disk.getFiles(),
                 witness,
+                SimulatedAdapter.PROTOCOL,
                 () -> new InitialData(
                         ClusterOptions.SYMBOLS,
                         cluster.getInitialLimits(),

@@ -18,7 +18,8 @@ import org.slf4j.LoggerFactory;
 
 /** A session with a simulated venue. A standby only probes the venue; the primary logs on anew on each connection. */
 public final class SimulatedAdapter implements VenueAdapter {
-    public static final VenueProtocol PROTOCOL = new VenueProtocol(FencingModel.EPOCH, true, SimulatedAdapter::new);
+    public static final VenueProtocol PROTOCOL =
+            new VenueProtocol(FencingModel.EPOCH, true, SimulatedAdapter::new, SimulatedProbe::new);
 
     private static final Logger LOG = LoggerFactory.getLogger(SimulatedAdapter.class);
     private static final long LOGON_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);

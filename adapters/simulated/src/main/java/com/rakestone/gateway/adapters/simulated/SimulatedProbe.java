@@ -1,6 +1,7 @@
 package com.rakestone.gateway.adapters.simulated;
 
 import com.rakestone.gateway.session.SessionEndpoint;
+import com.rakestone.gateway.session.SessionProbe;
 import com.rakestone.protocol.sbe.VenueSessionQueryEncoder;
 import com.rakestone.protocol.sbe.VenueSessionReplyDecoder;
 import com.rakestone.transport.BufferSizes;
@@ -12,27 +13,24 @@ import org.agrona.CloseHelper;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a session's counters from its venue without a logon, so it fences no primary and cancels no order. */
-public final class SessionProbe implements AutoCloseable {
+/** Asks a simulated venue for a session's counters. */
+final class SimulatedProbe implements SessionProbe {
     private static final BufferSizes BUFFER_SIZES = new BufferSizes(1024, 1024);
     private static final long RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
-
-    /** The epoch of the session's latest logon, and the last request that the venue has processed. */
-    public record Counters(long epoch, long lastRequestNumber) {}
 
     private final int sessionId;
     private final @Nullable Dialer dialer;
     private boolean isQuerySent;
     private @Nullable Counters counters;
 
-    public SessionProbe(TransportContext transport, SessionEndpoint endpoint) {
+    SimulatedProbe(TransportContext transport, SessionEndpoint endpoint) {
         sessionId = endpoint.sessionId();
         dialer = endpoint.address() == null
                 ? null
                 : new Dialer(transport, endpoint.address(), endpoint.credential(), BUFFER_SIZES, RETRY_INTERVAL_NS);
     }
 
-    /** Returns null until the venue has answered. */
+    @Override
     public @Nullable Counters pollCounters(long nowNs) {
         Connection connection = dialer == null ? null : dialer.poll(nowNs);
         if (connection != null) {
@@ -46,6 +44,7 @@ public final class SessionProbe implements AutoCloseable {
         return counters;
     }
 
+    @Override
     public String getLastFailure() {
         return dialer == null ? "its address is unknown" : dialer.getLastFailure();
     }
