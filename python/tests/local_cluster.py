@@ -44,8 +44,8 @@ class LocalCluster:
     def stop_nodes(self) -> None:
         run_command("cluster", "stop", "--dir", self.directory)
         cluster_id = tomllib.loads(self.configuration_path.read_text())["cluster_id"]
-        for witness_path in Path("/dev/shm").glob(f"rakestone-{cluster_id:016x}-*.witness"):
-            witness_path.unlink()
+        for marker_path in Path("/dev/shm").glob(f"rakestone-{cluster_id:016x}-*.witness"):
+            marker_path.unlink()
 
 
 @contextmanager

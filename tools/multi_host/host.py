@@ -92,7 +92,7 @@ class HostRun:
         threading.Thread(target=self._sample_cpu_ticks, daemon=True).start()
         try:
             with self._cleanup:
-                self._cleanup.callback(self._delete_witness_files)
+                self._cleanup.callback(self._delete_sync_markers)
                 self._start_nodes()
                 load = self._start_load()
                 self._run_schedule()
@@ -214,7 +214,7 @@ class HostRun:
         if load and load.get_exit_code() != 0:
             raise RunError(load.describe_exit())
 
-    def _delete_witness_files(self) -> None:
+    def _delete_sync_markers(self) -> None:
         cluster_id = tomllib.loads((self._cluster_directory / CONFIGURATION_FILE).read_text())["cluster_id"]
         for name in self._nodes:
             for path in Path("/dev/shm").glob(f"rakestone-{cluster_id:016x}{name.removeprefix('gateway')}.witness"):

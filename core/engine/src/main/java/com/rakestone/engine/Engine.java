@@ -15,7 +15,7 @@ import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.VenueQueue;
-import com.rakestone.engine.order.Components;
+import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.StateImages;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
@@ -39,7 +39,7 @@ import java.util.function.Consumer;
  * One thread at a time may use it.
  */
 public final class Engine {
-    private final Components components;
+    private final EngineServices services;
     private final State state;
     private final EntryContext context;
     private final EngineOutput output;
@@ -61,16 +61,16 @@ public final class Engine {
 
     /** The simulator passes another {@code maxVersion} to act as another build. */
     public Engine(Capacities preallocation, EventHistory history, EngineOutput output, int maxVersion) {
-        components = Components.create(preallocation, history, output);
+        services = EngineServices.create(preallocation, history, output);
         this.output = output;
-        state = components.state();
-        context = components.context();
+        state = services.state();
+        context = services.context();
         context.maxVersion = maxVersion;
-        dispatcher = new EntryDispatcher(components);
+        dispatcher = new EntryDispatcher(services);
         prefetcher = new EntryPrefetcher(state);
-        queries = new Queries(components);
-        images = components.images();
-        allocations = components.allocations();
+        queries = new Queries(services);
+        images = services.images();
+        allocations = services.allocations();
     }
 
     /** Returns the most heap that an engine created with {@code preallocation} needs under {@code capacities}. */
@@ -181,7 +181,7 @@ public final class Engine {
 
     /** Allocates a view; the caller keeps it. */
     public VenueQueue getVenueQueue(int sessionId) {
-        return new SessionQueue(components, sessionId);
+        return new SessionQueue(services, sessionId);
     }
 
     public ReferenceSnapshot copyReferenceData() {
@@ -198,7 +198,7 @@ public final class Engine {
     }
 
     public ExposureScan startExposureScan() {
-        return new ExposureScan(components);
+        return new ExposureScan(services);
     }
 
     /** Returns the exposure of a known account, with its positions. */

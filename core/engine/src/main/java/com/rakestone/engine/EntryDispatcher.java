@@ -7,7 +7,7 @@ import com.rakestone.engine.allocation.Allocations;
 import com.rakestone.engine.allocation.RequestProcessor;
 import com.rakestone.engine.allocation.WaitingRequests;
 import com.rakestone.engine.api.UnsupportedJournalException;
-import com.rakestone.engine.order.Components;
+import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.Alarms;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.strategy.DisconnectTimers;
@@ -82,36 +82,33 @@ final class EntryDispatcher implements RequestProcessor {
     private final WaitingRequests waitingRequests;
     private final HeldRequests heldRequests;
 
-    EntryDispatcher(Components components) {
+    EntryDispatcher(EngineServices services) {
 
-        alarms = components.alarms();
+        alarms = services.alarms();
         timers = new DisconnectTimers(
-                components.state().group,
-                components.state().strategies,
-                components.context(),
-                components.bulkCancels());
-        requests = new RequestHandler(components);
-        logons = new LogonHandler(components, timers);
-        sessions = new SessionHandler(components);
-        sessionResets = new SessionResets(components);
+                services.state().group, services.state().strategies, services.context(), services.bulkCancels());
+        requests = new RequestHandler(services);
+        logons = new LogonHandler(services, timers);
+        sessions = new SessionHandler(services);
+        sessionResets = new SessionResets(services);
         coldStartCheck = new ColdStartCheck(
-                components.state().group,
-                components.state().sessions,
-                components.state().shared,
-                components.context(),
-                components.alarms());
-        reports = new ReportEntries(components, sessions);
-        commands = new CommandHandler(components, logons);
+                services.state().group,
+                services.state().sessions,
+                services.state().shared,
+                services.context(),
+                services.alarms());
+        reports = new ReportEntries(services, sessions);
+        commands = new CommandHandler(services, logons);
         staging = commands.getStaging();
-        versions = new VersionActivation(components);
-        group = components.state().group;
-        allocations = components.allocations();
+        versions = new VersionActivation(services);
+        group = services.state().group;
+        allocations = services.allocations();
         waitingRequests = new WaitingRequests(allocations, this);
         heldRequests = new HeldRequests(
-                components.state().group,
-                components.state().strategies,
-                components.state().heldRequests,
-                components.bulkCancels(),
+                services.state().group,
+                services.state().strategies,
+                services.state().heldRequests,
+                services.bulkCancels(),
                 frame -> dispatchValidEntry(frame, 0));
     }
 

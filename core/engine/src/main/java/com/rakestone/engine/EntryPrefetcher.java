@@ -28,7 +28,7 @@ public final class EntryPrefetcher {
 
     private final State state;
     private final OrderTable orders;
-    private final ReplaceChainTable aliases;
+    private final ReplaceChainTable replaceChains;
     private final LookupBatch positions;
 
     /** The orders of cancels, replaces and fills, and their keys. An answer follows its request too soon to miss. */
@@ -55,12 +55,12 @@ public final class EntryPrefetcher {
     EntryPrefetcher(State state) {
         this.state = state;
         orders = state.orders;
-        aliases = state.aliases;
+        replaceChains = state.replaceChains;
         positions = new LookupBatch(state.positions, WINDOW_ENTRY_COUNT);
         orderBuckets = new LookupBatch(orders, WINDOW_ENTRY_COUNT);
-        aliasBuckets = new LookupBatch(aliases, WINDOW_ENTRY_COUNT);
+        aliasBuckets = new LookupBatch(replaceChains, WINDOW_ENTRY_COUNT);
         targets = new LookupBatch(orders, WINDOW_ENTRY_COUNT);
-        targetAliases = new LookupBatch(aliases, WINDOW_ENTRY_COUNT);
+        targetAliases = new LookupBatch(replaceChains, WINDOW_ENTRY_COUNT);
     }
 
     /** Adds the complete frames in {@code length} bytes. Their rows are loaded at the latest by {@link #loadRows}. */
@@ -124,10 +124,10 @@ public final class EntryPrefetcher {
         targetAliases.loadBuckets();
         long sum = targetAliases.loadFirstRows();
         for (int index = 0; index < targetAliases.size(); index++) {
-            sum += orders.touchRow(aliases.getInt(targetAliases.getRow(index), ReplaceChainTable.ORDER));
+            sum += orders.touchRow(replaceChains.getInt(targetAliases.getRow(index), ReplaceChainTable.ORDER));
         }
         for (int index = 0; index < targetAliases.size(); index++) {
-            sum += touchReferences(aliases.getInt(targetAliases.getRow(index), ReplaceChainTable.ORDER));
+            sum += touchReferences(replaceChains.getInt(targetAliases.getRow(index), ReplaceChainTable.ORDER));
         }
         return sum;
     }

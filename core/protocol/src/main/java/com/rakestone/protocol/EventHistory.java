@@ -21,9 +21,6 @@ public interface EventHistory {
      */
     long findOutcome(int strategyId, long clientOrderId, Event outcome);
 
-    /** Hints that the outcomes of the first {@code count} pairs will be appended. It changes no answer. */
-    default void prefetchOutcomes(int[] strategyIds, long[] clientOrderIds, int count) {}
-
     /** Keeps the current day's events readable after {@link #startDay}, instead of those of an earlier day. */
     default void retainDay() {}
 

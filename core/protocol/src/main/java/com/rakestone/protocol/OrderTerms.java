@@ -57,10 +57,6 @@ public final class OrderTerms {
         return Side.get((short) getSideCode(attributes));
     }
 
-    public static TimeInForce getTimeInForce(long attributes) {
-        return TimeInForce.get((short) getTimeInForceCode(attributes));
-    }
-
     public static boolean isSell(long attributes) {
         return getSellMask(attributes) != 0;
     }

@@ -1,6 +1,6 @@
 package com.rakestone.replication;
 
-import com.rakestone.storage.Position;
+import com.rakestone.storage.LogPosition;
 
 /**
  * How a replica's disk compares with those of the peers that it reaches.
@@ -8,7 +8,7 @@ import com.rakestone.storage.Position;
  * @param highestPosition the end of the journal that a forced join would continue
  * @param commitIndex the local entries up to this index are known to be committed, and are being applied
  */
-public record DiskComparison(Result result, Position highestPosition, long commitIndex) {
+public record DiskComparison(Result result, LogPosition highestPosition, long commitIndex) {
     /** What the disks alone show. */
     public enum Result {
         GROUP_HAS_PRIMARY,

@@ -30,7 +30,7 @@ import com.rakestone.replication.log.ReplicatedLog;
 import com.rakestone.replication.peer.FrameDecoders;
 import com.rakestone.replication.peer.Peer;
 import com.rakestone.replication.recovery.MemberRegistry;
-import com.rakestone.storage.Position;
+import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.journal.Batch;
 import com.rakestone.transport.Connection;
 import com.rakestone.transport.FrameHandler;
@@ -183,7 +183,8 @@ final class PeerReader implements FrameHandler {
         if (!isOwnedByPeer(request.epoch())) {
             return false;
         }
-        roles.getCurrent().onVoteRequest(peer, request.epoch(), new Position(request.lastEpoch(), request.lastIndex()));
+        roles.getCurrent()
+                .onVoteRequest(peer, request.epoch(), new LogPosition(request.lastEpoch(), request.lastIndex()));
         return true;
     }
 

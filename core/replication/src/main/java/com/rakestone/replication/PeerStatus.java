@@ -2,7 +2,7 @@ package com.rakestone.replication;
 
 import com.rakestone.protocol.VersionRange;
 import com.rakestone.protocol.sbe.ReplicaRole;
-import com.rakestone.storage.Position;
+import com.rakestone.storage.LogPosition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +20,7 @@ public record PeerStatus(
         long incarnation,
         @Nullable ReplicaRole role,
         @Nullable VersionRange versions,
-        Position lastPosition,
+        LogPosition lastPosition,
         long lagEntries,
         long lagNs,
         boolean hasDigestMismatch,

@@ -155,9 +155,9 @@ public final class Replica implements AutoCloseable {
         return primary == null ? 0 : primary.sealBatch();
     }
 
-    /** While its pipeline is stuck, a primary sends no heartbeat and accepts no entry, and a standby does not campaign. */
-    public void setPipelineStuck(boolean isStuck) {
-        health.setPipelineStuck(isStuck);
+    /** While its pipeline is stalled, a primary sends no heartbeat and accepts no entry, and a standby does not campaign. */
+    public void setPipelineStalled(boolean isStalled) {
+        health.setPipelineStalled(isStalled);
     }
 
     /** Reports what this replica reaches. A primary hands over to a standby that reaches strictly more. */

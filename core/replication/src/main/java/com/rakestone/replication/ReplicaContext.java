@@ -1,7 +1,7 @@
 package com.rakestone.replication;
 
 import com.rakestone.storage.Storage;
-import com.rakestone.storage.metadata.Witness;
+import com.rakestone.storage.metadata.SyncMarker;
 import com.rakestone.transport.TransportContext;
 import org.agrona.concurrent.EpochNanoClock;
 
@@ -11,4 +11,5 @@ import org.agrona.concurrent.EpochNanoClock;
  *
  * @param transport also supplies the monotonic clock and the incarnation ID
  */
-public record ReplicaContext(TransportContext transport, EpochNanoClock wallClock, Storage storage, Witness witness) {}
+public record ReplicaContext(
+        TransportContext transport, EpochNanoClock wallClock, Storage storage, SyncMarker syncMarker) {}

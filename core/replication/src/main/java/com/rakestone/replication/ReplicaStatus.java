@@ -1,7 +1,7 @@
 package com.rakestone.replication;
 
 import com.rakestone.protocol.sbe.ReplicaRole;
-import com.rakestone.storage.Position;
+import com.rakestone.storage.LogPosition;
 import java.util.List;
 
 /**
@@ -19,7 +19,7 @@ public record ReplicaStatus(
         ReplicaRole role,
         long promisedEpoch,
         int primaryId,
-        Position lastPosition,
+        LogPosition lastPosition,
         long syncedIndex,
         long commitIndex,
         long appliedIndex,

@@ -1,7 +1,7 @@
 package com.rakestone.replication;
 
 import com.rakestone.replication.recovery.MemberRegistry;
-import com.rakestone.storage.Position;
+import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.metadata.MemberTable;
 import com.rakestone.storage.metadata.ReplicaMetadata;
 
@@ -14,7 +14,7 @@ public final class RestoredMetadata {
 
     private RestoredMetadata() {}
 
-    public static ReplicaMetadata createMetadata(int replicaId, Position backupPosition) {
+    public static ReplicaMetadata createMetadata(int replicaId, LogPosition backupPosition) {
         long epoch = backupPosition.epoch() + SKIPPED_EPOCH_COUNT;
         long generation = MemberRegistry.createSuccessor(0, Math.min(epoch, MAX_GENERATION_COUNTER), 0);
         return ReplicaMetadata.FORMATTED

@@ -1,7 +1,7 @@
 package com.rakestone.replication;
 
 import com.rakestone.protocol.Frame;
-import com.rakestone.storage.Position;
+import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.journal.Batch;
 import com.rakestone.storage.snapshot.Snapshot;
 import com.rakestone.storage.snapshot.SnapshotStore;
@@ -20,7 +20,7 @@ final class DigestApplication implements Application {
     private static final int STATE_LENGTH = 4000;
 
     boolean isBackPressured;
-    Position appliedPosition = Position.NONE;
+    LogPosition appliedPosition = LogPosition.NONE;
     long digest;
 
     /** Added to the reported digest and kept in snapshots. A value other than 0 simulates a diverged state. */
@@ -52,7 +52,7 @@ final class DigestApplication implements Application {
         if (batch.getFirstIndex() != appliedPosition.index() + 1) {
             throw new AssertionError("firstIndex " + batch.getFirstIndex() + " follows " + appliedPosition);
         }
-        appliedPosition = new Position(batch.getEpoch(), batch.getLastIndex());
+        appliedPosition = new LogPosition(batch.getEpoch(), batch.getLastIndex());
         journalTimeNs = batch.getJournalTimeNs();
         group.requireSyncedByQuorum(appliedPosition);
         DirectBuffer buffer = batch.getBuffer();

@@ -64,8 +64,8 @@ class ElectionTest extends GroupFixture {
     }
 
     @Test
-    void stuckPipelineStopsHeartbeats() {
-        primary.replica.setPipelineStuck(true);
+    void stalledPipelineStopsHeartbeats() {
+        primary.replica.setPipelineStalled(true);
 
         assertThat(group.runUntil(standbyA::isActivePrimary)).isLessThan(100);
     }

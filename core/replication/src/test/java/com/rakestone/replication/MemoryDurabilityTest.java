@@ -29,7 +29,7 @@ class MemoryDurabilityTest extends GroupFixture {
 
         standbyB.isPaused = false;
         group.awaitConvergence();
-        assertThat(standbyA.witness.isValid()).isFalse();
+        assertThat(standbyA.syncMarker.isValid()).isFalse();
     }
 
     @Test

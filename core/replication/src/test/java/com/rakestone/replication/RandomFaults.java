@@ -81,7 +81,7 @@ final class RandomFaults {
         node.isPaused = false;
         node.isDiskStalled = false;
         node.application.isBackPressured = false;
-        node.replica.setPipelineStuck(false);
+        node.replica.setPipelineStalled(false);
         node.replica.setReachability(4, true);
         for (TestNode other : group.nodes) {
             group.network.setPartitioned(node.host, other.host, false);
@@ -103,7 +103,7 @@ final class RandomFaults {
             case SHUT_DOWN -> node.replica.beginShutdown();
             case PAUSE -> node.isPaused = true;
             case STALL_DISK -> node.isDiskStalled = true;
-            case STALL_PIPELINE -> node.replica.setPipelineStuck(true);
+            case STALL_PIPELINE -> node.replica.setPipelineStalled(true);
             case BACK_PRESSURE -> node.application.isBackPressured = true;
             case BLOCK_LINK -> group.setBlocked(node, other, true);
             case PARTITION -> group.partition(node, other);

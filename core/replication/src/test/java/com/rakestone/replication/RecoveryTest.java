@@ -162,7 +162,7 @@ class RecoveryTest extends GroupFixture {
 
         assertThat(getTakeoverCount()).isZero();
         assertThat(standbyA.getStatus().detail())
-                .contains(isWiped ? "disk is empty" : "older than the witness", "replica 0 is unreachable");
+                .contains(isWiped ? "disk is empty" : "older than the sync marker", "replica 0 is unreachable");
         assertThat(standbyB.getStatus().detail()).contains("no primary", "replica 1 is RECOVERING");
 
         primary.start();
@@ -172,7 +172,7 @@ class RecoveryTest extends GroupFixture {
 
     /** The primary stays down. A is killed and restarted on the same host with its disk. */
     @Test
-    void r6WitnessLetsRestartedReplicaResumeWithOnePeer() {
+    void r6SyncMarkerLetsRestartedReplicaResumeWithOnePeer() {
         long index = commitWithoutStandbyB();
         primary.kill();
         standbyA.kill();

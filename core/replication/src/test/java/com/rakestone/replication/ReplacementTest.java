@@ -64,14 +64,14 @@ class ReplacementTest extends GroupFixture {
     }
 
     @Test
-    void witnessDetectsDiskFromBeforeTheReplacement() {
+    void syncMarkerDetectsDiskFromBeforeTheReplacement() {
         MemoryDisk backup = standbyA.disk.copy();
         replaceStandby();
         replacement.kill();
         standbyA.rollBackDisk(backup);
         standbyA.start();
 
-        assertThat(standbyA.getStatus().detail()).contains("older than the witness");
+        assertThat(standbyA.getStatus().detail()).contains("older than the sync marker");
     }
 
     @Test

@@ -2,7 +2,7 @@ package com.rakestone.replication;
 
 import com.rakestone.protocol.Frame;
 import com.rakestone.replication.election.Handover;
-import com.rakestone.storage.Position;
+import com.rakestone.storage.LogPosition;
 import com.rakestone.transport.ClusterSecret;
 import com.rakestone.transport.memory.MemoryNetwork;
 import java.net.InetSocketAddress;
@@ -141,7 +141,7 @@ final class TestGroup {
         nodes.forEach(other -> partition(node, other));
     }
 
-    void requireSyncedByQuorum(Position position) {
+    void requireSyncedByQuorum(LogPosition position) {
         if (options.memoryDurability() || position.index() <= history.getLastIndex()) {
             return;
         }

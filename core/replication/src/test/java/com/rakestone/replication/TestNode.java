@@ -7,7 +7,7 @@ import com.rakestone.storage.StorageContext;
 import com.rakestone.storage.StorageOptions;
 import com.rakestone.storage.memory.MemoryDisk;
 import com.rakestone.storage.memory.SimulatedCrashException;
-import com.rakestone.storage.metadata.Witness;
+import com.rakestone.storage.metadata.SyncMarker;
 import com.rakestone.transport.Network;
 import com.rakestone.transport.TransportContext;
 import java.net.InetSocketAddress;
@@ -18,12 +18,12 @@ import org.agrona.LangUtil;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
 
-/** One simulated host: its disk and witness, and the replica process while that runs. */
+/** One simulated host: its disk and sync marker, and the replica process while that runs. */
 final class TestNode {
     final int id;
     final String host;
     final MemoryDisk disk = new MemoryDisk();
-    final Witness witness;
+    final SyncMarker syncMarker;
 
     /** The highest index that this host has ever synced, by epoch. */
     final TreeMap<Long, Long> syncedIndexes = new TreeMap<>();
@@ -48,7 +48,7 @@ final class TestNode {
         host = address.getHostString();
         addresses.set(id, address);
         identity = new ReplicaIdentity(TestGroup.SECRET.getClusterId(), TestGroup.GROUP_ID, id);
-        witness = Witness.inMemory(identity);
+        syncMarker = SyncMarker.inMemory(identity);
         Storage.format(disk, identity, createStorageOptions());
     }
 
@@ -69,7 +69,7 @@ final class TestNode {
         recordSyncedPosition();
         application = new DigestApplication(group, id, storage.getSnapshots());
         replica = new Replica(
-                new ReplicaContext(transport, clock::nanoTime, storage, witness),
+                new ReplicaContext(transport, clock::nanoTime, storage, syncMarker),
                 new Membership(TestGroup.SECRET, TestGroup.GROUP_ID, id, addresses.get(id), addresses),
                 group.options,
                 application,
@@ -88,7 +88,7 @@ final class TestNode {
         group.network.powerOffHost(host);
         kill();
         disk.losePower(group.random);
-        witness.delete();
+        syncMarker.delete();
     }
 
     void wipeDisk() {

@@ -152,7 +152,7 @@ public final class StorageFixture implements AutoCloseable {
         return takeSnapshot(getJournal().getLastPosition(), new byte[10], List.of());
     }
 
-    public Snapshot takeSnapshot(Position position, byte[] state, List<DerivedFile> derivedFiles) {
+    public Snapshot takeSnapshot(LogPosition position, byte[] state, List<DerivedFile> derivedFiles) {
         SnapshotWriter writer = getSnapshots().beginSnapshot(position, 1000 * position.index());
         for (int offset = 0; offset < state.length; offset += 1000) {
             UnsafeBuffer part = new UnsafeBuffer(state, offset, Math.min(1000, state.length - offset));

@@ -21,7 +21,7 @@ class StorageTest {
     @Test
     void formattedReplicaIsEmptyAndNotRebuilding() {
         assertThat(fixture.getStorage().getMetadata().get()).isEqualTo(ReplicaMetadata.FORMATTED);
-        assertThat(fixture.getJournal().getLastPosition()).isEqualTo(Position.NONE);
+        assertThat(fixture.getJournal().getLastPosition()).isEqualTo(LogPosition.NONE);
     }
 
     @Test

@@ -16,7 +16,7 @@ import com.rakestone.protocol.sbe.RefusalDecoder;
 import com.rakestone.protocol.sbe.RefusalReason;
 import com.rakestone.protocol.sbe.Role;
 import com.rakestone.storage.ReplicaIdentity;
-import com.rakestone.storage.metadata.Witness;
+import com.rakestone.storage.metadata.SyncMarker;
 import com.rakestone.supervisor.ChildProcess;
 import com.rakestone.supervisor.LocalNode;
 import com.rakestone.supervisor.LoopbackPorts;
@@ -202,13 +202,13 @@ class BadInputTest extends ClusterTestBase {
         CommandRun.execute(command, "--config=" + file)
                 .expectErrorLine(ExitCodes.REFUSED, "cannot listen on 127.0.0.1:");
 
-        // The running replica has locked its witness, so the test reads a copy.
+        // The running replica has locked its sync marker, so the test reads a copy.
         ReplicaIdentity identity = new ReplicaIdentity(configuration.clusterId(), 1, 0);
         Files.write(
-                Witness.getPath(directory, identity),
-                Files.readAllBytes(Witness.getPath(configuration.gateway().witnessDirectory(), identity)));
-        try (Witness witness = Witness.open(directory, identity)) {
-            assertThat(witness.isValid()).isTrue();
+                SyncMarker.getPath(directory, identity),
+                Files.readAllBytes(SyncMarker.getPath(configuration.gateway().witnessDirectory(), identity)));
+        try (SyncMarker syncMarker = SyncMarker.open(directory, identity)) {
+            assertThat(syncMarker.isValid()).isTrue();
         }
     }
 

@@ -5,7 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.rakestone.config.ClusterBuilder;
 import com.rakestone.storage.ReplicaIdentity;
-import com.rakestone.storage.metadata.Witness;
+import com.rakestone.storage.metadata.SyncMarker;
 import com.rakestone.supervisor.LocalNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -27,7 +27,7 @@ class ForceJoinCommandTest extends ClusterTestBase {
         gateways.subList(0, 2).forEach(gateway -> gateway.getChild().kill());
         await().atMost(TIMEOUT).until(() -> gateways.stream().noneMatch(LocalNode::isRunning));
         for (int replicaId = 0; replicaId < 2; replicaId++) {
-            Witness.deleteFile(
+            SyncMarker.deleteFile(
                     cluster.getConfiguration().gateway().witnessDirectory(),
                     new ReplicaIdentity(cluster.getConfiguration().clusterId(), 1, replicaId));
             gateways.get(replicaId).start();

@@ -97,7 +97,7 @@ class GoldenClusterTest {
         }
     }
 
-    /** Concurrent builds on one host must share neither the ports nor the witnesses of this cluster ID. */
+    /** Concurrent builds on one host must share neither the ports nor the sync markers of this cluster ID. */
     private void relocateNodes() {
         Path file = ClusterDirectory.getConfigurationFile(directory);
         String text = Pattern.compile("127\\.0\\.0\\.1:\\d+")

@@ -14,7 +14,7 @@ import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.disk.DiskOutputStream;
 import com.rakestone.storage.disk.FileSystemDisk;
 import com.rakestone.storage.disk.IoCalls;
-import com.rakestone.storage.metadata.Witness;
+import com.rakestone.storage.metadata.SyncMarker;
 import com.rakestone.storage.snapshot.Snapshot;
 import com.rakestone.storage.snapshot.SnapshotFiles;
 import java.io.IOException;
@@ -82,7 +82,7 @@ public final class Backup {
         return snapshot;
     }
 
-    /** Creates a replica's data directory from this backup, and deletes the witness of the lost one. */
+    /** Creates a replica's data directory from this backup, and deletes the sync marker of the lost one. */
     public void restoreReplica(GatewayIdentity identity) {
         Disk target = FileSystemDisk.create(identity.getReplica().dataDirectory());
         Storage.createData(
@@ -91,7 +91,7 @@ public final class Backup {
                 GatewayOptions.create(identity).storage(),
                 RestoredMetadata.createMetadata(identity.replicaId(), snapshot.position()),
                 () -> IoCalls.run("copy the backup in", directory, () -> files.copySnapshot(snapshot, target)));
-        Witness.deleteFile(identity.configuration().gateway().witnessDirectory(), identity.toReplicaIdentity());
+        SyncMarker.deleteFile(identity.configuration().gateway().witnessDirectory(), identity.toReplicaIdentity());
     }
 
     private static Descriptor readDescriptor(Path file) {

@@ -124,7 +124,7 @@ public final class Gateway implements AutoCloseable {
             throw new InvalidInputException(shortage);
         });
         Deque<AutoCloseable> resources = new ArrayDeque<>();
-        resources.push(environment.witness());
+        resources.push(environment.syncMarker());
         SnapshotInvalidation invalidation = new SnapshotInvalidation();
         try {
             return new Gateway(identity, options, environment, resources, invalidation);
@@ -231,7 +231,7 @@ public final class Gateway implements AutoCloseable {
 
     private Replica createSequencerStage() {
         ReplicaContext context = new ReplicaContext(
-                getTransport(Stage.SEQUENCER), environment.wallClock(), storage, environment.witness());
+                getTransport(Stage.SEQUENCER), environment.wallClock(), storage, environment.syncMarker());
         Replica created = addResource(new Replica(
                 context,
                 identity.toMembership(),

@@ -3,7 +3,7 @@ package com.rakestone.gateway;
 import com.rakestone.gateway.admin.InitialData;
 import com.rakestone.gateway.session.VenueProtocol;
 import com.rakestone.storage.disk.Disk;
-import com.rakestone.storage.metadata.Witness;
+import com.rakestone.storage.metadata.SyncMarker;
 import java.util.function.Supplier;
 import org.agrona.concurrent.EpochNanoClock;
 
@@ -13,6 +13,6 @@ public record GatewayEnvironment(
         EpochNanoClock wallClock,
         Disk disk,
         Disk archiveDisk,
-        Witness witness,
+        SyncMarker syncMarker,
         VenueProtocol venueProtocol,
         Supplier<InitialData> initialData) {}

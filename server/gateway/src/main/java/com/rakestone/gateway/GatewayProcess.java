@@ -10,7 +10,7 @@ import com.rakestone.replication.Replica;
 import com.rakestone.storage.Storage;
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.disk.FileSystemDisk;
-import com.rakestone.storage.metadata.Witness;
+import com.rakestone.storage.metadata.SyncMarker;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -176,14 +176,14 @@ public final class GatewayProcess implements AutoCloseable {
         Disk archiveDisk = settings.findArchiveDirectory(identity.groupId(), identity.replicaId())
                 .<Disk>map(FileSystemDisk::create)
                 .orElse(disk);
-        Witness witness = Witness.open(settings.witnessDirectory(), identity.toReplicaIdentity());
+        SyncMarker syncMarker = SyncMarker.open(settings.witnessDirectory(), identity.toReplicaIdentity());
         EpochNanoClock wallClock = new SystemEpochNanoClock();
         return new GatewayEnvironment(
                 threads,
                 wallClock,
                 disk,
                 archiveDisk,
-                witness,
+                syncMarker,
                 venueProtocol,
                 () -> InitialData.read(identity.configuration(), wallClock));
     }

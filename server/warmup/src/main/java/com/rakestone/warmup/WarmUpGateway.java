@@ -16,7 +16,7 @@ import com.rakestone.storage.Storage;
 import com.rakestone.storage.StorageOptions;
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.memory.MemoryDisk;
-import com.rakestone.storage.metadata.Witness;
+import com.rakestone.storage.metadata.SyncMarker;
 import com.rakestone.transport.BufferSizes;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -44,7 +44,7 @@ final class WarmUpGateway implements AutoCloseable {
                 new SystemEpochNanoClock(),
                 disk,
                 disk,
-                Witness.inMemory(identity.toReplicaIdentity()),
+                SyncMarker.inMemory(identity.toReplicaIdentity()),
                 SimulatedAdapter.PROTOCOL,
                 WarmUpMarket::createInitialData);
         Storage.format(disk, identity.toReplicaIdentity(), createOptions().storage());

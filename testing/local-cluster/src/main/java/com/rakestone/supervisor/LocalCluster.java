@@ -134,7 +134,7 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    /** Kills every node, and deletes the cluster's directory and its witness files. */
+    /** Kills every node, and deletes the cluster's directory and its sync marker files. */
     public void delete() {
         close();
         FileTrees.deleteMatching(

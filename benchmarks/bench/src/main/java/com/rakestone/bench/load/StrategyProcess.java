@@ -1,7 +1,7 @@
 package com.rakestone.bench.load;
 
+import com.rakestone.bench.spool.AsyncFileIo;
 import com.rakestone.bench.spool.EventWriter;
-import com.rakestone.bench.spool.FilePump;
 import com.rakestone.bench.spool.RequestReader;
 import com.rakestone.bench.spool.SendSampleWriter;
 import com.rakestone.bench.spool.Spool;
@@ -33,7 +33,7 @@ public final class StrategyProcess {
     private final ClusterConfiguration configuration;
     private final ClusterConfiguration oddStrategyConfiguration;
     private final ControlFile control;
-    private final FilePump pump = new FilePump();
+    private final AsyncFileIo fileIo = new AsyncFileIo();
     private final LatencyHistogram sendLag = new LatencyHistogram();
 
     private StrategyProcess(Path jobFile) {
@@ -65,7 +65,7 @@ public final class StrategyProcess {
                 .mapToObj(index -> DaemonThreads.start("strategies-" + index, () -> runStrategies(index)))
                 .toList();
         threads.forEach(DaemonThreads::join);
-        pump.close();
+        fileIo.close();
         return sendLag;
     }
 
@@ -78,7 +78,7 @@ public final class StrategyProcess {
         loop.runUntil(strategies, () -> strategies.stream().allMatch(StrategyReplay::isLoggedOn));
         if (threadIndex == 0) {
             // Compiled code is shared, so one thread warms up the process.
-            new WarmUp(pump, context).runBeside(strategies, loop);
+            new WarmUp(fileIo, context).runBeside(strategies, loop);
         }
         strategies.forEach(StrategyReplay::reportReady);
         loop.runUntil(strategies, control::isStopRequested);
@@ -99,9 +99,11 @@ public final class StrategyProcess {
         return new StrategyReplay(
                 options.build(),
                 new RequestReader(
-                        pump.readAhead(spool.openRequestFile(strategy.id()), bufferLength), strategy.id(), job.names()),
-                new EventWriter(pump.writeBehind(spool.createEventFile(strategy.id()), bufferLength)),
-                new SendSampleWriter(pump.writeBehind(spool.createSendSampleFile(strategy.id()), 0)),
+                        fileIo.readAhead(spool.openRequestFile(strategy.id()), bufferLength),
+                        strategy.id(),
+                        job.names()),
+                new EventWriter(fileIo.writeBehind(spool.createEventFile(strategy.id()), bufferLength)),
+                new SendSampleWriter(fileIo.writeBehind(spool.createSendSampleFile(strategy.id()), 0)),
                 control,
                 context);
     }

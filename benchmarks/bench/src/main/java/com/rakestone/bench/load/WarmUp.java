@@ -1,7 +1,7 @@
 package com.rakestone.bench.load;
 
+import com.rakestone.bench.spool.AsyncFileIo;
 import com.rakestone.bench.spool.EventWriter;
-import com.rakestone.bench.spool.FilePump;
 import com.rakestone.bench.spool.RequestReader;
 import com.rakestone.bench.spool.SendSampleWriter;
 import com.rakestone.bench.spool.TraceSplitter;
@@ -41,11 +41,11 @@ final class WarmUp {
     private static final int MAX_PENDING_REQUESTS = 1_024;
 
     final ControlFile control = ControlFile.createPrivate(STRATEGY_ID);
-    private final FilePump pump;
+    private final AsyncFileIo fileIo;
     private final TransportContext context;
 
-    WarmUp(FilePump pump, TransportContext context) {
-        this.pump = pump;
+    WarmUp(AsyncFileIo fileIo, TransportContext context) {
+        this.fileIo = fileIo;
         this.context = context;
     }
 
@@ -80,11 +80,11 @@ final class WarmUp {
                         .maxPendingRequests(MAX_PENDING_REQUESTS)
                         .build(),
                 new RequestReader(
-                        pump.readAhead(new ByteArrayInputStream(requestBytes.toByteArray()), 0),
+                        fileIo.readAhead(new ByteArrayInputStream(requestBytes.toByteArray()), 0),
                         STRATEGY_ID,
                         summary.names()),
-                new EventWriter(pump.writeBehind(OutputStream.nullOutputStream(), 0)),
-                new SendSampleWriter(pump.writeBehind(OutputStream.nullOutputStream(), 0)),
+                new EventWriter(fileIo.writeBehind(OutputStream.nullOutputStream(), 0)),
+                new SendSampleWriter(fileIo.writeBehind(OutputStream.nullOutputStream(), 0)),
                 control,
                 context);
     }

@@ -27,7 +27,7 @@ record ActivityReport(Activity activity, long count, double maxDurationMs, Laten
         return new ActivityReport(
                 activity,
                 durationsNs.length,
-                Figures.toMillis(Arrays.stream(durationsNs).max().orElse(0)),
+                NumberFormatter.toMillis(Arrays.stream(durationsNs).max().orElse(0)),
                 toVenue.toPercentiles());
     }
 }

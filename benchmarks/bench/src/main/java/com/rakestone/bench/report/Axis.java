@@ -25,7 +25,7 @@ record Axis(String title, List<Double> ticks, boolean isLogarithmic, DoubleFunct
                         .mapToObj(index -> index * step)
                         .toList(),
                 false,
-                Figures::format);
+                NumberFormatter::format);
     }
 
     /** Returns an axis of whole powers of ten, from at least 1, that covers {@code min} to {@code max}. */

@@ -53,14 +53,15 @@ record FaultReport(
                 record.targets().stream().map(GatewayId::toString).toList(),
                 TimeUnit.NANOSECONDS.toMicros(timeNs),
                 TimeUnit.NANOSECONDS.toMicros(record.undoTimeNs() - record.injectionTimeNs()),
-                Figures.toMillis(analysis.timeline.getMaxWaitNs(windowStartNs, windowEndNs)),
-                Figures.toMillis(Math.max(0, analysis.timeline.getClearedTimeNs(windowStartNs, windowEndNs) - timeNs)),
+                NumberFormatter.toMillis(analysis.timeline.getMaxWaitNs(windowStartNs, windowEndNs)),
+                NumberFormatter.toMillis(
+                        Math.max(0, analysis.timeline.getClearedTimeNs(windowStartNs, windowEndNs) - timeNs)),
                 record.takeover()
-                        .map(takeover -> Figures.toMillis(takeover.timeNs() - record.injectionTimeNs()))
+                        .map(takeover -> NumberFormatter.toMillis(takeover.timeNs() - record.injectionTimeNs()))
                         .orElse(null),
                 record.takeover().map(FaultRecord.Takeover::inDoubtCount).orElse(0L),
                 record.getRejoinTimeNs()
-                        .map(rejoinTimeNs -> Figures.toMillis(rejoinTimeNs - record.undoTimeNs()))
+                        .map(rejoinTimeNs -> NumberFormatter.toMillis(rejoinTimeNs - record.undoTimeNs()))
                         .orElse(null));
     }
 }

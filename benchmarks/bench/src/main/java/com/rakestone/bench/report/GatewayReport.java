@@ -35,9 +35,9 @@ record GatewayReport(
             Double duty = recording.trace().getDutyByThread().get(name);
             threads.add(new ThreadUsage(
                     name,
-                    Figures.round(times.cpuTimeNs() / elapsedNs),
-                    Figures.round(times.runQueueTimeNs() / elapsedNs),
-                    duty == null ? null : Figures.round(duty)));
+                    NumberFormatter.round(times.cpuTimeNs() / elapsedNs),
+                    NumberFormatter.round(times.runQueueTimeNs() / elapsedNs),
+                    duty == null ? null : NumberFormatter.round(duty)));
         });
         threads.removeIf(thread -> thread.cpuCores() < MIN_CPU_CORES);
         return new GatewayReport(

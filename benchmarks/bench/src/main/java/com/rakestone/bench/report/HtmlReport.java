@@ -90,7 +90,7 @@ final class HtmlReport {
                                 : "FAILED: "
                                         + SvgChart.escapeText(
                                                 report.violations().get(0)),
-                        Figures.format(report.traffic().durationSeconds()),
+                        NumberFormatter.format(report.traffic().durationSeconds()),
                         Instant.now().truncatedTo(ChronoUnit.SECONDS)));
     }
 
@@ -119,7 +119,7 @@ final class HtmlReport {
                 .filter(line -> !line.points().isEmpty())
                 .toList();
         Axis percentiles = Axis.createLogarithmic(
-                "percentile", 1, Math.pow(10, DECADE_COUNT), x -> Figures.round(100 - 100 / x) + "%");
+                "percentile", 1, Math.pow(10, DECADE_COUNT), x -> NumberFormatter.round(100 - 100 / x) + "%");
         page.append("<h2>Latency by percentile</h2>\n")
                 .append(SvgChart.render(percentiles, createLatencyAxis(lines), lines, List.of()));
     }
@@ -160,7 +160,8 @@ final class HtmlReport {
     }
 
     private static Axis createLatencyAxis(List<Line> lines) {
-        return Axis.createLogarithmic("microseconds", streamY(lines).min().orElse(1), findMaxY(lines), Figures::format);
+        return Axis.createLogarithmic(
+                "microseconds", streamY(lines).min().orElse(1), findMaxY(lines), NumberFormatter::format);
     }
 
     private static double findMaxY(List<Line> lines) {

@@ -54,7 +54,7 @@ public final class ResourceMonitor {
         gateways.forEach(gateway -> anonymousMib.put(gateway.name, gateway.anonymousMibSeries));
         return new ResourceReport(
                 gateways.stream().mapToLong(gateway -> gateway.peakRssMib).max().orElseThrow(),
-                Figures.round(gateways.stream()
+                NumberFormatter.round(gateways.stream()
                                 .mapToLong(gateway -> gateway.cpuTimeNs)
                                 .max()
                                 .orElseThrow()
@@ -79,8 +79,8 @@ public final class ResourceMonitor {
 
     private Map<String, Double> sumByKind(ToDoubleFunction<NodeUsage> figure) {
         Map<String, Double> sums = new LinkedHashMap<>();
-        nodesByKind.forEach((kind, nodes) ->
-                sums.put(kind, Figures.round(nodes.stream().mapToDouble(figure).sum())));
+        nodesByKind.forEach((kind, nodes) -> sums.put(
+                kind, NumberFormatter.round(nodes.stream().mapToDouble(figure).sum())));
         return sums;
     }
 

@@ -126,7 +126,7 @@ final class TextSummary {
 
     private static String describeThread(GatewayReport.ThreadUsage thread) {
         Double duty = thread.duty();
-        return thread.name() + " " + Figures.format(duty == null ? null : Math.round(100 * duty)) + "/"
+        return thread.name() + " " + NumberFormatter.format(duty == null ? null : Math.round(100 * duty)) + "/"
                 + Math.round(100 * thread.cpuCores());
     }
 
@@ -169,7 +169,7 @@ final class TextSummary {
     @SuppressWarnings("AnnotateFormatMethod") // Numbers are converted to text before they are formatted.
     private void addLine(String template, @Nullable Object... values) {
         lines.add(template.formatted(Arrays.stream(values)
-                .map(value -> value == null || value instanceof Number ? Figures.format((Number) value) : value)
+                .map(value -> value == null || value instanceof Number ? NumberFormatter.format((Number) value) : value)
                 .toArray()));
     }
 }

@@ -42,7 +42,7 @@ record TrafficReport(
         long durationNs = analysis.trace.toDurationNs();
         return new TrafficReport(
                 analysis.startTimeNs,
-                Figures.round(durationNs / 1e9),
+                NumberFormatter.round(durationNs / 1e9),
                 analysis.computeOfferedRate(),
                 analysis.computeAchievedRate(),
                 counts.requests(),
@@ -54,8 +54,8 @@ record TrafficReport(
                 counts.unanswered(),
                 counts.fills(),
                 counts.journalEntries(),
-                analysis.hasLedgers ? Figures.round((double) counts.reachedVenue() / counts.requests()) : null,
-                Figures.toMillis(counts.maxWaitNs()),
+                analysis.hasLedgers ? NumberFormatter.round((double) counts.reachedVenue() / counts.requests()) : null,
+                NumberFormatter.toMillis(counts.maxWaitNs()),
                 analysis.latencies.summarize(),
                 analysis.hasFlood ? analysis.latenciesWithoutFlood.summarize() : null,
                 analysis.latenciesByGroupId.entrySet().stream()

@@ -2,7 +2,7 @@ package com.rakestone.bench.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rakestone.bench.spool.FilePump;
+import com.rakestone.bench.spool.AsyncFileIo;
 import com.rakestone.transport.Poller;
 import com.rakestone.transport.TransportContext;
 import java.util.List;
@@ -14,9 +14,9 @@ class WarmUpTest {
     @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void sendLoopGetsEveryRequestAnsweredThroughFailoversAndBackPressure() {
         TransportContext context = TransportContext.createTcp();
-        try (FilePump pump = new FilePump();
+        try (AsyncFileIo fileIo = new AsyncFileIo();
                 Poller poller = context.poller()) {
-            WarmUp warmUp = new WarmUp(pump, context);
+            WarmUp warmUp = new WarmUp(fileIo, context);
 
             warmUp.runBeside(List.of(), new SendLoop(poller, false));
 

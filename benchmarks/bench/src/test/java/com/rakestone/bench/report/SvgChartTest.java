@@ -21,7 +21,7 @@ class SvgChartTest {
         assertThat(Axis.createLinear("rate", 210_000).ticks())
                 .startsWith(0.0, 50_000.0)
                 .endsWith(250_000.0);
-        assertThat(Axis.createLogarithmic("latency", 450, 13_000, Figures::format)
+        assertThat(Axis.createLogarithmic("latency", 450, 13_000, NumberFormatter::format)
                         .ticks())
                 .containsExactly(1e2, 1e3, 1e4, 1e5);
     }

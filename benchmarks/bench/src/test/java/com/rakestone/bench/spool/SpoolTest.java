@@ -57,8 +57,8 @@ class SpoolTest {
         Spool spool = new Spool(directory);
         RandomGenerator random = new SplittableRandom(1);
         List<String> expected = new ArrayList<>();
-        try (FilePump pump = new FilePump();
-                EventWriter writer = new EventWriter(pump.writeBehind(spool.createEventFile(9), 0))) {
+        try (AsyncFileIo fileIo = new AsyncFileIo();
+                EventWriter writer = new EventWriter(fileIo.writeBehind(spool.createEventFile(9), 0))) {
             for (int timeNs = 0; timeNs < 20_000; timeNs++) {
                 Event event = new Event().reset(EventType.FILLED, random.nextLong());
                 event.sequence = random.nextLong();
@@ -81,8 +81,8 @@ class SpoolTest {
     void readAheadDeliversAFileThatIsLargerThanThePipe() throws IOException {
         byte[] bytes = new byte[1_000_003];
         new SplittableRandom(1).nextBytes(bytes);
-        try (FilePump pump = new FilePump()) {
-            assertThat(pump.readAhead(new ByteArrayInputStream(bytes), 0).readAllBytes())
+        try (AsyncFileIo fileIo = new AsyncFileIo()) {
+            assertThat(fileIo.readAhead(new ByteArrayInputStream(bytes), 0).readAllBytes())
                     .isEqualTo(bytes);
         }
     }

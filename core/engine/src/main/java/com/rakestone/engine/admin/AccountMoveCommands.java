@@ -1,7 +1,7 @@
 package com.rakestone.engine.admin;
 
 import com.rakestone.engine.api.EngineOutput;
-import com.rakestone.engine.order.Components;
+import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.State;
@@ -15,10 +15,10 @@ final class AccountMoveCommands {
     private final AccountTable accounts;
     private final EngineOutput output;
 
-    AccountMoveCommands(Components components) {
-        state = components.state();
+    AccountMoveCommands(EngineServices services) {
+        state = services.state();
         accounts = state.accounts;
-        output = components.output();
+        output = services.output();
     }
 
     /** Version 1 did not record that an account had lost its routes. Its positions show that it had some. */

@@ -6,7 +6,7 @@ import com.rakestone.engine.api.CommandResult.Status;
 import com.rakestone.engine.api.KeyIdentity;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.UnsupportedJournalException;
-import com.rakestone.engine.order.Components;
+import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.StagingTable;
 import com.rakestone.engine.strategy.LogonHandler;
@@ -33,10 +33,10 @@ public final class CommandHandler {
             CommandType.OPEN_DAY,
             CommandType.OPEN_CONFIRMED_DAY);
 
-    private final Components components;
+    private final EngineServices services;
     private final StagingTable stagedRows;
     private final Staging staging;
-    private final AccountReviews reviews;
+    private final LimitReevaluation reevaluation;
     private final SellRevaluation revaluation;
     private final AppliedCommands appliedCommands;
     private final TopologyCommands topology;
@@ -51,20 +51,20 @@ public final class CommandHandler {
     private final AccountMoveCommands moves;
     private final QueryCommands queryCommands;
 
-    public CommandHandler(Components components, LogonHandler logons) {
-        this.components = components;
-        stagedRows = components.state().staging;
-        reviews = new AccountReviews(components);
-        appliedCommands = new AppliedCommands(components.state().commands, components.state().staging);
-        Queries queries = new Queries(components);
-        topology = new TopologyCommands(components, logons, queries);
-        keys = new KeyCommands(components, logons);
-        revaluation = new SellRevaluation(components);
-        symbols = new SymbolCommands(components, revaluation);
-        limits = new LimitCommands(components.state(), reviews);
-        positions = new PositionCommands(components.state(), reviews);
+    public CommandHandler(EngineServices services, LogonHandler logons) {
+        this.services = services;
+        stagedRows = services.state().staging;
+        reevaluation = new LimitReevaluation(services);
+        appliedCommands = new AppliedCommands(services.state().commands, services.state().staging);
+        Queries queries = new Queries(services);
+        topology = new TopologyCommands(services, logons, queries);
+        keys = new KeyCommands(services, logons);
+        revaluation = new SellRevaluation(services);
+        symbols = new SymbolCommands(services, revaluation);
+        limits = new LimitCommands(services.state(), reevaluation);
+        positions = new PositionCommands(services.state(), reevaluation);
         staging = new Staging(
-                components,
+                services,
                 Map.of(
                         StagedSymbolDecoder.TEMPLATE_ID,
                         symbols,
@@ -72,12 +72,12 @@ public final class CommandHandler {
                         limits,
                         StagedPositionDecoder.TEMPLATE_ID,
                         positions));
-        sessions = new SessionCommands(components);
-        halts = new HaltCommands(components);
-        moves = new AccountMoveCommands(components);
-        queryCommands = new QueryCommands(components.state(), queries, halts);
-        versions = new VersionActivation(components);
-        days = new DayCommands(components, logons, staging);
+        sessions = new SessionCommands(services);
+        halts = new HaltCommands(services);
+        moves = new AccountMoveCommands(services);
+        queryCommands = new QueryCommands(services.state(), queries, halts);
+        versions = new VersionActivation(services);
+        days = new DayCommands(services, logons, staging);
     }
 
     public Staging getStaging() {
@@ -85,26 +85,25 @@ public final class CommandHandler {
     }
 
     public boolean hasPendingWork() {
-        return components.kills().isPending()
-                || reviews.isPending()
+        return services.kills().isPending()
+                || reevaluation.isPending()
                 || revaluation.isPending()
-                || components.state().replaceChains.hasOrphans()
+                || services.state().replaceChainIndex.hasOrphans()
                 || staging.hasStaleRows();
     }
 
     /** Takes one bounded step of each kind of work that applied commands have left. */
     public void continueCommands() {
-        components.kills().continueKills();
+        services.kills().continueKills();
         revaluation.continueRevaluation();
-        components.state().replaceChains.deleteOrphans();
-        reviews.continueReviews();
+        services.state().replaceChainIndex.deleteOrphans();
+        reevaluation.continueReviews();
         staging.eraseStaleRows(MAX_ERASED_ROWS_PER_STEP);
     }
 
     public void applyCommand(CommandEntryDecoder entry, Optional<KeyIdentity> key) {
         if (entry.type() == CommandType.SBE_UNKNOWN || entry.type() == CommandType.NULL_VAL) {
-            throw new UnsupportedJournalException(
-                    components.context().index, "unknown command type " + entry.typeRaw());
+            throw new UnsupportedJournalException(services.context().index, "unknown command type " + entry.typeRaw());
         }
         CommandResult result;
         try {
@@ -116,7 +115,7 @@ public final class CommandHandler {
             staging.discardRows();
             staging.eraseStaleRows(MAX_ERASED_ROWS_PER_STEP);
         }
-        components.output().onCommandResult(result);
+        services.output().onCommandResult(result);
     }
 
     private CommandResult executeCommand(CommandEntryDecoder entry, Optional<KeyIdentity> key) {
@@ -127,7 +126,7 @@ public final class CommandHandler {
             return createFailure(
                     entry, Status.INCOMPLETE, stagedCount + " of " + entry.rowCount() + " rows are staged");
         }
-        EntryContext context = components.context();
+        EntryContext context = services.context();
         Attribution attribution = new Attribution(
                 context.index,
                 context.wallClockNs,
@@ -153,9 +152,9 @@ public final class CommandHandler {
         if (result == null) {
             result = createSuccess(entry, applyChange(entry, attribution));
             if (IMAGE_ABORTING_TYPES.contains(entry.type())) {
-                components.images().abortImages("command " + entry.type() + " was applied during the state image");
+                services.images().abortImages("command " + entry.type() + " was applied during the state image");
             }
-            reviews.continueReviews();
+            reevaluation.continueReviews();
             appliedCommands.storeResult(result, fingerprint);
         }
         return result;
@@ -194,11 +193,11 @@ public final class CommandHandler {
             case UNREGISTER_GROUP -> CommandEffect.ofCount(moves.unregisterGroup(entry.targetId()));
             case RESYNC_SESSIONS -> CommandEffect.ofCount(sessions.resyncSessions(entry.targetId()));
             case DETACH_SESSIONS -> CommandEffect.ofCount(sessions.detachSessions(entry.targetId()));
-            case CLEAR_BREAKS -> CommandEffect.ofCount(components.alarms().clearAlarms());
+            case CLEAR_BREAKS -> CommandEffect.ofCount(services.alarms().clearAlarms());
             case ACTIVATE_VERSION -> CommandEffect.ofCount(versions.applyCommand(entry.targetId()));
             case ACCEPT_JOURNAL -> CommandEffect.ofCount(sessions.acceptJournal());
             case TAKE_SNAPSHOT -> {
-                components.output().onSnapshotRequested();
+                services.output().onSnapshotRequested();
                 yield CommandEffect.ofCount(0);
             }
             case TRANSFER_PRIMARY, FORCE_JOIN, MOVE_REPLICA -> CommandEffect.ofCount(0);
@@ -209,7 +208,7 @@ public final class CommandHandler {
     private CommandResult createSuccess(CommandEntryDecoder entry, CommandEffect effect) {
         return new CommandResult(
                 entry.commandId(),
-                components.context().index,
+                services.context().index,
                 Status.APPLIED,
                 "",
                 effect.affectedCount(),
@@ -218,6 +217,6 @@ public final class CommandHandler {
     }
 
     private CommandResult createFailure(CommandEntryDecoder entry, Status status, String detail) {
-        return new CommandResult(entry.commandId(), components.context().index, status, detail, 0, false, NO_DATA);
+        return new CommandResult(entry.commandId(), services.context().index, status, detail, 0, false, NO_DATA);
     }
 }

@@ -1,6 +1,6 @@
 package com.rakestone.engine.admin;
 
-import com.rakestone.engine.order.Components;
+import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.RequestTable;
@@ -17,18 +17,18 @@ import java.util.stream.IntStream;
 /** Closes, opens and reopens trading days. */
 final class DayCommands {
 
-    private final Components components;
+    private final EngineServices services;
     private final State state;
     private final LogonHandler logons;
     private final Staging staging;
     private final DateValidator dates;
 
-    DayCommands(Components components, LogonHandler logons, Staging staging) {
+    DayCommands(EngineServices services, LogonHandler logons, Staging staging) {
         this.staging = staging;
-        this.components = components;
+        this.services = services;
         this.logons = logons;
-        state = components.state();
-        dates = new DateValidator(components.state().group, components.state().usedDays, components.context());
+        state = services.state();
+        dates = new DateValidator(services.state().group, services.state().usedDays, services.context());
     }
 
     /** Returns the number of sessions that were told. */
@@ -59,11 +59,11 @@ final class DayCommands {
             throw CommandRefusal.ofTemporary("the latest limits or opening positions are still being reviewed");
         }
         new ColdStartCheck(
-                        components.state().group,
-                        components.state().sessions,
-                        components.state().shared,
-                        components.context(),
-                        components.alarms())
+                        services.state().group,
+                        services.state().sessions,
+                        services.state().shared,
+                        services.context(),
+                        services.alarms())
                 .findOpeningProblem(tradingDay)
                 .ifPresent(problem -> {
                     throw new CommandRefusal(problem);
@@ -84,14 +84,14 @@ final class DayCommands {
         }
         state.counters.resetCounters();
         // Client order IDs restart. Ticks have usually deleted the orphans already.
-        while (state.replaceChains.hasOrphans()) {
-            state.replaceChains.deleteOrphans();
+        while (state.replaceChainIndex.hasOrphans()) {
+            state.replaceChainIndex.deleteOrphans();
         }
         state.group.set(GroupTable.TRADING_DAY, tradingDay);
         state.group.setFlag(GroupTable.IS_DAY_OPEN, true);
-        components.exposure().reviewAllAccounts();
-        components.events().getHistory().startDay(tradingDay);
-        components.output().onReferenceDataChanged(state.copyReferenceData());
+        services.exposure().reviewAllAccounts();
+        services.events().getHistory().startDay(tradingDay);
+        services.output().onReferenceDataChanged(state.copyReferenceData());
         return 1;
     }
 
@@ -126,7 +126,7 @@ final class DayCommands {
         if (hasTraded) {
             state.group.set(GroupTable.PREVIOUS_TRADING_DAY, endedDay);
             IntStream.range(1, state.strategies.getRowLimit()).forEach(state.strategies::retainDailyState);
-            components.events().getHistory().retainDay();
+            services.events().getHistory().retainDay();
         }
         if (endedDay != 0 && (hasTraded || !isCorrection)) {
             state.usedDays.addId(endedDay);

@@ -4,7 +4,7 @@ import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.api.ExposureReport;
 import com.rakestone.engine.api.ResultData;
-import com.rakestone.engine.order.Components;
+import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.risk.Exposure;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.PositionTable;
@@ -53,10 +53,10 @@ public final class ExposureScan {
     private int readPositionCount;
     private boolean hasReadPositions;
 
-    public ExposureScan(Components components) {
-        state = components.state();
-        exposure = components.exposure();
-        queries = new Queries(components);
+    public ExposureScan(EngineServices services) {
+        state = services.state();
+        exposure = services.exposure();
+        queries = new Queries(services);
         accountCount = state.accounts.size();
         highestPositions = new int[LIMIT_TYPES.length][accountCount];
         highestRatios = new double[LIMIT_TYPES.length][accountCount];

@@ -3,7 +3,7 @@ package com.rakestone.engine.admin;
 import com.rakestone.engine.api.Attribution;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.ResultData.OpenOrders;
-import com.rakestone.engine.order.Components;
+import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.Kills;
 import com.rakestone.engine.state.HaltTable;
 import com.rakestone.engine.state.OrderTable;
@@ -20,11 +20,11 @@ final class HaltCommands {
     private final OrderTable orders;
     private final Kills kills;
 
-    HaltCommands(Components components) {
-        state = components.state();
+    HaltCommands(EngineServices services) {
+        state = services.state();
         halts = state.halts;
         orders = state.orders;
-        kills = components.kills();
+        kills = services.kills();
     }
 
     /** Returns 0 if the target was already halted. */

@@ -2,7 +2,7 @@ package com.rakestone.engine.admin;
 
 import com.rakestone.engine.api.EngineOutput;
 import com.rakestone.engine.api.KeyIdentity;
-import com.rakestone.engine.order.Components;
+import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.engine.strategy.LogonHandler;
@@ -24,10 +24,10 @@ final class KeyCommands {
     private final EngineOutput output;
     private final LogonHandler logons;
 
-    KeyCommands(Components components, LogonHandler logons) {
+    KeyCommands(EngineServices services, LogonHandler logons) {
         this.logons = logons;
-        state = components.state();
-        output = components.output();
+        state = services.state();
+        output = services.output();
     }
 
     /** Refuses a command that was journaled after the revocation of its key, and records the generation in use. */

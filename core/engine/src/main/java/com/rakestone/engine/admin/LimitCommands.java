@@ -20,13 +20,13 @@ final class LimitCommands implements RowHandler {
     private final State state;
     private final AccountTable accounts;
     private final Limits limits;
-    private final AccountReviews reviews;
+    private final LimitReevaluation reevaluation;
     private final StagedLimitRow staged;
     private final LimitDiff diff;
 
-    LimitCommands(State state, AccountReviews reviews) {
+    LimitCommands(State state, LimitReevaluation reevaluation) {
         this.state = state;
-        this.reviews = reviews;
+        this.reevaluation = reevaluation;
         accounts = state.accounts;
         limits = state.limits;
         staged = new StagedLimitRow(state.staging, state.accounts, state.symbols, state.positions, state.limits);
@@ -85,7 +85,7 @@ final class LimitCommands implements RowHandler {
             } else {
                 limits.setAccountLimit(accountId, change.type(), change.newValue());
             }
-            reviews.scheduleReview(accountId, AccountTable.HAS_NEW_LIMITS);
+            reevaluation.scheduleReview(accountId, AccountTable.HAS_NEW_LIMITS);
         }
         state.limitHistory.appendChanges(changes);
         return new CommandEffect(changes.size(), new ResultData.LimitChanges(changes));
@@ -135,6 +135,6 @@ final class LimitCommands implements RowHandler {
         for (LimitType type : LimitType.ALL) {
             limits.setAccountLimit(accountId, type, row == 0 ? UNSET : staged.getNewValue(type));
         }
-        reviews.scheduleReview(accountId, AccountTable.HAS_NEW_LIMITS);
+        reevaluation.scheduleReview(accountId, AccountTable.HAS_NEW_LIMITS);
     }
 }

@@ -25,12 +25,12 @@ final class PositionCommands implements RowHandler {
 
     private final State state;
     private final StagingTable staging;
-    private final AccountReviews reviews;
+    private final LimitReevaluation reevaluation;
     private final StagedPositionDecoder decoder = new StagedPositionDecoder();
 
-    PositionCommands(State state, AccountReviews reviews) {
+    PositionCommands(State state, LimitReevaluation reevaluation) {
         this.state = state;
-        this.reviews = reviews;
+        this.reevaluation = reevaluation;
         staging = state.staging;
     }
 
@@ -67,7 +67,7 @@ final class PositionCommands implements RowHandler {
         }
         for (int accountId = 0; accountId < state.accounts.size(); accountId++) {
             if (state.accounts.isSet(accountId, AccountTable.HAS_STAGED_CHANGE)) {
-                reviews.scheduleReview(accountId, AccountTable.HAS_NEW_POSITIONS);
+                reevaluation.scheduleReview(accountId, AccountTable.HAS_NEW_POSITIONS);
             }
         }
         return rowCount;

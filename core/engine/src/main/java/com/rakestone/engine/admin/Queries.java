@@ -6,7 +6,7 @@ import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.Topology;
-import com.rakestone.engine.order.Components;
+import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.Alarms;
 import com.rakestone.engine.state.GroupTable;
@@ -36,11 +36,11 @@ public final class Queries {
     private final Alarms alarms;
     private final AllocationQueries allocations;
 
-    public Queries(Components components) {
-        state = components.state();
+    public Queries(EngineServices services) {
+        state = services.state();
         limits = state.limits;
-        alarms = components.alarms();
-        allocations = components.allocations().createQueries();
+        alarms = services.alarms();
+        allocations = services.allocations().createQueries();
     }
 
     public EngineSummary getSummary() {

@@ -6,7 +6,7 @@ import static com.rakestone.engine.risk.Amounts.multiplySaturated;
 import static com.rakestone.engine.state.GroupTable.NEXT_REVALUED_ORDER;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
-import com.rakestone.engine.order.Components;
+import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.State;
@@ -22,14 +22,14 @@ import java.util.stream.LongStream;
 final class SellRevaluation {
     private static final int MAX_ORDERS_PER_STEP = 8192;
 
-    private final Components components;
+    private final EngineServices services;
     private final State state;
     private final OrderTable orders;
     private final SymbolTable symbols;
 
-    SellRevaluation(Components components) {
-        this.components = components;
-        state = components.state();
+    SellRevaluation(EngineServices services) {
+        this.services = services;
+        state = services.state();
         orders = state.orders;
         symbols = state.symbols;
     }
@@ -67,8 +67,8 @@ final class SellRevaluation {
             }
         }
         if (!isPending()) {
-            components.exposure().reviewAllAccounts();
-            components.allocations().reviewGrossNotionals();
+            services.exposure().reviewAllAccounts();
+            services.allocations().reviewGrossNotionals();
         }
     }
 
@@ -82,7 +82,7 @@ final class SellRevaluation {
                 return false;
             }
             state.accounts.add(accountId, AccountTable.WORKING_NOTIONAL, increase);
-            components.lifecycle().revalueOrder(order, price);
+            services.lifecycle().revalueOrder(order, price);
         }
         return true;
     }

@@ -1,6 +1,6 @@
 package com.rakestone.engine.admin;
 
-import com.rakestone.engine.order.Components;
+import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.venue.ColdStartCheck;
@@ -12,15 +12,15 @@ final class SessionCommands {
     private final SessionResets resets;
     private final ColdStartCheck coldStartCheck;
 
-    SessionCommands(Components components) {
+    SessionCommands(EngineServices services) {
         coldStartCheck = new ColdStartCheck(
-                components.state().group,
-                components.state().sessions,
-                components.state().shared,
-                components.context(),
-                components.alarms());
-        state = components.state();
-        resets = new SessionResets(components);
+                services.state().group,
+                services.state().sessions,
+                services.state().shared,
+                services.context(),
+                services.alarms());
+        state = services.state();
+        resets = new SessionResets(services);
     }
 
     long acceptJournal() {

@@ -3,7 +3,7 @@ package com.rakestone.engine.admin;
 import static com.rakestone.engine.state.StagingStatusTable.IS_REFUSED;
 import static com.rakestone.engine.state.StagingStatusTable.PREPARED_ROW_COUNT;
 
-import com.rakestone.engine.order.Components;
+import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
@@ -27,11 +27,11 @@ public final class Staging {
     private final EntryContext context;
     private final Int2ObjectHashMap<RowHandler> handlersByEntryType = new Int2ObjectHashMap<>();
 
-    Staging(Components components, Map<Integer, RowHandler> handlersByEntryType) {
-        state = components.state();
+    Staging(EngineServices services, Map<Integer, RowHandler> handlersByEntryType) {
+        state = services.state();
         rows = state.staging;
         status = rows.status;
-        context = components.context();
+        context = services.context();
         this.handlersByEntryType.putAll(handlersByEntryType);
     }
 

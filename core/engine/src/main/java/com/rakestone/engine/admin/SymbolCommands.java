@@ -3,7 +3,7 @@ package com.rakestone.engine.admin;
 import static com.rakestone.engine.admin.Validation.requireRange;
 
 import com.rakestone.engine.api.LimitValues;
-import com.rakestone.engine.order.Components;
+import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.risk.Amounts;
 import com.rakestone.engine.state.StagingStatusTable;
 import com.rakestone.engine.state.StagingTable;
@@ -14,17 +14,17 @@ import com.rakestone.protocol.sbe.StagedSymbolDecoder;
 final class SymbolCommands implements RowHandler {
     private static final long BASIS_POINTS_PER_UNIT = 10_000;
 
-    private final Components components;
+    private final EngineServices services;
     private final SellRevaluation revaluation;
     private final StagingTable staging;
     private final SymbolTable symbols;
     private final StagedSymbolDecoder decoder = new StagedSymbolDecoder();
 
-    SymbolCommands(Components components, SellRevaluation revaluation) {
+    SymbolCommands(EngineServices services, SellRevaluation revaluation) {
         this.revaluation = revaluation;
-        this.components = components;
-        staging = components.state().staging;
-        symbols = components.state().symbols;
+        this.services = services;
+        staging = services.state().staging;
+        symbols = services.state().symbols;
     }
 
     @Override
@@ -68,7 +68,7 @@ final class SymbolCommands implements RowHandler {
         for (int row = 1; row <= rowCount; row++) {
             storeRow(row);
         }
-        components.output().onReferenceDataChanged(components.state().copyReferenceData());
+        services.output().onReferenceDataChanged(services.state().copyReferenceData());
         return rowCount;
     }
 

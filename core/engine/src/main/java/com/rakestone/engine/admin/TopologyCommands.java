@@ -7,7 +7,7 @@ import com.rakestone.engine.allocation.Allocations;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.EngineOutput;
 import com.rakestone.engine.api.Topology;
-import com.rakestone.engine.order.Components;
+import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.RouteTable;
 import com.rakestone.engine.state.SessionTable;
@@ -39,12 +39,12 @@ final class TopologyCommands {
     private final Queries queries;
     private final Allocations allocations;
 
-    TopologyCommands(Components components, LogonHandler logons, Queries queries) {
+    TopologyCommands(EngineServices services, LogonHandler logons, Queries queries) {
         this.logons = logons;
         this.queries = queries;
-        state = components.state();
-        output = components.output();
-        allocations = components.allocations();
+        state = services.state();
+        output = services.output();
+        allocations = services.allocations();
     }
 
     long applyTopology(boolean isDryRun) {

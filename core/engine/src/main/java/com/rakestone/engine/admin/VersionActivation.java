@@ -1,7 +1,7 @@
 package com.rakestone.engine.admin;
 
 import com.rakestone.engine.api.UnsupportedJournalException;
-import com.rakestone.engine.order.Components;
+import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.OrderLifecycle;
 import com.rakestone.engine.state.Alarms;
 import com.rakestone.engine.state.EntryContext;
@@ -16,11 +16,11 @@ public final class VersionActivation {
     private final EntryContext context;
     private final Alarms alarms;
 
-    public VersionActivation(Components components) {
-        state = components.state();
-        lifecycle = components.lifecycle();
-        context = components.context();
-        alarms = components.alarms();
+    public VersionActivation(EngineServices services) {
+        state = services.state();
+        lifecycle = services.lifecycle();
+        context = services.context();
+        alarms = services.alarms();
     }
 
     public static void requireSupported(int version, int maxVersion, long journalIndex) {

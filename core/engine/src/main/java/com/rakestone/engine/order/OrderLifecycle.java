@@ -63,7 +63,7 @@ public final class OrderLifecycle {
     /** Reserves the exposure of an admitted replace, and queues it. */
     public void queueReplace(int order, long clientOrderId, long quantity, long price) {
         orders.addExtension(order);
-        int alias = state.replaceChains.addPendingAlias(order, clientOrderId, quantity, price);
+        int alias = state.replaceChainIndex.addPendingAlias(order, clientOrderId, quantity, price);
         updateReservation(order);
         orders.add(order, OrderTable.UNANSWERED_COUNT, 1);
         queueRequest(order, RequestTable.REPLACE, alias);
@@ -72,7 +72,7 @@ public final class OrderLifecycle {
     /** Keeps the ID of a denied replace as a target, because the strategy may already have used it as one. */
     public void recordDeniedReplace(int order, long clientOrderId) {
         orders.addExtension(order);
-        state.replaceChains.addDeniedAlias(order, clientOrderId);
+        state.replaceChainIndex.addDeniedAlias(order, clientOrderId);
     }
 
     /** Makes a replace the current version of an open order. {@link #retireRequest} must follow. */
@@ -177,7 +177,7 @@ public final class OrderLifecycle {
         int order = RequestTable.ORDER.getInt(requests.getWords(), REQUESTS.getOffset(request));
         int kind = RequestTable.KIND.getInt(requests.getWords(), REQUESTS.getOffset(request));
         if (kind == RequestTable.REPLACE) {
-            state.replaceChains.settleAlias(requests.getInt(request, RequestTable.ARGUMENT));
+            state.replaceChainIndex.settleAlias(requests.getInt(request, RequestTable.ARGUMENT));
             if (orders.isSet(order, OrderTable.IS_OPEN)) {
                 refreshOrder(order);
             }
@@ -193,7 +193,7 @@ public final class OrderLifecycle {
 
     /** Gives the orders and requests of version 1 the counts and links of version 2, which must be active. */
     public void migrateOrders() {
-        orders.forEachRow(state.replaceChains::migrateChain);
+        orders.forEachRow(state.replaceChainIndex::migrateChain);
         for (int request = 0; request < requests.getRowLimit(); request++) {
             if (requests.isSet(request, RequestTable.ORDER)) {
                 countRequest(
@@ -207,8 +207,8 @@ public final class OrderLifecycle {
         long quantity = orders.get(order, OrderTable.QUANTITY);
         long price = orders.get(order, OrderTable.PRICE);
         if (orders.getPendingReplaceCount(order) > 0) {
-            quantity = Math.max(quantity, state.replaceChains.pending.getMaxQuantity(order));
-            price = Math.max(price, state.replaceChains.pending.getMaxPrice(order));
+            quantity = Math.max(quantity, state.replaceChainIndex.pending.getMaxQuantity(order));
+            price = Math.max(price, state.replaceChainIndex.pending.getMaxPrice(order));
         }
         setReservation(
                 order,
@@ -249,7 +249,7 @@ public final class OrderLifecycle {
 
     private void deleteOrder(int order) {
         if (orders.hasExtension(order)) {
-            state.replaceChains.deleteChain(order);
+            state.replaceChainIndex.deleteChain(order);
         }
         orders.deleteOrder(order);
     }

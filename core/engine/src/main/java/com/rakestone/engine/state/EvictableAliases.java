@@ -12,26 +12,26 @@ final class EvictableAliases {
     private static final Column OLDER_ALIAS = ReplaceChainTable.FIRST_LINK;
     private static final Column NEWER_ALIAS = ReplaceChainTable.SECOND_LINK;
 
-    private final ReplaceChainTable aliases;
+    private final ReplaceChainTable replaceChains;
     private final StrategyTable strategies;
     private final GroupTable group;
 
-    EvictableAliases(ReplaceChainTable aliases, StrategyTable strategies, GroupTable group) {
-        this.aliases = aliases;
+    EvictableAliases(ReplaceChainTable replaceChains, StrategyTable strategies, GroupTable group) {
+        this.replaceChains = replaceChains;
         this.strategies = strategies;
         this.group = group;
     }
 
     void appendAlias(int alias) {
-        int strategyId = aliases.getInt(alias, ReplaceChainTable.STRATEGY_ID);
+        int strategyId = replaceChains.getInt(alias, ReplaceChainTable.STRATEGY_ID);
         linkAliases(strategyId, strategies.getInt(strategyId, NEWEST_EVICTABLE_ALIAS), alias);
         linkAliases(strategyId, alias, NO_ROW);
         addToCounts(strategyId, 1);
     }
 
     void removeAlias(int alias) {
-        int strategyId = aliases.getInt(alias, ReplaceChainTable.STRATEGY_ID);
-        linkAliases(strategyId, aliases.getInt(alias, OLDER_ALIAS), aliases.getInt(alias, NEWER_ALIAS));
+        int strategyId = replaceChains.getInt(alias, ReplaceChainTable.STRATEGY_ID);
+        linkAliases(strategyId, replaceChains.getInt(alias, OLDER_ALIAS), replaceChains.getInt(alias, NEWER_ALIAS));
         addToCounts(strategyId, -1);
     }
 
@@ -50,12 +50,12 @@ final class EvictableAliases {
         if (older == NO_ROW) {
             strategies.set(strategyId, OLDEST_EVICTABLE_ALIAS, newer);
         } else {
-            aliases.set(older, NEWER_ALIAS, newer);
+            replaceChains.set(older, NEWER_ALIAS, newer);
         }
         if (newer == NO_ROW) {
             strategies.set(strategyId, NEWEST_EVICTABLE_ALIAS, older);
         } else {
-            aliases.set(newer, OLDER_ALIAS, older);
+            replaceChains.set(newer, OLDER_ALIAS, older);
         }
     }
 

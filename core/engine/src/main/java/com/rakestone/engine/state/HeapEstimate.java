@@ -37,10 +37,10 @@ public final class HeapEstimate {
         return Math.toIntExact(capacities.maxOpenOrders() + limitedCount);
     }
 
-    /** The table of a capacity below {@link ReplaceChains#MIN_EVICTABLE_COUNT} may grow beyond this, by under 2 MiB. */
+    /** The table of a capacity below {@link ReplaceChainIndex#MIN_EVICTABLE_COUNT} may grow beyond this, by under 2 MiB. */
     static int countAliasRows(Capacities capacities) {
         return capacities.maxReplaceAliases()
-                + Math.min(capacities.maxReplaceAliases(), ReplaceChains.MIN_EVICTABLE_COUNT);
+                + Math.min(capacities.maxReplaceAliases(), ReplaceChainIndex.MIN_EVICTABLE_COUNT);
     }
 
     /** Returns the rows of the largest file of limits or positions. */
@@ -54,7 +54,7 @@ public final class HeapEstimate {
                     * (SAMPLE.orders.getBytesPerRow()
                             + SAMPLE.orders.extensions.getBytesPerRow()
                             + OrderScopeIndex.BYTES_PER_ORDER),
-            countAliasRows(capacities) * SAMPLE.aliases.getBytesPerRow(),
+            countAliasRows(capacities) * SAMPLE.replaceChains.getBytesPerRow(),
             capacities.maxAccounts() * (SAMPLE.accounts.getBytesPerRow() + BYTES_PER_NAME),
             capacities.maxSymbols() * (SAMPLE.symbols.getBytesPerRow() + BYTES_PER_NAME),
             capacities.maxStrategies()

@@ -14,7 +14,7 @@ public final class OrderExtensionTable extends RowTable {
     /** A bust does not reduce it, because a venue does not reopen busted quantity. */
     static final Column FILLED_QUANTITY = LAYOUT.addLong("filled_quantity");
 
-    /** The heads of the order's three lists in the {@link ReplaceChainTable}; see {@link ReplaceChains}. */
+    /** The heads of the order's three lists in the {@link ReplaceChainTable}; see {@link ReplaceChainIndex}. */
     public static final Column PENDING_ALIASES = LAYOUT.addRowNumber("pending_aliases");
 
     public static final Column SETTLED_ALIASES = LAYOUT.addRowNumber("settled_aliases");

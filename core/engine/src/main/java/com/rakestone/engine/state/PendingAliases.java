@@ -24,17 +24,17 @@ public final class PendingAliases {
 
     private static final Column MAX_PRICE_ALIAS = ReplaceChainTable.SECOND_LINK;
 
-    private final ReplaceChainTable aliases;
+    private final ReplaceChainTable replaceChains;
     private final OrderExtensionTable extensions;
     private final IntArrayList visitedAliases = new IntArrayList();
 
-    PendingAliases(ReplaceChainTable aliases, OrderExtensionTable extensions) {
-        this.aliases = aliases;
+    PendingAliases(ReplaceChainTable replaceChains, OrderExtensionTable extensions) {
+        this.replaceChains = replaceChains;
         this.extensions = extensions;
     }
 
     public void addAlias(int alias) {
-        int order = aliases.getInt(alias, ReplaceChainTable.ORDER);
+        int order = replaceChains.getInt(alias, ReplaceChainTable.ORDER);
 
         extensions.add(order, PENDING_REPLACE_COUNT, 1);
         pushAlias(order, PENDING_ALIASES, alias);
@@ -42,7 +42,7 @@ public final class PendingAliases {
 
     /** Takes linear time unless {@code alias} is the oldest of its order. */
     public void removeAlias(int alias) {
-        int order = aliases.getInt(alias, ReplaceChainTable.ORDER);
+        int order = replaceChains.getInt(alias, ReplaceChainTable.ORDER);
         if (isQueueLong(order) && !extensions.isSet(order, OLDER_PENDING_ALIASES)) {
             reverseStack(order);
         }
@@ -68,8 +68,8 @@ public final class PendingAliases {
         if (newest == NO_ROW) {
             // Older aliases remain only if the newest one was answered out of order.
             newest = extensions.getInt(order, OLDER_PENDING_ALIASES);
-            while (aliases.isSet(newest, NEXT_ALIAS)) {
-                newest = aliases.getInt(newest, NEXT_ALIAS);
+            while (replaceChains.isSet(newest, NEXT_ALIAS)) {
+                newest = replaceChains.getInt(newest, NEXT_ALIAS);
             }
         }
         return newest;
@@ -81,15 +81,16 @@ public final class PendingAliases {
 
     private long getMaxValue(int order, Column value, Column maxAlias) {
         return Math.max(
-                aliases.get(findMaxAlias(extensions.getInt(order, PENDING_ALIASES), value, maxAlias), value),
-                aliases.get(findMaxAlias(extensions.getInt(order, OLDER_PENDING_ALIASES), value, maxAlias), value));
+                replaceChains.get(findMaxAlias(extensions.getInt(order, PENDING_ALIASES), value, maxAlias), value),
+                replaceChains.get(
+                        findMaxAlias(extensions.getInt(order, OLDER_PENDING_ALIASES), value, maxAlias), value));
     }
 
     private int findMaxAlias(int top, Column value, Column maxAlias) {
         int result = NO_ROW;
-        for (int alias = top; alias != NO_ROW; alias = aliases.getInt(alias, NEXT_ALIAS)) {
-            if (aliases.isSet(alias, maxAlias)) {
-                return selectLarger(result, aliases.getInt(alias, maxAlias), value);
+        for (int alias = top; alias != NO_ROW; alias = replaceChains.getInt(alias, NEXT_ALIAS)) {
+            if (replaceChains.isSet(alias, maxAlias)) {
+                return selectLarger(result, replaceChains.getInt(alias, maxAlias), value);
             }
             result = selectLarger(result, alias, value);
         }
@@ -97,7 +98,7 @@ public final class PendingAliases {
     }
 
     private int selectLarger(int left, int right, Column value) {
-        return aliases.get(left, value) >= aliases.get(right, value) ? left : right;
+        return replaceChains.get(left, value) >= replaceChains.get(right, value) ? left : right;
     }
 
     private void pushAlias(int order, Column stack, int alias) {
@@ -108,16 +109,16 @@ public final class PendingAliases {
             maxQuantityAlias = selectLarger(alias, findMaxAlias(top, QUANTITY, MAX_QUANTITY_ALIAS), QUANTITY);
             maxPriceAlias = selectLarger(alias, findMaxAlias(top, PRICE, MAX_PRICE_ALIAS), PRICE);
         }
-        aliases.setLinks(alias, top, maxQuantityAlias, maxPriceAlias);
+        replaceChains.setLinks(alias, top, maxQuantityAlias, maxPriceAlias);
         extensions.set(order, stack, alias);
     }
 
     /** The newest alias stays where {@link #findNewestAlias} looks first. */
     private void reverseStack(int order) {
         int newest = extensions.getInt(order, PENDING_ALIASES);
-        int alias = aliases.getInt(newest, NEXT_ALIAS);
+        int alias = replaceChains.getInt(newest, NEXT_ALIAS);
         while (alias != NO_ROW) {
-            int next = aliases.getInt(alias, NEXT_ALIAS);
+            int next = replaceChains.getInt(alias, NEXT_ALIAS);
             pushAlias(order, OLDER_PENDING_ALIASES, alias);
             alias = next;
         }
@@ -128,13 +129,15 @@ public final class PendingAliases {
     /** The aliases above {@code alias} are pushed again, because their maxima may refer to it. */
     private boolean tryUnlinkAlias(int order, Column stack, int alias) {
         visitedAliases.clear();
-        for (int above = extensions.getInt(order, stack); above != alias; above = aliases.getInt(above, NEXT_ALIAS)) {
+        for (int above = extensions.getInt(order, stack);
+                above != alias;
+                above = replaceChains.getInt(above, NEXT_ALIAS)) {
             if (above == NO_ROW) {
                 return false;
             }
             visitedAliases.pushInt(above);
         }
-        extensions.set(order, stack, aliases.get(alias, NEXT_ALIAS));
+        extensions.set(order, stack, replaceChains.get(alias, NEXT_ALIAS));
         while (!visitedAliases.isEmpty()) {
             pushAlias(order, stack, visitedAliases.popInt());
         }

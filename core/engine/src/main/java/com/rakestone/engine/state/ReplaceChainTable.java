@@ -7,7 +7,7 @@ import com.rakestone.engine.table.RowLayout;
 /**
  * The IDs of an order's replaces, keyed by (strategy ID, client order ID). A pending alias is a version that the venue
  * has not answered. A settled one was confirmed, rejected or denied, and only remains a valid target.
- * {@link ReplaceChains} writes this table.
+ * {@link ReplaceChainIndex} writes this table.
  */
 public final class ReplaceChainTable extends KeyedTable {
     private static final RowLayout LAYOUT = createKeyedLayout();

@@ -40,8 +40,8 @@ public final class State {
     public final SymbolTable symbols;
     public final PositionTable positions;
     public final OrderTable orders;
-    public final ReplaceChainTable aliases;
-    public final ReplaceChains replaceChains;
+    public final ReplaceChainTable replaceChains;
+    public final ReplaceChainIndex replaceChainIndex;
     public final RequestTable requests;
     public final HeldRequestTable heldRequests;
     public final RateWindowTable rateWindow;
@@ -57,8 +57,8 @@ public final class State {
         symbols = new SymbolTable(preallocation.maxSymbols());
         positions = new PositionTable(preallocation.maxPositions(), accounts);
         orders = new OrderTable(preallocation.maxOpenOrders());
-        aliases = new ReplaceChainTable(HeapEstimate.countAliasRows(preallocation));
-        replaceChains = new ReplaceChains(aliases, orders, strategies, group);
+        replaceChains = new ReplaceChainTable(HeapEstimate.countAliasRows(preallocation));
+        replaceChainIndex = new ReplaceChainIndex(replaceChains, orders, strategies, group);
         requests = new RequestTable(HeapEstimate.countRequestRows(preallocation, PREALLOCATED_SESSION_COUNT), sessions);
         heldRequests = new HeldRequestTable(strategies);
         rateWindow = new RateWindowTable(preallocation.maxOrdersPerSecond(), group, accounts);
@@ -92,7 +92,7 @@ public final class State {
                 .addTable("positions", positions)
                 .addTable("orders", orders)
                 .addExtension("orders", orders.extensions)
-                .addTable("aliases", aliases)
+                .addTable("aliases", replaceChains)
                 .addTable("requests", requests)
                 .addTable("request_pages", requests.pages)
                 .addTable("held_requests", heldRequests)
@@ -142,7 +142,7 @@ public final class State {
         return switch (requests.getInt(request, RequestTable.KIND)) {
             case RequestTable.NEW -> orders.get(requests.getInt(request, RequestTable.ORDER), OrderTable.ORDER_ID);
             case RequestTable.REPLACE ->
-                aliases.get(requests.getInt(request, RequestTable.ARGUMENT), ReplaceChainTable.CLIENT_ORDER_ID);
+                replaceChains.get(requests.getInt(request, RequestTable.ARGUMENT), ReplaceChainTable.CLIENT_ORDER_ID);
             default -> requests.get(request, RequestTable.ARGUMENT);
         };
     }

@@ -7,7 +7,7 @@ import static com.rakestone.engine.state.StrategyTable.LOGON_NUMBER;
 
 import com.rakestone.engine.api.AcceptedLogon;
 import com.rakestone.engine.api.EngineOutput;
-import com.rakestone.engine.order.Components;
+import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.StateImages;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
@@ -31,13 +31,13 @@ public final class LogonHandler {
     private final DisconnectTimers timers;
     private final StateImages images;
 
-    public LogonHandler(Components components, DisconnectTimers timers) {
+    public LogonHandler(EngineServices services, DisconnectTimers timers) {
         this.timers = timers;
-        state = components.state();
+        state = services.state();
         strategies = state.strategies;
-        context = components.context();
-        output = components.output();
-        images = components.images();
+        context = services.context();
+        output = services.output();
+        images = services.images();
     }
 
     public void applyLogon(LogonEntryDecoder entry) {

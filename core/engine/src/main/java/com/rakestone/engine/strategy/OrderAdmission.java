@@ -3,7 +3,7 @@ package com.rakestone.engine.strategy;
 import static com.rakestone.engine.state.Strides.SYMBOLS;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
-import com.rakestone.engine.order.Components;
+import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.OrderLifecycle;
 import com.rakestone.engine.risk.AdmissionChecks;
 import com.rakestone.engine.risk.LimitChecks;
@@ -31,15 +31,15 @@ final class OrderAdmission {
     private final LimitChecks limitChecks;
     private final Candidate candidate = new Candidate();
 
-    OrderAdmission(Components components, Outcome outcome) {
+    OrderAdmission(EngineServices services, Outcome outcome) {
         this.outcome = outcome;
-        state = components.state();
+        state = services.state();
         orders = state.orders;
-        context = components.context();
-        lifecycle = components.lifecycle();
+        context = services.context();
+        lifecycle = services.lifecycle();
         admissionChecks = new AdmissionChecks(state, outcome);
         limitChecks = new LimitChecks(
-                state, components.exposure(), components.allocations().getLimitChecks(), outcome);
+                state, services.exposure(), services.allocations().getLimitChecks(), outcome);
     }
 
     void admitNewOrder(RequestEntry entry) {
@@ -79,13 +79,13 @@ final class OrderAdmission {
     }
 
     private boolean isReducing(RequestEntry replace, int order) {
-        int alias = state.replaceChains.pending.findNewestAlias(order);
+        int alias = state.replaceChainIndex.pending.findNewestAlias(order);
         long quantity = alias == NO_ROW
                 ? orders.get(order, OrderTable.QUANTITY)
-                : state.aliases.get(alias, ReplaceChainTable.QUANTITY);
+                : state.replaceChains.get(alias, ReplaceChainTable.QUANTITY);
         long price = alias == NO_ROW
                 ? orders.get(order, OrderTable.PRICE)
-                : state.aliases.get(alias, ReplaceChainTable.PRICE);
+                : state.replaceChains.get(alias, ReplaceChainTable.PRICE);
         return replace.price == price && replace.quantity < quantity && state.group.isVersionActive(Versions.V2);
     }
 

@@ -2,7 +2,7 @@ package com.rakestone.engine.strategy;
 
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
-import com.rakestone.engine.order.Components;
+import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.OrderLifecycle;
 import com.rakestone.engine.risk.CapacityShares;
 import com.rakestone.engine.risk.Outcome;
@@ -30,13 +30,13 @@ final class OrderAmendment {
     private final Outcome outcome;
     private final Event targetOutcome = new Event();
 
-    OrderAmendment(Components components, OrderAdmission admission, Outcome outcome) {
+    OrderAmendment(EngineServices services, OrderAdmission admission, Outcome outcome) {
         this.admission = admission;
         this.outcome = outcome;
-        state = components.state();
+        state = services.state();
         orders = state.orders;
-        lifecycle = components.lifecycle();
-        history = components.events().getHistory();
+        lifecycle = services.lifecycle();
+        history = services.events().getHistory();
     }
 
     void cancelOrder(RequestEntry entry) {
@@ -86,8 +86,8 @@ final class OrderAmendment {
         long limit = CapacityShares.computeLimit(
                 state.group,
                 state.group.get(GroupTable.MAX_REPLACE_ALIASES),
-                state.replaceChains.getPinnedCount(strategyId));
-        return outcome.checkLimit(Reason.REPLACE_CAPACITY, limit, state.replaceChains.getPinnedCount(), 1);
+                state.replaceChainIndex.getPinnedCount(strategyId));
+        return outcome.checkLimit(Reason.REPLACE_CAPACITY, limit, state.replaceChainIndex.getPinnedCount(), 1);
     }
 
     private boolean isVersion1() {
@@ -97,18 +97,18 @@ final class OrderAmendment {
     /** A denial records the order ID as its requested amount, so that the denied ID remains a valid target. */
     private boolean checkVersion1AliasCapacity(int order) {
         long capacity = state.group.get(GroupTable.MAX_REPLACE_ALIASES);
-        if (state.aliases.size() < capacity) {
+        if (state.replaceChains.size() < capacity) {
             return true;
         }
         state.strategies.setFlag(orders.getInt(order, OrderTable.STRATEGY_ID), StrategyTable.HAS_UNINDEXED_ALIAS, true);
         return outcome.deny(
-                Reason.REPLACE_CAPACITY, capacity, state.aliases.size(), orders.get(order, OrderTable.ORDER_ID));
+                Reason.REPLACE_CAPACITY, capacity, state.replaceChains.size(), orders.get(order, OrderTable.ORDER_ID));
     }
 
     private int findOrder(int strategyId, long targetId) {
         int order = orders.findRow(strategyId, targetId);
         if (order == NO_ROW) {
-            order = state.replaceChains.resolveAlias(strategyId, targetId);
+            order = state.replaceChainIndex.resolveAlias(strategyId, targetId);
         }
         return order == NO_ROW && isVersion1() && isUnindexedAlias(strategyId, targetId)
                 ? orders.findRow(strategyId, targetOutcome.requestedAmount)

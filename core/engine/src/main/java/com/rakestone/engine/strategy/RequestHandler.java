@@ -5,7 +5,7 @@ import static com.rakestone.engine.state.Strides.STRATEGIES;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.order.BulkCancels;
-import com.rakestone.engine.order.Components;
+import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.EventPublisher;
 import com.rakestone.engine.risk.Outcome;
 import com.rakestone.engine.state.Alarms;
@@ -39,14 +39,14 @@ public final class RequestHandler {
     /** Of the request between {@link #beginRequest} and {@link #publishOutcome}. */
     private long fingerprint;
 
-    public RequestHandler(Components components) {
-        state = components.state();
+    public RequestHandler(EngineServices services) {
+        state = services.state();
         strategies = state.strategies;
-        events = components.events();
-        alarms = components.alarms();
-        bulkCancels = components.bulkCancels();
-        admission = new OrderAdmission(components, outcome);
-        amendment = new OrderAmendment(components, admission, outcome);
+        events = services.events();
+        alarms = services.alarms();
+        bulkCancels = services.bulkCancels();
+        admission = new OrderAdmission(services, outcome);
+        amendment = new OrderAmendment(services, admission, outcome);
     }
 
     public void applyNewOrder(RequestEntry entry, boolean isIdKnownUnused) {
@@ -129,7 +129,7 @@ public final class RequestHandler {
         }
         // Only a faulty primary journals such an ID. It must not become a duplicate key in either table.
         boolean isLive = state.orders.findRow(strategyId, clientOrderId) != NO_ROW
-                || state.aliases.findRow(strategyId, clientOrderId) != NO_ROW;
+                || state.replaceChains.findRow(strategyId, clientOrderId) != NO_ROW;
         if (isLive) {
             publishConflict(strategyId, clientOrderId);
         }

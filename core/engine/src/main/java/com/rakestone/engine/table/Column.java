@@ -4,7 +4,7 @@ import org.agrona.UnsafeApi;
 
 /**
  * A bit field of a row. A 64-bit column is signed, and narrower ones are unsigned. It is a record so that the JIT
- * compiler folds the components of a constant column into the access.
+ * compiler folds the services of a constant column into the access.
  *
  * <p>An access is one instruction, because the bounds are checked once per row: {@code rowOffset} must be a result of
  * {@link RowTable#getOffset} of the table that returned the array.

@@ -54,11 +54,6 @@ public final class TableSet {
         return digest;
     }
 
-    /** Returns whether {@link RowTable#preserveRow} can have an effect. */
-    public boolean isSnapshotOpen() {
-        return lastSnapshot != null && lastSnapshot.isScanning();
-    }
-
     /** Closes the previous cursor, if it is still open. */
     public SnapshotCursor startSnapshot() {
         CloseHelper.close(lastSnapshot);

@@ -3,7 +3,7 @@ package com.rakestone.engine.venue;
 import static com.rakestone.engine.state.CarriedExposureTable.NOTIONAL;
 import static com.rakestone.engine.state.CarriedExposureTable.QUANTITY;
 
-import com.rakestone.engine.order.Components;
+import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.CarriedExposureTable;
 import com.rakestone.engine.state.OrderTable;
@@ -15,13 +15,13 @@ import java.util.stream.IntStream;
 
 /** Keeps the exposure of a detached session reserved after its orders are deleted. */
 final class CarriedExposure {
-    private final Components components;
+    private final EngineServices services;
     private final State state;
     private final CarriedExposureTable rows;
 
-    CarriedExposure(Components components) {
-        this.components = components;
-        state = components.state();
+    CarriedExposure(EngineServices services) {
+        this.services = services;
+        state = services.state();
         rows = state.carriedExposure;
     }
 
@@ -33,7 +33,7 @@ final class CarriedExposure {
                 CarriedExposureTable.toKey(orders.getInt(order, OrderTable.POSITION), orders.getSide(order)));
         long quantity = orders.get(order, OrderTable.RESERVED_QUANTITY);
         long notional = quantity * orders.get(order, OrderTable.VALUATION_PRICE);
-        components.lifecycle().finishOrder(order);
+        services.lifecycle().finishOrder(order);
         addAmounts(row, quantity, notional);
     }
 
@@ -69,7 +69,7 @@ final class CarriedExposure {
         state.accounts.add(accountId, AccountTable.WORKING_NOTIONAL, notional);
         state.positions.add(
                 position, rows.isSell(row) ? PositionTable.WORKING_SELLS : PositionTable.WORKING_BUYS, quantity);
-        components.exposure().reviewPosition(position);
-        components.exposure().reviewAccount(accountId);
+        services.exposure().reviewPosition(position);
+        services.exposure().reviewAccount(accountId);
     }
 }

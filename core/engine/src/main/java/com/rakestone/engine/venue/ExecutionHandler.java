@@ -1,7 +1,7 @@
 package com.rakestone.engine.venue;
 
 import com.rakestone.engine.api.Alarm;
-import com.rakestone.engine.order.Components;
+import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.risk.Amounts;
 import com.rakestone.engine.state.CounterTable;
 import com.rakestone.engine.state.OrderTable;
@@ -19,22 +19,22 @@ import com.rakestone.protocol.sbe.Side;
 
 /** Books fills and busts. They are booked from the report's own fields, so their order may have finished. */
 public final class ExecutionHandler {
-    private final Components components;
+    private final EngineServices services;
     private final State state;
     private final CarriedExposure carriedExposure;
     private final OrderTable orders;
 
-    public ExecutionHandler(Components components) {
-        this.components = components;
+    public ExecutionHandler(EngineServices services) {
+        this.services = services;
 
-        state = components.state();
+        state = services.state();
         orders = state.orders;
-        carriedExposure = new CarriedExposure(components);
+        carriedExposure = new CarriedExposure(services);
     }
 
     public void applyReport(VenueReport report) {
         if (!bookExecution(report)) {
-            components.alarms().raiseBreak(report.sessionId, BreakCause.CONTRADICTORY_REPORT, report.sequence);
+            services.alarms().raiseBreak(report.sessionId, BreakCause.CONTRADICTORY_REPORT, report.sequence);
         }
     }
 
@@ -55,17 +55,16 @@ public final class ExecutionHandler {
         long sign = isFill ? 1 : -1;
         long quantity = report.getSide() == Side.BUY ? report.quantity : -report.quantity;
         long notional = isCurrentDay ? Amounts.multiplySaturated(report.quantity, report.price) : 0;
-        components.exposure().bookExecution(position, sign * quantity, sign * notional);
+        services.exposure().bookExecution(position, sign * quantity, sign * notional);
         if (report.tradingDay < state.group.getTradingDay() && state.group.isVersionActive(Versions.V2)) {
             // Loaded opening positions include the executions of earlier days, so they must replace this one.
             state.positions.add(position, PositionTable.OPENING_QUANTITY, sign * quantity);
         }
-        components.allocations().reviewPosition(position);
+        services.allocations().reviewPosition(position);
         state.counters.incrementCounter(isFill ? CounterTable.FILLS : CounterTable.BUSTS);
         publishExecution(report, isCurrentDay ? Reason.NONE : Reason.PREVIOUS_DAY);
         if (!isCurrentDay) {
-            components
-                    .alarms()
+            services.alarms()
                     .raiseOnce(
                             Alarm.Kind.PREVIOUS_DAY_EXECUTION,
                             report.getType() + " with executionId " + report.executionId + " for tradingDay "
@@ -73,7 +72,7 @@ public final class ExecutionHandler {
         }
         // A route cannot be removed while its orders can fill, so today's fills skip the search.
         if ((!isFill || !isCurrentDay) && state.group.isVersionActive(Versions.V2) && !hasRoute(report.accountId)) {
-            components.alarms().raiseMovedAccountExecution(report.accountId, report.symbolId, sign * quantity);
+            services.alarms().raiseMovedAccountExecution(report.accountId, report.symbolId, sign * quantity);
         }
         return isConsistent && isKnownDay(report);
     }
@@ -116,7 +115,7 @@ public final class ExecutionHandler {
         String symbol = report.symbolId < 0 ? report.unknownSymbol : state.symbols.getNameOrEmpty(report.symbolId);
         String execution = report.getType() + " with executionId " + report.executionId + ": " + report.getSide() + " "
                 + report.quantity + " of symbol '" + symbol + "' for account '" + account + "'";
-        components.alarms().raiseUnbookedExecution(execution.replaceAll("\\P{Print}", "?"));
+        services.alarms().raiseUnbookedExecution(execution.replaceAll("\\P{Print}", "?"));
         if (hasValidFields(report)) {
             publishExecution(
                     report, report.tradingDay == state.group.getTradingDay() ? Reason.NONE : Reason.PREVIOUS_DAY);
@@ -136,17 +135,17 @@ public final class ExecutionHandler {
             return false;
         }
         boolean isWithinOrder = report.quantity <= orders.get(order, OrderTable.RESERVED_QUANTITY);
-        components.lifecycle().fillOrder(order, report.quantity);
+        services.lifecycle().fillOrder(order, report.quantity);
         return isWithinOrder;
     }
 
     private void publishExecution(VenueReport report, Reason reason) {
         if (state.strategies.isConfigured(report.strategyId)) {
-            Event event = components.events().prepareEvent(report.getType(), report.clientOrderId, reason);
+            Event event = services.events().prepareEvent(report.getType(), report.clientOrderId, reason);
             event.executionId = report.executionId;
             event.quantity = report.quantity;
             event.price = report.price;
-            components.events().publishEvent(report.strategyId, event);
+            services.events().publishEvent(report.strategyId, event);
         }
     }
 }

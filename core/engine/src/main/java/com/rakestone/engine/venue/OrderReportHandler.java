@@ -6,7 +6,7 @@ import static com.rakestone.engine.state.Strides.SESSIONS;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.api.VenueQueue;
-import com.rakestone.engine.order.Components;
+import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.EventPublisher;
 import com.rakestone.engine.order.OrderLifecycle;
 import com.rakestone.engine.state.Alarms;
@@ -38,21 +38,21 @@ public final class OrderReportHandler {
     private final ColdStartCheck coldStartCheck;
     private final SessionOrders sessionOrders;
 
-    public OrderReportHandler(Components components, SessionHandler sessionHandler) {
+    public OrderReportHandler(EngineServices services, SessionHandler sessionHandler) {
         this.sessionHandler = sessionHandler;
-        state = components.state();
+        state = services.state();
         orders = state.orders;
         requests = state.requests;
-        events = components.events();
-        lifecycle = components.lifecycle();
-        alarms = components.alarms();
+        events = services.events();
+        lifecycle = services.lifecycle();
+        alarms = services.alarms();
         coldStartCheck = new ColdStartCheck(
-                components.state().group,
-                components.state().sessions,
-                components.state().shared,
-                components.context(),
-                components.alarms());
-        sessionOrders = new SessionOrders(components);
+                services.state().group,
+                services.state().sessions,
+                services.state().shared,
+                services.context(),
+                services.alarms());
+        sessionOrders = new SessionOrders(services);
     }
 
     public void applyReport(VenueReport report) {
@@ -180,9 +180,9 @@ public final class OrderReportHandler {
         if (!orders.isSet(order, IS_OPEN)) {
             return false;
         }
-        long clientOrderId = state.aliases.get(alias, ReplaceChainTable.CLIENT_ORDER_ID);
-        long quantity = state.aliases.get(alias, ReplaceChainTable.QUANTITY);
-        long price = state.aliases.get(alias, ReplaceChainTable.PRICE);
+        long clientOrderId = state.replaceChains.get(alias, ReplaceChainTable.CLIENT_ORDER_ID);
+        long quantity = state.replaceChains.get(alias, ReplaceChainTable.QUANTITY);
+        long price = state.replaceChains.get(alias, ReplaceChainTable.PRICE);
         lifecycle.confirmReplace(order, clientOrderId, quantity, price);
         events.publishRecord(
                 EventRecord.createHeader(orders.getInt(order, OrderTable.STRATEGY_ID), EventRecord.REPLACED, NO_REASON),

@@ -2,7 +2,7 @@ package com.rakestone.engine.venue;
 
 import static com.rakestone.protocol.LittleEndian.getUnsignedShort;
 
-import com.rakestone.engine.order.Components;
+import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.ReportRunReader;
 import com.rakestone.protocol.VenueReport;
@@ -21,11 +21,11 @@ public final class ReportEntries {
     private final ExecutionHandler executions;
     private @Nullable Consumer<VenueReport> observer;
 
-    public ReportEntries(Components components, SessionHandler sessionHandler) {
+    public ReportEntries(EngineServices services, SessionHandler sessionHandler) {
         this.sessionHandler = sessionHandler;
-        state = components.state();
-        orderReports = new OrderReportHandler(components, sessionHandler);
-        executions = new ExecutionHandler(components);
+        state = services.state();
+        orderReports = new OrderReportHandler(services, sessionHandler);
+        executions = new ExecutionHandler(services);
     }
 
     public void setObserver(Consumer<VenueReport> observer) {

@@ -7,7 +7,7 @@ import static com.rakestone.engine.state.Strides.SESSIONS;
 
 import com.rakestone.engine.api.Attribution;
 import com.rakestone.engine.api.VenueQueue;
-import com.rakestone.engine.order.Components;
+import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.EventPublisher;
 import com.rakestone.engine.state.Alarms;
 import com.rakestone.engine.state.EntryContext;
@@ -36,16 +36,16 @@ public final class SessionHandler {
     /** Bounds the gap that a venue's unknown requests leave in a queue, because gaps are skipped number by number. */
     private static final long MAX_UNKNOWN_REQUEST_COUNT = 1 << 20;
 
-    private final Components components;
+    private final EngineServices services;
     private final State state;
     private final SessionTable sessions;
     private final Alarms alarms;
 
-    public SessionHandler(Components components) {
-        this.components = components;
-        state = components.state();
+    public SessionHandler(EngineServices services) {
+        this.services = services;
+        state = services.state();
         sessions = state.sessions;
-        alarms = components.alarms();
+        alarms = services.alarms();
     }
 
     public void applyReconciled(SessionReconciledEntryDecoder entry) {
@@ -71,7 +71,7 @@ public final class SessionHandler {
             sessions.setFlag(sessionId, IS_DOWN, false);
             notifyStrategies(sessionId, EventType.SESSION_UP);
         }
-        components.output().onSessionReconciled(sessionId, entry.epoch(), entry.logonNumber(), venueRequestNumber);
+        services.output().onSessionReconciled(sessionId, entry.epoch(), entry.logonNumber(), venueRequestNumber);
     }
 
     public void applyDown(int sessionId) {
@@ -117,17 +117,17 @@ public final class SessionHandler {
                 && orders.isSet(order, OrderTable.IS_OPEN)
                 && !sessions.isSet(entry.sessionId(), SessionTable.HAS_BREAK)) {
             Reason reason = orders.isCancelable(order) ? Reason.SEND_DEADLINE : orders.getCancelReason(order);
-            components.lifecycle().endUnsentOrder(order, reason);
+            services.lifecycle().endUnsentOrder(order, reason);
         }
         if (orders.isSet(order, OrderTable.IS_ENDED_UNSENT)) {
-            components.lifecycle().retireRequest(request);
+            services.lifecycle().retireRequest(request);
         }
     }
 
     /** A direct cancel stands in for a kill, so it becomes one: orders that wait anywhere must not trade afterwards. */
     void applyDirectCancel(int sessionId) {
         sessions.add(sessionId, SessionTable.DIRECT_CANCEL_COUNT, 1);
-        EntryContext context = components.context();
+        EntryContext context = services.context();
         int halt = state.halts.findOrInsertRow(HaltScope.VENUE.value(), sessions.get(sessionId, SessionTable.VENUE_ID));
         HaltTable.ATTRIBUTION.writeAttribution(
                 state.halts,
@@ -135,7 +135,7 @@ public final class SessionHandler {
                 new Attribution(
                         context.index, context.wallClockNs, "", "venue cancel-all --direct", Role.VENUE_CANCEL.name()));
         state.halts.setFlag(halt, HaltTable.IS_KILL, true);
-        components.kills().startKill(halt);
+        services.kills().startKill(halt);
     }
 
     /** Returns true for the next report in sequence. After a gap the sequence stays, so that a replay can fill it. */
@@ -178,7 +178,7 @@ public final class SessionHandler {
 
     /** A later connection may have sent requests since, so a stale entry proves nothing about them. */
     private boolean isStale(SessionReconciledEntryDecoder entry) {
-        return entry.epoch() != components.context().epoch
+        return entry.epoch() != services.context().epoch
                 || (entry.epoch() == sessions.get(entry.sessionId(), SessionTable.RECONCILED_EPOCH)
                         && entry.logonNumber()
                                 <= sessions.get(entry.sessionId(), SessionTable.RECONCILED_LOGON_NUMBER));
@@ -206,11 +206,11 @@ public final class SessionHandler {
                     && state.orders.isSet(order, OrderTable.IS_OPEN)) {
                 Reason reason = findEndReason(order, requests.get(request, RequestTable.ARGUMENT), wallClockNs);
                 if (reason != Reason.NONE) {
-                    components.lifecycle().endUnsentOrder(order, reason);
+                    services.lifecycle().endUnsentOrder(order, reason);
                 }
             }
             if (state.orders.isSet(order, OrderTable.IS_ENDED_UNSENT)) {
-                components.lifecycle().retireRequest(request);
+                services.lifecycle().retireRequest(request);
             }
         }
     }
@@ -220,11 +220,11 @@ public final class SessionHandler {
         if (!state.orders.isCancelable(order)) {
             return state.orders.getCancelReason(order);
         }
-        Reason bulkCancelReason = components.bulkCancels().getPendingReason(order);
+        Reason bulkCancelReason = services.bulkCancels().getPendingReason(order);
         if (bulkCancelReason != Reason.NONE) {
             return bulkCancelReason;
         }
-        if (components.kills().isAwaitingCancel(order)) {
+        if (services.kills().isAwaitingCancel(order)) {
             return Reason.KILL_SWITCH;
         }
         if (RequestRecord.isExpired(sendDeadlineNs, wallClockNs)) {
@@ -240,7 +240,7 @@ public final class SessionHandler {
         }
         int venueId = sessions.getInt(sessionId, SessionTable.VENUE_ID);
         PermissionTable permissions = state.permissions;
-        EventPublisher events = components.events();
+        EventPublisher events = services.events();
         permissions
                 .streamRows()
                 .filter(row -> state.routes.findSessionId(permissions.getInt(row, PermissionTable.ACCOUNT_ID), venueId)

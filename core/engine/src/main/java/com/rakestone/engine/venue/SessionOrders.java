@@ -1,7 +1,7 @@
 package com.rakestone.engine.venue;
 
 import com.rakestone.engine.api.VenueQueue;
-import com.rakestone.engine.order.Components;
+import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.EventPublisher;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.SessionTable;
@@ -14,12 +14,12 @@ import java.util.stream.IntStream;
 
 /** Operations on all orders and requests of one session. */
 final class SessionOrders {
-    private final Components components;
+    private final EngineServices services;
     private final State state;
 
-    SessionOrders(Components components) {
-        this.components = components;
-        state = components.state();
+    SessionOrders(EngineServices services) {
+        this.services = services;
+        state = services.state();
     }
 
     /** Removes the oldest unanswered requests below {@code endNumber}, at most {@code maxCount}. */
@@ -29,7 +29,7 @@ final class SessionOrders {
             if (number == VenueQueue.NO_REQUEST || number >= endNumber) {
                 return;
             }
-            components.lifecycle().retireRequest(state.requests.findRow(sessionId, number));
+            services.lifecycle().retireRequest(state.requests.findRow(sessionId, number));
         }
     }
 
@@ -48,7 +48,7 @@ final class SessionOrders {
     void finishClosing(int sessionId) {
         state.sessions.setFlag(sessionId, SessionTable.IS_CLOSING, false);
         if (!state.sessions.isAnyClosing()) {
-            EventPublisher events = components.events();
+            EventPublisher events = services.events();
             state.strategies
                     .streamIds()
                     .forEach(strategyId ->

@@ -3,7 +3,7 @@ package com.rakestone.engine.venue;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.api.VenueQueue;
-import com.rakestone.engine.order.Components;
+import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.OrderLifecycle;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.ReplaceChainTable;
@@ -22,9 +22,9 @@ public final class SessionQueue implements VenueQueue {
     private final OrderLifecycle lifecycle;
     private final int sessionId;
 
-    public SessionQueue(Components components, int sessionId) {
-        state = components.state();
-        lifecycle = components.lifecycle();
+    public SessionQueue(EngineServices services, int sessionId) {
+        state = services.state();
+        lifecycle = services.lifecycle();
         this.sessionId = sessionId;
         orders = state.orders;
         requests = state.requests;
@@ -45,9 +45,9 @@ public final class SessionQueue implements VenueQueue {
         long price = orders.get(order, OrderTable.PRICE);
         if (kind == RequestTable.REPLACE) {
             int alias = (int) argument;
-            argument = state.aliases.get(alias, ReplaceChainTable.CLIENT_ORDER_ID);
-            quantity = state.aliases.get(alias, ReplaceChainTable.QUANTITY);
-            price = state.aliases.get(alias, ReplaceChainTable.PRICE);
+            argument = state.replaceChains.get(alias, ReplaceChainTable.CLIENT_ORDER_ID);
+            quantity = state.replaceChains.get(alias, ReplaceChainTable.QUANTITY);
+            price = state.replaceChains.get(alias, ReplaceChainTable.PRICE);
         }
         RequestRecord.putHeader(
                 words, offset, requestNumber, kind, orders.getInt(order, OrderTable.STRATEGY_ID), order);

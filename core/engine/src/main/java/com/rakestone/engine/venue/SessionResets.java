@@ -6,7 +6,7 @@ import static com.rakestone.engine.state.SessionTable.IS_DETACHED;
 import static com.rakestone.engine.state.SessionTable.IS_RESYNC_REQUESTED;
 import static com.rakestone.engine.state.SessionTable.LAST_REQUEST_NUMBER;
 
-import com.rakestone.engine.order.Components;
+import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.Column;
@@ -25,18 +25,18 @@ public final class SessionResets {
     /** Leaves room to count on without an overflow. */
     private static final long MAX_VENUE_NUMBER = Long.MAX_VALUE / 2;
 
-    private final Components components;
+    private final EngineServices services;
     private final State state;
     private final SessionTable sessions;
     private final SessionOrders sessionOrders;
     private final CarriedExposure carriedExposure;
 
-    public SessionResets(Components components) {
-        this.components = components;
-        state = components.state();
+    public SessionResets(EngineServices services) {
+        this.services = services;
+        state = services.state();
         sessions = state.sessions;
-        sessionOrders = new SessionOrders(components);
-        carriedExposure = new CarriedExposure(components);
+        sessionOrders = new SessionOrders(services);
+        carriedExposure = new CarriedExposure(services);
     }
 
     /** Returns the number of the venue's sessions that have a break. */
@@ -67,8 +67,7 @@ public final class SessionResets {
             return;
         }
         if (entry.lastRequestNumber() < 0 || entry.lastRequestNumber() > MAX_VENUE_NUMBER) {
-            components
-                    .alarms()
+            services.alarms()
                     .raiseMalformedEntry("lastRequestNumber " + entry.lastRequestNumber() + " is out of range");
             return;
         }
@@ -81,7 +80,7 @@ public final class SessionResets {
     }
 
     private void cancelOrder(int order) {
-        components.lifecycle().endOrder(order, EventType.CANCELED, Reason.VENUE_BREAK);
+        services.lifecycle().endOrder(order, EventType.CANCELED, Reason.VENUE_BREAK);
     }
 
     /** No request number is assigned twice, so the numbering continues after the higher of the two sides' numbers. */
@@ -94,7 +93,7 @@ public final class SessionResets {
         sessions.setFlag(sessionId, IS_DETACHED, false);
         if (sessions.isSet(sessionId, IS_RESYNC_REQUESTED)) {
             sessions.setFlag(sessionId, IS_RESYNC_REQUESTED, false);
-            components.alarms().endBreak(sessionId);
+            services.alarms().endBreak(sessionId);
         }
         if (sessions.isSet(sessionId, IS_CLOSING)) {
             sessionOrders.finishClosing(sessionId);
@@ -108,7 +107,7 @@ public final class SessionResets {
         sessionOrders.retireRequests(sessionId, Long.MAX_VALUE, Integer.MAX_VALUE);
         sessions.setFlag(sessionId, IS_DETACHED, true);
         sessions.setFlag(sessionId, SessionTable.IS_DOWN, true);
-        components.alarms().raiseSessionDown(sessionId);
+        services.alarms().raiseSessionDown(sessionId);
         sessionOrders.finishClosing(sessionId);
     }
 

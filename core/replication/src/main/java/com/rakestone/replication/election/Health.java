@@ -18,7 +18,7 @@ public final class Health {
     private final Journal journal;
     private final SnapshotDownload snapshotDownload;
     private final EntryDelay syncDelay = new EntryDelay();
-    private boolean isPipelineStuck;
+    private boolean isPipelineStalled;
     private boolean isDiskStalled;
     private boolean isShuttingDown;
 
@@ -44,12 +44,12 @@ public final class Health {
         return isShuttingDown;
     }
 
-    public void setPipelineStuck(boolean isStuck) {
-        isPipelineStuck = isStuck;
+    public void setPipelineStalled(boolean isStalled) {
+        isPipelineStalled = isStalled;
     }
 
-    boolean isPipelineStuck() {
-        return isPipelineStuck;
+    boolean isPipelineStalled() {
+        return isPipelineStalled;
     }
 
     public boolean isHealthy() {
@@ -60,8 +60,8 @@ public final class Health {
     public @Nullable String findProblem() {
         if (isShuttingDown) {
             return "the replica is shutting down";
-        } else if (isPipelineStuck) {
-            return "the pipeline is stuck";
+        } else if (isPipelineStalled) {
+            return "the pipeline is stalled";
         } else if (isDiskStalled) {
             return "the disk is stalled";
         } else if (journal.getDamage() != null) {

@@ -11,7 +11,7 @@ import com.rakestone.replication.peer.Deadline;
 import com.rakestone.replication.peer.Peer;
 import com.rakestone.replication.peer.Peers;
 import com.rakestone.replication.peer.TimeoutClock;
-import com.rakestone.storage.Position;
+import com.rakestone.storage.LogPosition;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -99,7 +99,7 @@ final class PreVote {
 
     /** Ranks by position, health, not lagging, a significantly lower mean lag, and the lower ID, in that order. */
     private boolean isBetterCandidateThan(Peer peer, PreVoteRequestDecoder request) {
-        int order = log.journal.getLastPosition().compareTo(new Position(request.lastEpoch(), request.lastIndex()));
+        int order = log.journal.getLastPosition().compareTo(new LogPosition(request.lastEpoch(), request.lastIndex()));
         if (order != 0) {
             return order > 0;
         }

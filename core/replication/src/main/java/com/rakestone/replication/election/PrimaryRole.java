@@ -54,7 +54,7 @@ public final class PrimaryRole extends VotingRole {
 
     @Override
     public boolean isHeartbeatEnabled() {
-        return !context.health().isPipelineStuck();
+        return !context.health().isPipelineStalled();
     }
 
     @Override
@@ -74,7 +74,7 @@ public final class PrimaryRole extends VotingRole {
         if (!isServing
                 || !hasStartedEpoch()
                 || handover.isInProgress()
-                || context.health().isPipelineStuck()) {
+                || context.health().isPipelineStalled()) {
             return startOffset;
         }
         if (!batchBuilder.hasCapacity(Frame.getBodyLength(frames, startOffset)) && sealBatch() == 0) {

@@ -10,7 +10,7 @@ import com.rakestone.protocol.sbe.VoteRefusalDecoder;
 import com.rakestone.replication.Replica;
 import com.rakestone.replication.log.JournalReceiver;
 import com.rakestone.replication.peer.Peer;
-import com.rakestone.storage.Position;
+import com.rakestone.storage.LogPosition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +59,7 @@ public abstract class RoleState {
 
     public void onPreVoteGrant(PreVoteGrantDecoder grant) {}
 
-    public void onVoteRequest(Peer peer, long epoch, Position candidatePosition) {}
+    public void onVoteRequest(Peer peer, long epoch, LogPosition candidatePosition) {}
 
     public void onVoteGrant(VoteGrantDecoder grant) {}
 

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * Makes and logs every change of role.
  *
  * <pre>
- * STOPPED    -> STANDBY     at start, if the witness shows that the disk is current
+ * STOPPED    -> STANDBY     at start, if the sync marker shows that the disk is current
  * STOPPED    -> RECOVERING  at start, otherwise
  * RECOVERING -> STANDBY     recovery is complete
  * STANDBY    -> STANDBY     it follows, or votes in, a later epoch
@@ -67,9 +67,9 @@ public final class RoleTransitions {
 
         String recoveryReason = log.durableState.findRecoveryReason();
         if (recoveryReason == null) {
-            completeRecovery("the witness shows that the disk is current");
+            completeRecovery("the sync marker shows that the disk is current");
         } else {
-            if (log.durableState.isOlderThanWitness()) {
+            if (log.durableState.isOlderThanSyncMarker()) {
                 log.durableState.markRebuilding();
             }
             beginRecovery(recoveryReason);

@@ -4,7 +4,7 @@ import com.rakestone.protocol.sbe.ReplicaRole;
 import com.rakestone.replication.log.ReplicatedLog;
 import com.rakestone.replication.peer.Peer;
 import com.rakestone.replication.peer.Peers;
-import com.rakestone.storage.Position;
+import com.rakestone.storage.LogPosition;
 
 /** What every recovered replica does, in any role: it follows the primary of a later epoch, and it votes. */
 abstract class VotingRole extends RoleState {
@@ -41,7 +41,7 @@ abstract class VotingRole extends RoleState {
 
     /** An epoch has one possible candidate, so a vote needs no record other than the promised epoch. */
     @Override
-    public void onVoteRequest(Peer peer, long requestedEpoch, Position candidatePosition) {
+    public void onVoteRequest(Peer peer, long requestedEpoch, LogPosition candidatePosition) {
         log.durableState.observeEpoch(requestedEpoch);
         if (requestedEpoch < log.durableState.getPromisedEpoch()
                 || candidatePosition.compareTo(log.journal.getLastPosition()) < 0) {

@@ -2,7 +2,7 @@ package com.rakestone.replication.log;
 
 import com.rakestone.protocol.timing.Probe;
 import com.rakestone.replication.Application;
-import com.rakestone.storage.Position;
+import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.journal.Batch;
 import com.rakestone.storage.journal.CursorStatus;
 import com.rakestone.storage.journal.Journal;
@@ -28,7 +28,7 @@ public final class Applier {
             throw new IllegalArgumentException("The journal (entries %d to %d) does not continue restoredIndex %d"
                     .formatted(journal.getFirstIndex(), journal.getLastIndex(), restoredIndex));
         }
-        restartAfter(new Position(restoredEpoch, restoredIndex));
+        restartAfter(new LogPosition(restoredEpoch, restoredIndex));
     }
 
     public long getCommitIndex() {
@@ -55,7 +55,7 @@ public final class Applier {
         isCursorPositioned = false;
     }
 
-    void restartAfter(Position position) {
+    void restartAfter(LogPosition position) {
         commitIndex = position.index();
         appliedIndex = position.index();
         appliedEpoch = position.epoch();

@@ -7,20 +7,20 @@ import com.rakestone.storage.metadata.Exclusion;
 import com.rakestone.storage.metadata.MemberTable;
 import com.rakestone.storage.metadata.MetadataStore;
 import com.rakestone.storage.metadata.ReplicaMetadata;
-import com.rakestone.storage.metadata.Witness;
+import com.rakestone.storage.metadata.SyncMarker;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What this replica has promised and synced, and the witness of both.
+ * What this replica has promised and synced, and the sync marker of both.
  *
- * <p>{@link #poll} updates the witness before the new values become visible, so whatever a role acknowledges, votes for
- * or counts is already in the witness.
+ * <p>{@link #poll} updates the sync marker before the new values become visible, so whatever a role acknowledges, votes for
+ * or counts is already in the sync marker.
  */
 public final class DurableState {
     private final Journal journal;
     private final MetadataStore metadata;
-    private final Witness witness;
+    private final SyncMarker syncMarker;
     private final boolean isMemoryDurability;
     private boolean isRecovered;
 
@@ -34,8 +34,8 @@ public final class DurableState {
     private MemberTable syncedMembers;
     private CompletableFuture<Void> membersSync = CompletableFuture.completedFuture(null);
 
-    DurableState(Storage storage, Witness witness, boolean isMemoryDurability) {
-        this.witness = witness;
+    DurableState(Storage storage, SyncMarker syncMarker, boolean isMemoryDurability) {
+        this.syncMarker = syncMarker;
         this.isMemoryDurability = isMemoryDurability;
         journal = storage.getJournal();
         metadata = storage.getMetadata();
@@ -50,7 +50,7 @@ public final class DurableState {
         ReplicaMetadata synced = metadata.getSynced();
         if (!synced.members().equals(syncedMembers)) {
             syncedMembers = synced.members();
-            witness.setMembersRevision(syncedMembers.computeRevision());
+            syncMarker.setMembersRevision(syncedMembers.computeRevision());
             if (syncedMembers.equals(getMembers())) {
                 membersSync.complete(null);
             }
@@ -64,7 +64,7 @@ public final class DurableState {
         syncedPromisedEpoch = promisedEpoch;
         syncedEpoch = epoch;
         syncedIndex = index;
-        updateWitness();
+        updateSyncMarker();
         return 1;
     }
 
@@ -107,7 +107,7 @@ public final class DurableState {
         return metadata.get().rebuilding() || hasUncleanStop;
     }
 
-    /** Returns why the disk cannot be trusted without recovery, or null if the witness shows that it is current. */
+    /** Returns why the disk cannot be trusted without recovery, or null if the sync marker shows that it is current. */
     public @Nullable String findRecoveryReason() {
         if (isFaulty()) {
             return metadata.get().rebuilding()
@@ -115,23 +115,23 @@ public final class DurableState {
                     : "the replica stopped uncleanly with memory durability";
         }
         if (isMemoryDurability) {
-            return "memory durability uses no witness";
+            return "memory durability uses no sync marker";
         }
-        if (!witness.isValid()) {
-            return "there is no witness, as after a host reboot or on the first start";
+        if (!syncMarker.isValid()) {
+            return "there is no sync marker, as after a host reboot or on the first start";
         }
-        if (getMembers().computeRevision() > witness.getMembersRevision()) {
-            return "the witness is older than the member table";
+        if (getMembers().computeRevision() > syncMarker.getMembersRevision()) {
+            return "the sync marker is older than the member table";
         }
-        return isOlderThanWitness() ? "the disk is older than the witness" : null;
+        return isOlderThanSyncMarker() ? "the disk is older than the sync marker" : null;
     }
 
-    /** Returns whether the witness proves that the disk has lost synced data. */
-    public boolean isOlderThanWitness() {
-        return witness.isValid()
-                && (getPromisedEpoch() < witness.getPromisedEpoch()
-                        || journal.getLastPosition().compareTo(witness.getSyncedPosition()) < 0
-                        || getMembers().computeRevision() < witness.getMembersRevision());
+    /** Returns whether the sync marker proves that the disk has lost synced data. */
+    public boolean isOlderThanSyncMarker() {
+        return syncMarker.isValid()
+                && (getPromisedEpoch() < syncMarker.getPromisedEpoch()
+                        || journal.getLastPosition().compareTo(syncMarker.getSyncedPosition()) < 0
+                        || getMembers().computeRevision() < syncMarker.getMembersRevision());
     }
 
     public MemberTable getMembers() {
@@ -168,7 +168,7 @@ public final class DurableState {
 
     public void beginRecovery() {
         isRecovered = false;
-        witness.delete();
+        syncMarker.delete();
     }
 
     public void markRebuilding() {
@@ -184,8 +184,8 @@ public final class DurableState {
     public void completeRecovery() {
         poll();
         isRecovered = true;
-        witness.setMembersRevision(syncedMembers.computeRevision());
-        updateWitness();
+        syncMarker.setMembersRevision(syncedMembers.computeRevision());
+        updateSyncMarker();
     }
 
     /** The journal must be synced, and the replica must acknowledge nothing afterwards. */
@@ -195,9 +195,9 @@ public final class DurableState {
         }
     }
 
-    private void updateWitness() {
+    private void updateSyncMarker() {
         if (isRecovered && !isMemoryDurability) {
-            witness.update(syncedPromisedEpoch, syncedEpoch, syncedIndex);
+            syncMarker.update(syncedPromisedEpoch, syncedEpoch, syncedIndex);
         }
     }
 }

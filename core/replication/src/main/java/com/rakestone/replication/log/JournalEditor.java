@@ -1,6 +1,6 @@
 package com.rakestone.replication.log;
 
-import com.rakestone.storage.Position;
+import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.journal.Batch;
 import com.rakestone.storage.journal.Journal;
 import com.rakestone.storage.snapshot.Snapshot;
@@ -67,7 +67,7 @@ public final class JournalEditor {
 
     /** Makes the journal continue {@code snapshot}. Returns false to be retried. */
     boolean continueFromSnapshot(Snapshot snapshot) {
-        Position position = snapshot.position();
+        LogPosition position = snapshot.position();
         if (journal.getEpochAt(position.index()) == position.epoch()) {
             // The later entries may have been acknowledged.
             return true;

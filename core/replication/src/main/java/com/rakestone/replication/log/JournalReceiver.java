@@ -6,7 +6,7 @@ import com.rakestone.replication.peer.FrameDecoders;
 import com.rakestone.replication.peer.Peer;
 import com.rakestone.replication.peer.Peers;
 import com.rakestone.replication.peer.TimeoutClock;
-import com.rakestone.storage.Position;
+import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.journal.Batch;
 import com.rakestone.storage.journal.Journal;
 
@@ -32,7 +32,7 @@ public final class JournalReceiver {
     private final Journal journal;
     private final Peer source;
     private final long primaryEpoch;
-    private final Position requiredPosition;
+    private final LogPosition requiredPosition;
     private State state = State.IDLE;
     private long streamId;
 
@@ -47,7 +47,7 @@ public final class JournalReceiver {
             Peers peers,
             Peer source,
             long primaryEpoch,
-            Position requiredPosition) {
+            LogPosition requiredPosition) {
         this.log = log;
         this.clock = clock;
         this.peers = peers;

@@ -7,7 +7,7 @@ import com.rakestone.protocol.sbe.StreamResult;
 import com.rakestone.replication.ReplicaOptions;
 import com.rakestone.replication.peer.Peer;
 import com.rakestone.replication.peer.PeerWriter;
-import com.rakestone.storage.Position;
+import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.journal.Batch;
 import com.rakestone.storage.journal.CursorStatus;
 import com.rakestone.storage.journal.Journal;
@@ -70,7 +70,7 @@ public final class JournalSender {
         reset();
         streamId = request.streamId();
         primaryEpoch = request.primaryEpoch();
-        Position requiredPosition = new Position(request.requiredEpoch(), request.requiredIndex());
+        LogPosition requiredPosition = new LogPosition(request.requiredEpoch(), request.requiredIndex());
         if (!isEpochServed() || journal.getLastPosition().compareTo(requiredPosition) < 0) {
             writer.sendStreamReply(streamId, StreamResult.ENDED, 0, 0);
         } else {

@@ -7,7 +7,7 @@ import com.rakestone.replication.ReplicaOptions;
 import com.rakestone.replication.peer.Peer;
 import com.rakestone.replication.peer.Peers;
 import com.rakestone.replication.peer.TimeoutClock;
-import com.rakestone.storage.Position;
+import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.journal.BatchBuilder;
 import com.rakestone.storage.journal.Journal;
 import com.rakestone.storage.snapshot.Snapshot;
@@ -55,7 +55,7 @@ public final class ReplicatedLog {
         maxBatchLength = journal.getMaxBatchLength();
         int chunkLength = options.limitChunkLength(maxBatchLength);
         batchBuilder = new BatchBuilder(maxBatchLength);
-        durableState = new DurableState(context.storage(), context.witness(), options.memoryDurability());
+        durableState = new DurableState(context.storage(), context.syncMarker(), options.memoryDurability());
         applier = new Applier(journal, application, restoredIndex);
         journalEditor = new JournalEditor(peers.getLocalId(), journal, durableState, applier, this::endStreams);
         lag = new LagMeter(options, clock, peers, localRole, application, this);
@@ -82,11 +82,11 @@ public final class ReplicatedLog {
 
     /** The receiver copies from the primary of {@code epoch}, and acknowledges. */
     public JournalReceiver createStandbyReceiver(Peer primary, long epoch) {
-        return new JournalReceiver(this, clock, peers, primary, epoch, new Position(epoch, 0));
+        return new JournalReceiver(this, clock, peers, primary, epoch, new LogPosition(epoch, 0));
     }
 
     /** The receiver copies from any role while it holds at least {@code targetPosition}, and acknowledges nothing. */
-    public JournalReceiver createRecoveryReceiver(Peer source, Position targetPosition) {
+    public JournalReceiver createRecoveryReceiver(Peer source, LogPosition targetPosition) {
         return new JournalReceiver(this, clock, peers, source, 0, targetPosition);
     }
 

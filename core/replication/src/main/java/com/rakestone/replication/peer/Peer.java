@@ -5,7 +5,7 @@ import com.rakestone.protocol.sbe.PeerHeartbeatDecoder;
 import com.rakestone.protocol.sbe.ReplicaRole;
 import com.rakestone.replication.PeerStatus;
 import com.rakestone.replication.ReplicaOptions;
-import com.rakestone.storage.Position;
+import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.metadata.MemberTable;
 import com.rakestone.transport.Connection;
 import java.util.Objects;
@@ -88,8 +88,8 @@ public final class Peer {
         return heartbeat.role() == role && heartbeat.activeEpoch() == epoch;
     }
 
-    public Position getLastPosition() {
-        return new Position(heartbeat.lastEpoch(), heartbeat.lastIndex());
+    public LogPosition getLastPosition() {
+        return new LogPosition(heartbeat.lastEpoch(), heartbeat.lastIndex());
     }
 
     void adoptConnection(Connection newConnection) {

@@ -20,7 +20,7 @@ import com.rakestone.protocol.sbe.StreamResult;
 import com.rakestone.protocol.sbe.VoteGrantEncoder;
 import com.rakestone.protocol.sbe.VoteRefusalEncoder;
 import com.rakestone.protocol.sbe.VoteRequestEncoder;
-import com.rakestone.storage.Position;
+import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.journal.Batch;
 import com.rakestone.storage.metadata.MemberTable;
 import com.rakestone.transport.Connection;
@@ -97,7 +97,7 @@ public final class PeerWriter {
         sendControlFrame(positionRequest.wrap(body, 0).requestId(requestId));
     }
 
-    public void sendPreVoteRequest(long requestId, Position lastPosition, boolean isLagging, long meanLagNs) {
+    public void sendPreVoteRequest(long requestId, LogPosition lastPosition, boolean isLagging, long meanLagNs) {
         preVoteRequest
                 .wrap(body, 0)
                 .meanLagNs(meanLagNs)
@@ -112,7 +112,7 @@ public final class PeerWriter {
         sendControlFrame(preVoteGrant.wrap(body, 0).requestId(requestId).promisedEpoch(promisedEpoch));
     }
 
-    public void sendVoteRequest(long epoch, Position lastPosition) {
+    public void sendVoteRequest(long epoch, LogPosition lastPosition) {
         sendControlFrame(voteRequest
                 .wrap(body, 0)
                 .epoch(epoch)
@@ -133,7 +133,7 @@ public final class PeerWriter {
     }
 
     public void sendStreamRequest(
-            long streamId, long primaryEpoch, long matchEpoch, long matchIndex, Position requiredPosition) {
+            long streamId, long primaryEpoch, long matchEpoch, long matchIndex, LogPosition requiredPosition) {
         sendControlFrame(streamRequest
                 .wrap(body, 0)
                 .streamId(streamId)

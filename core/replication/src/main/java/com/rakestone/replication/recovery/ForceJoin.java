@@ -5,7 +5,7 @@ import com.rakestone.replication.DiskComparison;
 import com.rakestone.replication.log.ReplicatedLog;
 import com.rakestone.replication.peer.Peer;
 import com.rakestone.replication.peer.Peers;
-import com.rakestone.storage.Position;
+import com.rakestone.storage.LogPosition;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -27,7 +27,7 @@ public final class ForceJoin {
         if (reachablePeers.isEmpty()) {
             return new CommandReply(false, "no peer is reachable, and one replica is not a quorum");
         }
-        Position highestPosition = findHighestPosition(reachablePeers);
+        LogPosition highestPosition = findHighestPosition(reachablePeers);
         if (highestPosition.index() == 0
                 && log.durableState.isFaulty()
                 && reachablePeers.stream().allMatch(ForceJoin::isFaulty)) {
@@ -93,7 +93,7 @@ public final class ForceJoin {
                 && peer.heartbeat.highestEpoch() == epoch;
     }
 
-    private Position findHighestPosition(List<Peer> reachablePeers) {
+    private LogPosition findHighestPosition(List<Peer> reachablePeers) {
         return Stream.concat(
                         Stream.of(log.journal.getLastPosition()),
                         reachablePeers.stream().map(Peer::getLastPosition))

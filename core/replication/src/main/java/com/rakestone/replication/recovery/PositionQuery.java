@@ -2,7 +2,7 @@ package com.rakestone.replication.recovery;
 
 import com.rakestone.protocol.sbe.PositionReplyDecoder;
 import com.rakestone.replication.peer.Peer;
-import com.rakestone.storage.Position;
+import com.rakestone.storage.LogPosition;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +12,7 @@ final class PositionQuery {
     private final long requestId;
     private final List<Peer> unansweredPeers;
     private long highestEpoch;
-    private Position highestPosition = Position.NONE;
+    private LogPosition highestPosition = LogPosition.NONE;
     private @Nullable Peer highestPeer;
     private @Nullable Peer faultyPeer;
 
@@ -28,7 +28,7 @@ final class PositionQuery {
             return;
         }
         highestEpoch = Math.max(highestEpoch, reply.promisedEpoch());
-        Position position = new Position(reply.lastEpoch(), reply.lastIndex());
+        LogPosition position = new LogPosition(reply.lastEpoch(), reply.lastIndex());
         int order = position.compareTo(highestPosition);
         // Of two equal sources, an unhealthy one may be unable to read its journal.
         if (order > 0 || (order == 0 && reply.flags().healthy())) {
@@ -48,13 +48,13 @@ final class PositionQuery {
         return highestEpoch;
     }
 
-    Position getHighestPosition() {
+    LogPosition getHighestPosition() {
         return highestPosition;
     }
 
     /** Returns the peer to copy from, or null if no peer's position is strictly higher than {@code localPosition}. */
     @Nullable
-    Peer findSource(Position localPosition) {
+    Peer findSource(LogPosition localPosition) {
         return highestPosition.compareTo(localPosition) > 0 ? highestPeer : null;
     }
 

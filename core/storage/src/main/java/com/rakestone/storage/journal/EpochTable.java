@@ -1,19 +1,19 @@
 package com.rakestone.storage.journal;
 
-import com.rakestone.storage.Position;
+import com.rakestone.storage.LogPosition;
 import java.util.ArrayList;
 import java.util.List;
 
 /** The position of the first entry of each epoch, after a base position. Not thread-safe. */
 final class EpochTable {
     /** Ascending. Element 0 is the base: the position before the first entry. */
-    private final List<Position> starts = new ArrayList<>();
+    private final List<LogPosition> starts = new ArrayList<>();
 
-    EpochTable(Position base) {
+    EpochTable(LogPosition base) {
         resetTo(base);
     }
 
-    void resetTo(Position base) {
+    void resetTo(LogPosition base) {
         starts.clear();
         starts.add(base);
     }
@@ -21,11 +21,11 @@ final class EpochTable {
     /** Records a batch; allocates only if it starts an epoch. */
     void recordBatch(long epoch, long firstIndex) {
         if (epoch != getLastEpoch()) {
-            starts.add(new Position(epoch, firstIndex));
+            starts.add(new LogPosition(epoch, firstIndex));
         }
     }
 
-    void addStarts(List<Position> laterStarts) {
+    void addStarts(List<LogPosition> laterStarts) {
         starts.addAll(laterStarts);
     }
 
@@ -48,7 +48,7 @@ final class EpochTable {
         return starts.size() - 1;
     }
 
-    List<Position> getStarts() {
+    List<LogPosition> getStarts() {
         return List.copyOf(starts.subList(1, starts.size()));
     }
 

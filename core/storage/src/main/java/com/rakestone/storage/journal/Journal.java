@@ -1,7 +1,7 @@
 package com.rakestone.storage.journal;
 
 import com.rakestone.protocol.timing.Probe;
-import com.rakestone.storage.Position;
+import com.rakestone.storage.LogPosition;
 import org.jspecify.annotations.Nullable;
 
 /** The replication thread's view of the journal. No method blocks, and appending and reading allocate nothing. */
@@ -21,7 +21,7 @@ public final class Journal {
     private long observedTimeNs;
     private @Nullable JournalDamage damage;
 
-    Journal(JournalContext context, RecordRing ring, JournalScan scan, Prefetcher prefetcher) {
+    Journal(JournalContext context, JournalRing ring, JournalScan scan, Prefetcher prefetcher) {
         this.context = context;
         this.prefetcher = prefetcher;
         epochs = scan.buildEpochTable();
@@ -73,7 +73,7 @@ public final class Journal {
             throw new IllegalArgumentException("Truncation index %d is not a batch boundary from %d to %d"
                     .formatted(index, getFirstIndex() - 1, lastIndex));
         }
-        if (!restartAt(new Position(epoch, index), getJournalTimeBoundNs(index), index)) {
+        if (!restartAt(new LogPosition(epoch, index), getJournalTimeBoundNs(index), index)) {
             return false;
         }
         tail.truncateAfter(index);
@@ -97,7 +97,7 @@ public final class Journal {
      * Empties the journal, so that it continues from the {@code position} of an installed snapshot. The removed entries
      * through {@code commitIndex} are still archived. Returns false, changing nothing, if the write queue is full.
      */
-    public boolean reset(Position position, long journalTimeNs, long commitIndex) {
+    public boolean reset(LogPosition position, long journalTimeNs, long commitIndex) {
         if (!restartAt(position, journalTimeNs, Math.min(commitIndex, Math.min(lastIndex, position.index())))) {
             return false;
         }
@@ -109,7 +109,7 @@ public final class Journal {
     }
 
     /** Makes the writer continue in a new segment, after {@code position}. */
-    boolean restartAt(Position position, long journalTimeNs, long keptIndex) {
+    boolean restartAt(LogPosition position, long journalTimeNs, long keptIndex) {
         if (!tail.offerRestart(SegmentHeader.create(context.identity(), position, journalTimeNs, keptIndex))) {
             return false;
         }
@@ -148,8 +148,8 @@ public final class Journal {
         return epochs.getLastEpoch();
     }
 
-    public Position getLastPosition() {
-        return new Position(getLastEpoch(), lastIndex);
+    public LogPosition getLastPosition() {
+        return new LogPosition(getLastEpoch(), lastIndex);
     }
 
     /** Returns the last batch's journal time, or a later one after a truncation below the in-memory tail. */

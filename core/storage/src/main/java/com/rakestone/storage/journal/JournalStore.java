@@ -1,7 +1,7 @@
 package com.rakestone.storage.journal;
 
 import com.rakestone.storage.FormatVersion;
-import com.rakestone.storage.Position;
+import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.ReplicaIdentity;
 import com.rakestone.storage.StorageContext;
 import com.rakestone.storage.StorageOptions;
@@ -28,7 +28,7 @@ public final class JournalStore implements AutoCloseable {
         Disk disk = environment.disk();
         SegmentCatalog segments = new SegmentCatalog(scan.getSegments());
         JournalContext context = new JournalContext(environment, scan.getIdentity(), options, segments, snapshots);
-        RecordRing ring = new RecordRing(disk.allocateBuffer(options.getTailLength()));
+        JournalRing ring = new JournalRing(disk.allocateBuffer(options.getTailLength()));
         diskSpace = new DiskSpaceMonitor(disk, environment.archiveDisk(), options.getLowDiskSpaceBytes());
         preparer = new SegmentPreparer(
                 disk,
@@ -57,7 +57,7 @@ public final class JournalStore implements AutoCloseable {
     /** Resets a journal that lacks the snapshot's position: after damage, or a crash right after an installation. */
     private void alignWithSnapshot(SnapshotStore snapshots) {
         Snapshot snapshot = snapshots.getLatest();
-        Position position = snapshot == null ? Position.NONE : snapshot.position();
+        LogPosition position = snapshot == null ? LogPosition.NONE : snapshot.position();
         if (journal.getEpochAt(position.index()) != position.epoch()) {
             long commitIndex = snapshots.getSnapshots().stream()
                     .mapToLong(kept -> getProvenCommitIndex(kept.position()))
@@ -68,7 +68,7 @@ public final class JournalStore implements AutoCloseable {
     }
 
     /** One primary wrote each epoch, so earlier entries of a committed entry's epoch are committed too. */
-    private long getProvenCommitIndex(Position committed) {
+    private long getProvenCommitIndex(LogPosition committed) {
         long index = Math.min(committed.index(), journal.getLastIndex());
         return journal.getEpochAt(index) == committed.epoch() ? index : 0;
     }
@@ -82,7 +82,8 @@ public final class JournalStore implements AutoCloseable {
                 spare = preparer.pollSpare();
             } while (spare == null);
             try (SegmentFile file = spare) {
-                file.writeHeader(new BlockBuilder(disk, options), SegmentHeader.create(identity, Position.NONE, 0, 0));
+                file.writeHeader(
+                        new BlockBuilder(disk, options), SegmentHeader.create(identity, LogPosition.NONE, 0, 0));
             }
         }
     }

@@ -1,6 +1,6 @@
 package com.rakestone.storage.journal;
 
-import com.rakestone.storage.Position;
+import com.rakestone.storage.LogPosition;
 import java.util.List;
 
 /**
@@ -10,4 +10,4 @@ import java.util.List;
  * @param last the last position read
  * @param problems each damaged file and each gap between the entries read
  */
-public record JournalSummary(long firstIndex, Position last, long entryCount, List<String> problems) {}
+public record JournalSummary(long firstIndex, LogPosition last, long entryCount, List<String> problems) {}

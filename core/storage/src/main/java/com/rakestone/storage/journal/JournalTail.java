@@ -17,7 +17,7 @@ final class JournalTail {
 
     private static final int RING_BYTES_PER_SLOT = 128;
 
-    private final RecordRing ring;
+    private final JournalRing ring;
     private final long[] lastIndexes;
     private final long[] ringPositions;
     private long firstSlot;
@@ -27,7 +27,7 @@ final class JournalTail {
     private long syncedIndex;
     private long restartEndPosition;
 
-    JournalTail(RecordRing ring, long lastIndex) {
+    JournalTail(JournalRing ring, long lastIndex) {
         this.ring = ring;
         lastIndexes = new long[ring.getBuffer().capacity() / RING_BYTES_PER_SLOT];
         ringPositions = new long[lastIndexes.length];

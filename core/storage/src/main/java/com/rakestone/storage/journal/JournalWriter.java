@@ -1,7 +1,7 @@
 package com.rakestone.storage.journal;
 
 import com.rakestone.protocol.timing.Probe;
-import com.rakestone.storage.Position;
+import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.disk.StorageException;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.Agent;
@@ -17,7 +17,7 @@ final class JournalWriter implements Agent, AutoCloseable {
     private static final long SLOW_WRITE_THRESHOLD_MS = 50;
 
     private final JournalContext context;
-    private final RecordRing ring;
+    private final JournalRing ring;
     private final SegmentPreparer preparer;
     private final StreamingArchiver archiver;
     private final BlockBuilder block;
@@ -31,7 +31,7 @@ final class JournalWriter implements Agent, AutoCloseable {
 
     JournalWriter(
             JournalContext context,
-            RecordRing ring,
+            JournalRing ring,
             SegmentPreparer preparer,
             StreamingArchiver archiver,
             SegmentEnd end) {
@@ -120,7 +120,7 @@ final class JournalWriter implements Agent, AutoCloseable {
     /** Returns the header of a queued truncation or reset, or else one that continues the journal. */
     private SegmentHeader takeNextHeader() {
         if (ring.getTag() == JournalTail.BATCH_TAG) {
-            Position last = new Position(segmentEpochs.getLastEpoch(), lastIndex);
+            LogPosition last = new LogPosition(segmentEpochs.getLastEpoch(), lastIndex);
             return SegmentHeader.create(context.identity(), last, lastJournalTimeNs, lastIndex);
         }
         SegmentHeader header = SegmentHeader.decode("The write queue", ring.getBuffer(), ring.getBodyOffset());

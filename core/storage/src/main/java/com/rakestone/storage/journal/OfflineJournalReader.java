@@ -1,6 +1,6 @@
 package com.rakestone.storage.journal;
 
-import com.rakestone.storage.Position;
+import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.disk.Disk;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -56,7 +56,7 @@ public final class OfflineJournalReader {
     }
 
     private JournalSummary getSummary() {
-        Position last = entryCount == 0 ? Position.NONE : new Position(lastEpoch, nextIndex - 1);
+        LogPosition last = entryCount == 0 ? LogPosition.NONE : new LogPosition(lastEpoch, nextIndex - 1);
         return new JournalSummary(firstIndex, last, entryCount, List.copyOf(problems));
     }
 

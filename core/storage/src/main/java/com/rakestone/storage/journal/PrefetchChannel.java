@@ -5,13 +5,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries requests from one cursor to the prefetcher, and batches back. */
 final class PrefetchChannel {
-    private final RecordRing ring;
+    private final JournalRing ring;
     private final Runnable wakePrefetcher;
     private final AtomicLong pinnedIndex = new AtomicLong(Long.MAX_VALUE);
     private volatile @Nullable PrefetchRequest request;
     private int requestCount;
 
-    PrefetchChannel(RecordRing ring, Runnable wakePrefetcher) {
+    PrefetchChannel(JournalRing ring, Runnable wakePrefetcher) {
         this.ring = ring;
         this.wakePrefetcher = wakePrefetcher;
     }
@@ -53,7 +53,7 @@ final class PrefetchChannel {
         return request;
     }
 
-    RecordRing getRing() {
+    JournalRing getRing() {
         return ring;
     }
 

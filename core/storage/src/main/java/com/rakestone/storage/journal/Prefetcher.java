@@ -24,7 +24,7 @@ final class Prefetcher implements Agent, AutoCloseable {
         int ringLength = BATCHES_PER_CHANNEL
                 * BitUtil.findNextPositivePowerOfTwo(context.options().getMaxBatchLength());
         PrefetchChannel channel = new PrefetchChannel(
-                new RecordRing(ByteBuffer.allocate(ringLength)),
+                new JournalRing(ByteBuffer.allocate(ringLength)),
                 context.wakeups().background());
         readers.add(new PrefetchReader(context, channel));
         return channel;

@@ -5,11 +5,11 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Reads the released records of a {@link RecordRing} on a third thread, at no cost to the other two. The producer does
+ * Reads the released records of a {@link JournalRing} on a third thread, at no cost to the other two. The producer does
  * not wait for it, so each record is copied and then checked, as under a sequence lock.
  */
 final class RingFollower {
-    private final RecordRing ring;
+    private final JournalRing ring;
     private final UnsafeBuffer body;
 
     /** The distance behind the published position that a record in progress, with its padding, leaves intact. */
@@ -18,10 +18,10 @@ final class RingFollower {
     private long position;
     private int tag;
 
-    RingFollower(RecordRing ring, int maxBodyLength) {
+    RingFollower(JournalRing ring, int maxBodyLength) {
         this.ring = ring;
         body = new UnsafeBuffer(new byte[maxBodyLength]);
-        intactLength = ring.getBuffer().capacity() - 2L * RecordRing.getRecordLength(maxBodyLength);
+        intactLength = ring.getBuffer().capacity() - 2L * JournalRing.getRecordLength(maxBodyLength);
     }
 
     long getPosition() {
@@ -42,11 +42,11 @@ final class RingFollower {
         if (isOverrun()) {
             return false;
         }
-        body.putBytes(0, buffer, offset + RecordRing.HEADER_LENGTH, length);
+        body.putBytes(0, buffer, offset + JournalRing.HEADER_LENGTH, length);
         if (isOverrun()) {
             return false;
         }
-        position += RecordRing.getRecordLength(length);
+        position += JournalRing.getRecordLength(length);
         return true;
     }
 

@@ -1,6 +1,6 @@
 package com.rakestone.storage.journal;
 
-import com.rakestone.storage.Position;
+import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.disk.StorageException;
 import java.util.List;
@@ -18,7 +18,7 @@ record SegmentEnd(
         int lastChecksum,
         long lastIndex,
         long journalTimeNs,
-        List<Position> epochStarts,
+        List<LogPosition> epochStarts,
         @Nullable String damage) {
     static SegmentEnd scan(Disk disk, Segment segment) {
         EpochTable epochs = new EpochTable(segment.getHeader().previous());

@@ -3,7 +3,7 @@ package com.rakestone.storage.journal;
 import com.rakestone.protocol.sbe.SegmentHeaderDecoder;
 import com.rakestone.protocol.sbe.SegmentHeaderEncoder;
 import com.rakestone.storage.FormatVersion;
-import com.rakestone.storage.Position;
+import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.ReplicaIdentity;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,15 +24,15 @@ record SegmentHeader(
         int formatVersion,
         long clusterId,
         int groupId,
-        Position previous,
+        LogPosition previous,
         long journalTimeNs,
         long keptIndex,
         long previousSegmentLength,
-        List<Position> epochStarts) {
+        List<LogPosition> epochStarts) {
     /** Keeps the header within the smallest permitted block. */
     static final int MAX_EPOCH_STARTS = 32;
 
-    static SegmentHeader create(ReplicaIdentity identity, Position previous, long journalTimeNs, long keptIndex) {
+    static SegmentHeader create(ReplicaIdentity identity, LogPosition previous, long journalTimeNs, long keptIndex) {
         return new SegmentHeader(
                 FormatVersion.CURRENT,
                 identity.clusterId(),
@@ -44,7 +44,7 @@ record SegmentHeader(
                 List.of());
     }
 
-    SegmentHeader withPreviousSegment(long length, List<Position> starts) {
+    SegmentHeader withPreviousSegment(long length, List<LogPosition> starts) {
         return new SegmentHeader(formatVersion, clusterId, groupId, previous, journalTimeNs, keptIndex, length, starts);
     }
 
@@ -62,7 +62,7 @@ record SegmentHeader(
                 .keptIndex(keptIndex)
                 .previousSegmentLength(previousSegmentLength);
         SegmentHeaderEncoder.EpochStartsEncoder group = encoder.epochStartsCount(epochStarts.size());
-        for (Position start : epochStarts) {
+        for (LogPosition start : epochStarts) {
             group.next().epoch(start.epoch()).firstIndex(start.index());
         }
         return new UnsafeBuffer(buffer, 0, encoder.encodedLength());
@@ -72,15 +72,15 @@ record SegmentHeader(
         SegmentHeaderDecoder decoder = new SegmentHeaderDecoder()
                 .wrap(buffer, offset, SegmentHeaderDecoder.BLOCK_LENGTH, SegmentHeaderDecoder.SCHEMA_VERSION);
         FormatVersion.require(sourceName, decoder.formatVersion());
-        List<Position> starts = new ArrayList<>();
+        List<LogPosition> starts = new ArrayList<>();
         for (SegmentHeaderDecoder.EpochStartsDecoder start : decoder.epochStarts()) {
-            starts.add(new Position(start.epoch(), start.firstIndex()));
+            starts.add(new LogPosition(start.epoch(), start.firstIndex()));
         }
         return new SegmentHeader(
                 decoder.formatVersion(),
                 decoder.clusterId(),
                 decoder.groupId(),
-                new Position(decoder.previousEpoch(), decoder.previousIndex()),
+                new LogPosition(decoder.previousEpoch(), decoder.previousIndex()),
                 decoder.journalTimeNs(),
                 decoder.keptIndex(),
                 decoder.previousSegmentLength(),

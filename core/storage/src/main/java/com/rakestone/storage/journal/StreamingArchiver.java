@@ -24,7 +24,7 @@ final class StreamingArchiver implements Agent, AutoCloseable {
 
     private final Disk disk;
     private final boolean isEnabled;
-    private final RecordRing ring;
+    private final JournalRing ring;
     private final RingFollower follower;
     private final Queue<SegmentStart> segmentStarts = new OneToOneConcurrentArrayQueue<>(MAX_QUEUED_SEGMENTS);
     private final ArchiveWriter writer;
@@ -35,7 +35,7 @@ final class StreamingArchiver implements Agent, AutoCloseable {
     private long firstIndex;
     private long lastIndex;
 
-    StreamingArchiver(Disk archiveDisk, StorageOptions options, RecordRing ring) {
+    StreamingArchiver(Disk archiveDisk, StorageOptions options, JournalRing ring) {
         disk = archiveDisk;
         isEnabled = !options.areArchivesDiscarded();
         this.ring = ring;

@@ -53,7 +53,7 @@ public record MemberTable(List<Long> values) {
         return create(index -> Math.max(values.get(index), other.values.get(index)));
     }
 
-    /** Returns a number that rises with every change, so that the witness detects an older table. */
+    /** Returns a number that rises with every change, so that the sync marker detects an older table. */
     public long computeRevision() {
         return values.stream().mapToLong(Long::longValue).sum();
     }

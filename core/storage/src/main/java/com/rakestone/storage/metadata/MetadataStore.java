@@ -79,7 +79,7 @@ public final class MetadataStore implements AutoCloseable {
 
     private void writeUpdate(Update update) {
         ReplicaMetadata metadata = update.metadata();
-        // The witness or recovery detects a lost epoch. Nothing would detect a lost flag, so it is stored twice.
+        // The sync marker or recovery detects a lost epoch. Nothing would detect a lost flag, so it is stored twice.
         if (metadata.equals(getSynced().withPromisedEpoch(metadata.promisedEpoch()))) {
             file.write(metadata);
         } else {

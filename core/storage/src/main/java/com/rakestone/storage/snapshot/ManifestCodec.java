@@ -5,7 +5,7 @@ import com.rakestone.protocol.sbe.SnapshotManifestEncoder;
 import com.rakestone.protocol.sbe.SnapshotManifestFileDecoder;
 import com.rakestone.protocol.sbe.SnapshotManifestFileEncoder;
 import com.rakestone.storage.FormatVersion;
-import com.rakestone.storage.Position;
+import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.disk.Checksum;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -67,7 +67,7 @@ final class ManifestCodec {
         return new Snapshot(
                 number,
                 header.generation(),
-                new Position(header.epoch(), header.lastIndex()),
+                new LogPosition(header.epoch(), header.lastIndex()),
                 header.journalTimeNs(),
                 header.stateLength(),
                 header.stateChecksum(),

@@ -1,6 +1,6 @@
 package com.rakestone.storage.snapshot;
 
-import com.rakestone.storage.Position;
+import com.rakestone.storage.LogPosition;
 import java.util.List;
 
 /**
@@ -12,7 +12,7 @@ import java.util.List;
 public record Snapshot(
         long number,
         long generation,
-        Position position,
+        LogPosition position,
         long journalTimeNs,
         long stateLength,
         int stateChecksum,

@@ -1,6 +1,6 @@
 package com.rakestone.storage.snapshot;
 
-import com.rakestone.storage.Position;
+import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.StorageContext;
 import com.rakestone.storage.StorageOptions;
 import com.rakestone.storage.disk.BytePipe;
@@ -122,7 +122,7 @@ public final class SnapshotStore implements AutoCloseable {
     }
 
     /** Begins a snapshot at a committed batch boundary, or returns null while the previous one is in progress. */
-    public @Nullable SnapshotWriter beginSnapshot(Position position, long journalTimeNs) {
+    public @Nullable SnapshotWriter beginSnapshot(LogPosition position, long journalTimeNs) {
         if (writer != null && writer.getStatus() == SnapshotStatus.IN_PROGRESS) {
             return null;
         }

@@ -1,6 +1,6 @@
 package com.rakestone.storage.snapshot;
 
-import com.rakestone.storage.Position;
+import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.disk.BytePipe;
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.disk.DiskFile;
@@ -23,7 +23,7 @@ public final class SnapshotWriter extends SnapshotJob {
     private final SnapshotCatalog catalog;
     private final BytePipe pipe;
     private final SnapshotOutput output;
-    private final Position position;
+    private final LogPosition position;
     private final long journalTimeNs;
     private final long number;
     private final long generation;
@@ -31,7 +31,7 @@ public final class SnapshotWriter extends SnapshotJob {
     private long stateLength;
     private int syncedFileCount;
 
-    SnapshotWriter(SnapshotContext context, BytePipe pipe, Position position, long journalTimeNs) {
+    SnapshotWriter(SnapshotContext context, BytePipe pipe, LogPosition position, long journalTimeNs) {
         super(new IoRateLimiter(context.clock(), WRITE_BYTES_PER_SECOND));
         this.pipe = pipe;
         this.position = position;

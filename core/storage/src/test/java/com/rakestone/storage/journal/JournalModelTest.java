@@ -2,7 +2,7 @@ package com.rakestone.storage.journal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rakestone.storage.Position;
+import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.StorageFixture;
 import com.rakestone.storage.TestBatch;
 import com.rakestone.storage.memory.MemoryDisk;
@@ -102,7 +102,7 @@ class JournalModelTest {
 
     private void takeSnapshot() {
         if (syncedIndex > fixture.getSnapshots().getLatestIndex()) {
-            fixture.takeSnapshot(new Position(findBatch(syncedIndex).epoch(), syncedIndex), new byte[10], List.of());
+            fixture.takeSnapshot(new LogPosition(findBatch(syncedIndex).epoch(), syncedIndex), new byte[10], List.of());
         }
     }
 

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class RingFollowerTest {
     private static final int TAG = 7;
     private final UnsafeBuffer body = new UnsafeBuffer(new byte[96]);
-    private final RecordRing ring = new RecordRing(ByteBuffer.allocate(1024));
+    private final JournalRing ring = new JournalRing(ByteBuffer.allocate(1024));
     private final RingFollower follower = new RingFollower(ring, body.capacity());
 
     @Test

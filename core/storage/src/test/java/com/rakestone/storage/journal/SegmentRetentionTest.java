@@ -2,7 +2,7 @@ package com.rakestone.storage.journal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rakestone.storage.Position;
+import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.StorageFixture;
 import com.rakestone.storage.StorageOptions;
 import com.rakestone.storage.TestBatch;
@@ -40,7 +40,7 @@ class SegmentRetentionTest {
         }
         assertThat(fixture.getJournal().getFirstIndex()).isEqualTo(1);
         assertThat(OfflineJournalReader.read(archiveDisk, archiveDisk, 1, batch -> true))
-                .isEqualTo(new JournalSummary(1, new Position(1, 74), 74, List.of()));
+                .isEqualTo(new JournalSummary(1, new LogPosition(1, 74), 74, List.of()));
 
         appendAndSnapshot(2);
 
@@ -101,7 +101,7 @@ class SegmentRetentionTest {
 
         assertThat(archiveDisk.list("")).isEmpty();
         assertThat(fixture.readOffline(new ArrayList<>()))
-                .isEqualTo(new JournalSummary(125, new Position(1, 280), 156, List.of()));
+                .isEqualTo(new JournalSummary(125, new LogPosition(1, 280), 156, List.of()));
     }
 
     @Test

@@ -2,7 +2,7 @@ package com.rakestone.storage.snapshot;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rakestone.storage.Position;
+import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.StorageFixture;
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.disk.DiskFile;
@@ -33,7 +33,7 @@ final class SnapshotFixture {
     Snapshot advanceAndSnapshot(DerivedFile... otherFiles) {
         int writtenLength = (int) storage.getJournal().getLastIndex() * BYTES_PER_ENTRY;
         storage.appendSynced(1, 5);
-        Position position = storage.getJournal().getLastPosition();
+        LogPosition position = storage.getJournal().getLastPosition();
         byte[] events = createBytes(0, position);
         try (DiskFile file = derivedDisk.open(EVENT_FILE, OpenMode.WRITE)) {
             file.write(writtenLength, ByteBuffer.wrap(events).position(writtenLength));
@@ -79,7 +79,7 @@ final class SnapshotFixture {
     long restartAndVerify() throws IOException {
         storage.reopen();
         Snapshot snapshot = getStore().getLatest();
-        Position position = snapshot.position();
+        LogPosition position = snapshot.position();
         derivedDisk = getStore().attachDerivedDisk(snapshot);
         try (InputStream state = getStore().openState(snapshot)) {
             assertThat(state.readAllBytes()).isEqualTo(createBytes(position.index(), position));
@@ -94,7 +94,7 @@ final class SnapshotFixture {
         return position.index();
     }
 
-    private static byte[] createBytes(long seed, Position position) {
+    private static byte[] createBytes(long seed, LogPosition position) {
         byte[] bytes = new byte[(int) position.index() * BYTES_PER_ENTRY];
         new Random(seed).nextBytes(bytes);
         return bytes;

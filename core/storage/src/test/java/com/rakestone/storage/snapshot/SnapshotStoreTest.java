@@ -3,7 +3,7 @@ package com.rakestone.storage.snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.rakestone.storage.Position;
+import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.StorageFixture;
 import com.rakestone.storage.disk.DiskFile;
 import com.rakestone.storage.disk.OpenMode;
@@ -75,7 +75,7 @@ class SnapshotStoreTest {
 
         assertThat(scan.findDamage(replica.getStore().getLatestIndex())).contains("indexes 1 to 62");
         assertThat(replica.storage.isRebuilding()).isTrue();
-        assertThat(replica.storage.getJournal().getLastPosition()).isEqualTo(Position.NONE);
+        assertThat(replica.storage.getJournal().getLastPosition()).isEqualTo(LogPosition.NONE);
     }
 
     /** An event file is found damaged. The next start has no derived file and replays the whole journal. */
@@ -117,10 +117,10 @@ class SnapshotStoreTest {
 
     @Test
     void abortedSnapshotLeavesNoFileAndNoBytesInTheNext() throws IOException {
-        SnapshotWriter writer = replica.getStore().beginSnapshot(Position.NONE, 0);
+        SnapshotWriter writer = replica.getStore().beginSnapshot(LogPosition.NONE, 0);
         writer.offer(new UnsafeBuffer(new byte[4000]), 0, 4000);
         replica.storage.runBackground();
-        assertThat(replica.getStore().beginSnapshot(Position.NONE, 0)).isNull();
+        assertThat(replica.getStore().beginSnapshot(LogPosition.NONE, 0)).isNull();
         writer.abort();
 
         assertThat(replica.storage.runJob(writer)).isEqualTo(SnapshotStatus.FAILED);
@@ -168,7 +168,7 @@ class SnapshotStoreTest {
 
     @Test
     void installationSupersedesALocalSnapshotInProgress() throws IOException {
-        SnapshotWriter writer = replica.getStore().beginSnapshot(Position.NONE, 0);
+        SnapshotWriter writer = replica.getStore().beginSnapshot(LogPosition.NONE, 0);
         SnapshotFixture peer = new SnapshotFixture();
         peer.advanceAndSnapshot();
         replica.installStream(peer.readStream(peer.getStore().openSender()));

@@ -25,17 +25,4 @@ public record TakeoverReport(
     public long getTotalUs() {
         return detectionUs + electionUs + epochStartUs + reconciliationUs;
     }
-
-    public TakeoverReport withoutReason() {
-        return new TakeoverReport(
-                epoch,
-                wallClockTimeNs,
-                "",
-                detectionUs,
-                electionUs,
-                epochStartUs,
-                reconciliationUs,
-                inDoubtCount,
-                resentCount);
-    }
 }

@@ -2,7 +2,7 @@ package com.rakestone.audit.replay;
 
 import com.rakestone.config.GroupConfiguration;
 import com.rakestone.config.InvalidInputException;
-import com.rakestone.storage.Position;
+import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.journal.Batch;
 import com.rakestone.storage.journal.JournalSummary;
 import com.rakestone.storage.journal.JournalVisitor;
@@ -21,7 +21,7 @@ public final class GroupJournal {
     private record Source(ReplicaJournal replica, long lastIndex) {}
 
     private record Tail(ReplicaJournal replica, JournalSummary summary) {
-        Position getPosition() {
+        LogPosition getPosition() {
             return summary.last();
         }
 

@@ -17,7 +17,7 @@ import com.rakestone.gateway.GatewayProcess;
 import com.rakestone.storage.ReplicaIdentity;
 import com.rakestone.storage.Storage;
 import com.rakestone.storage.disk.FileSystemDisk;
-import com.rakestone.storage.metadata.Witness;
+import com.rakestone.storage.metadata.SyncMarker;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -69,7 +69,7 @@ public final class FormatCommand extends ReportingCommand {
         Table table = report.addTable("replicas", "group", "replica", "data_directory");
         for (Target target : targets) {
             GatewayProcess.format(cluster, target.groupId(), target.replicaId());
-            Witness.deleteFile(
+            SyncMarker.deleteFile(
                     cluster.gateway().witnessDirectory(),
                     new ReplicaIdentity(cluster.clusterId(), target.groupId(), target.replicaId()));
             table.addRow(

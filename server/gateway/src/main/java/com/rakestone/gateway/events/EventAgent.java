@@ -8,7 +8,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.agrona.concurrent.Agent;
 
 /**
- * The event stage. It never stops consuming, so a change of role is not stuck behind a stalled disk or strategy stage.
+ * The event stage. It never stops consuming, so a change of role is not stalled behind a stalled disk or strategy stage.
  * Instead it stops the engine stage, which bounds their overflow by the size of the ring. See journal/event-stage.md.
  */
 public final class EventAgent implements Agent {

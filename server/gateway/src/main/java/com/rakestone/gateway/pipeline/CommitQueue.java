@@ -19,7 +19,7 @@ public final class CommitQueue {
 
     private final FrameQueue batches;
 
-    /** One for each election or rebuild. A replica whose engine stage is stuck is not elected. */
+    /** One for each election or rebuild. A replica whose engine stage is stalled is not elected. */
     private final Queue<QueuedMessage> messages = new ConcurrentLinkedQueue<>();
 
     // The counts may wrap around, because only their differences are used.

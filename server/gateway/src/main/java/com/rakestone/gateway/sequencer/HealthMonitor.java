@@ -12,8 +12,8 @@ import org.agrona.concurrent.NanoClock;
 
 /** Tells the replica whether the other stages are running, and which venues and strategies they reach. */
 final class HealthMonitor {
-    /** A stage is stuck after this many failure timeouts without a duty cycle. One large command may take one. */
-    private static final int STUCK_TIMEOUT_MULTIPLE = 4;
+    /** A stage is stalled after this many failure timeouts without a duty cycle. One large command may take one. */
+    private static final int STALL_TIMEOUT_MULTIPLE = 4;
 
     /** The admin stage reads a new group's files in one duty cycle. A command's default timeout is twice as long. */
     private static final long ADMIN_STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
@@ -25,7 +25,7 @@ final class HealthMonitor {
     private final IntervalTimer timer;
     private final ProgressFlag[] progressFlags;
     private final long[] idleTickCounts;
-    private final long stuckTickCount;
+    private final long stalledTickCount;
     private final long adminStallTickCount;
     private final StallDetector historyStall;
     private long adminIdleTickCount;
@@ -42,14 +42,14 @@ final class HealthMonitor {
                 .toArray(ProgressFlag[]::new);
         idleTickCounts = new long[progressFlags.length];
         adminStallTickCount = ADMIN_STALL_TIMEOUT_NS / options.heartbeatIntervalNs();
-        stuckTickCount = STUCK_TIMEOUT_MULTIPLE * options.failureTimeoutNs() / options.heartbeatIntervalNs();
-        historyStall = new StallDetector(stuckTickCount, options.heartbeatIntervalNs(), clock.nanoTime());
+        stalledTickCount = STALL_TIMEOUT_MULTIPLE * options.failureTimeoutNs() / options.heartbeatIntervalNs();
+        historyStall = new StallDetector(stalledTickCount, options.heartbeatIntervalNs(), clock.nanoTime());
     }
 
     void poll() {
         long nowNs = clock.nanoTime();
         if (timer.pollTick(nowNs)) {
-            replica.setPipelineStuck(updateIdleTickCounts() > stuckTickCount);
+            replica.setPipelineStalled(updateIdleTickCounts() > stalledTickCount);
             replica.setReachability(pipeline.reachableVenueCount, pipeline.areStrategiesReachable());
             pipeline.appliedPosition.setConfirmedIndex(replica.getConfirmedIndex());
             if (pipeline.isLagging != replica.isLagging()) {

@@ -14,7 +14,7 @@ import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventHistory;
 import com.rakestone.protocol.EventRecord;
 import com.rakestone.protocol.RecordBuffer;
-import com.rakestone.storage.Position;
+import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.Storage;
 import com.rakestone.storage.journal.Batch;
 import com.rakestone.storage.snapshot.Snapshot;
@@ -126,7 +126,7 @@ final class ReplicatedState implements AutoCloseable {
         }
         long index = engine.getAppliedIndex();
         SnapshotWriter writer = !isSnapshotDeferred() && snapshotSchedule.isDue(index, snapshots.getLatestIndex())
-                ? snapshots.beginSnapshot(new Position(appliedEpoch, index), journalTimeNs)
+                ? snapshots.beginSnapshot(new LogPosition(appliedEpoch, index), journalTimeNs)
                 : null;
         if (writer == null) {
             return 0;

@@ -88,7 +88,7 @@ class MonitoringServerTest {
     }
 
     @Test
-    void stuckStageFailsProbeBehindManyWaitingScrapes() throws IOException {
+    void stalledStageFailsProbeBehindManyWaitingScrapes() throws IOException {
         for (int index = 0; index < 50; index++) {
             sendText("GET /metrics HTTP/1.0\r\n\r\n");
         }

@@ -17,7 +17,7 @@ class ResultCacheTest {
     private long nowNs;
 
     @Test
-    void stuckLoadTimesOutAndIsNotRepeated() {
+    void stalledLoadTimesOutAndIsNotRepeated() {
         ResultCache<String> cache = new ResultCache<>(() -> nowNs, MAX_AGE, Duration.ZERO);
 
         for (; nowNs < 10 * MAX_AGE.toNanos(); nowNs += MAX_AGE.toNanos()) {

@@ -3,7 +3,7 @@ package com.rakestone.gateway.pipeline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.protocol.sbe.TickEntryEncoder;
-import com.rakestone.storage.Position;
+import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.journal.Batch;
 import com.rakestone.storage.journal.BatchBuilder;
 import com.rakestone.storage.snapshot.Snapshot;
@@ -33,7 +33,7 @@ class CommitQueueTest {
         offerBatch(8);
         offerBatch(9);
         queue.sendMessage(
-                new ReplicaMessage.SnapshotInstalled(new Snapshot(1, 1, new Position(1, 5), 0, 0, 0, List.of())));
+                new ReplicaMessage.SnapshotInstalled(new Snapshot(1, 1, new LogPosition(1, 5), 0, 0, 0, List.of())));
         offerBatch(6);
 
         assertThat(queue.pollMessage()).isInstanceOf(ReplicaMessage.SnapshotInstalled.class);

@@ -17,7 +17,7 @@ import com.rakestone.protocol.Versions;
 import com.rakestone.replication.Replica;
 import com.rakestone.storage.Storage;
 import com.rakestone.storage.memory.SimulatedCrashException;
-import com.rakestone.storage.metadata.Witness;
+import com.rakestone.storage.metadata.SyncMarker;
 import com.rakestone.transport.TransportContext;
 import java.time.Duration;
 import java.util.Comparator;
@@ -39,7 +39,7 @@ public final class GatewayNode extends Node {
     private static final long MAX_CLOCK_ORIGIN_NS = 1L << 50;
 
     private final GatewayDisk disk;
-    private final Witness witness;
+    private final SyncMarker syncMarker;
     private final Set<Stage> stalledStages = EnumSet.noneOf(Stage.class);
     private GatewayIdentity identity;
     private boolean isReplaced;
@@ -54,7 +54,7 @@ public final class GatewayNode extends Node {
         super(cluster, host);
         this.identity = identity;
         disk = new GatewayDisk(batch -> cluster.notifyListeners(listener -> listener.onBatchSynced(this, batch)));
-        witness = Witness.inMemory(identity.toReplicaIdentity());
+        syncMarker = SyncMarker.inMemory(identity.toReplicaIdentity());
         Storage.format(
                 disk.getFiles(),
                 identity.toReplicaIdentity(),
@@ -93,12 +93,12 @@ public final class GatewayNode extends Node {
         return isRunning() ? getReplica().getPrimaryEpoch() : 0;
     }
 
-    /** Also loses the witness and some unsynced writes. */
+    /** Also loses the sync marker and some unsynced writes. */
     @Override
     public void losePower() {
         super.losePower();
         disk.getFiles().losePower(cluster.getRandom());
-        witness.delete();
+        syncMarker.delete();
     }
 
     /** A stalled stage's thread does not run, while the process's other threads do. */
@@ -229,7 +229,7 @@ public final class GatewayNode extends Node {
                 () -> cluster.getWallClockTimeNs() + wallClockOffsetNs,
                 disk.getFiles(),
                 disk.getFiles(),
-                witness,
+                syncMarker,
                 SimulatedAdapter.PROTOCOL,
                 () -> new InitialData(
                         ClusterOptions.SYMBOLS,

@@ -105,7 +105,7 @@ enum DiskFault implements Fault {
         return target.model().injectDataLoss(gateway, injection, gateway::start);
     }
 
-    /** Only a power loss removes the witness. */
+    /** Only a power loss removes the sync marker. */
     private static void stopHostOrProcess(GatewayNode gateway, RandomGenerator random) {
         if (random.nextBoolean()) {
             gateway.losePower();

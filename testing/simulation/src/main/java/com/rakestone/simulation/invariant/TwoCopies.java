@@ -24,7 +24,7 @@ import com.rakestone.simulation.cluster.GatewayNode;
 import com.rakestone.simulation.cluster.Node;
 import com.rakestone.simulation.cluster.ReplicaGroup;
 import com.rakestone.simulation.cluster.WireFrame;
-import com.rakestone.storage.Position;
+import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.journal.Batch;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -63,7 +63,7 @@ final class TwoCopies implements Invariant {
 
     private final ReplicaGroup group;
     private final Durability durability;
-    private final Map<Position, Node> firstHolders = new HashMap<>();
+    private final Map<LogPosition, Node> firstHolders = new HashMap<>();
     private final BitSet copiedIndexes = new BitSet();
     private final LongHashSet copiedClientOrderIds = new LongHashSet();
     private final EventFieldsDecoder event = new EventFieldsDecoder();
@@ -131,7 +131,7 @@ final class TwoCopies implements Invariant {
     }
 
     private void recordCopy(Node holder, Batch batch) {
-        Node firstHolder = firstHolders.putIfAbsent(new Position(batch.getEpoch(), batch.getFirstIndex()), holder);
+        Node firstHolder = firstHolders.putIfAbsent(new LogPosition(batch.getEpoch(), batch.getFirstIndex()), holder);
         if (firstHolder == null || firstHolder.equals(holder)) {
             return;
         }

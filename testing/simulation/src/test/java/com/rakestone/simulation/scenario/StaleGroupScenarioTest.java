@@ -110,12 +110,12 @@ class StaleGroupScenarioTest extends ClusterScenario {
     }
 
     @Test
-    void witnessesStopTheGroupBeforeAnElection() {
+    void syncMarkersStopTheGroupBeforeAnElection() {
         fillOrder();
         restoreCopies(GatewayNode::kill);
         cluster.runFor(Duration.ofSeconds(1));
 
-        assertThat(primary.getReplica().getStatus().detail()).contains("older than the witness", "force-join");
+        assertThat(primary.getReplica().getStatus().detail()).contains("older than the sync marker", "force-join");
         assertThat(group.findPrimary()).isEmpty();
     }
 

@@ -24,7 +24,7 @@ class StrategyScenarioTest extends ClusterScenario {
     /** An account is at its rate limit when a host whose clock is ahead or behind takes over. */
     @ParameterizedTest
     @ValueSource(ints = {5, -5})
-    void s6RateWindowIsNeitherResetNorStuckByClockOffset(int offsetSeconds) {
+    void s6RateWindowIsNeitherResetNorStalledByClockOffset(int offsetSeconds) {
         options.limits = account -> new AccountLimits(account, 1L << 40, 1000, 1000, 3, 1000, 1L << 40);
         startCluster();
         group.listPeers(primary).forEach(standby -> standby.setWallClockOffset(Duration.ofSeconds(offsetSeconds)));

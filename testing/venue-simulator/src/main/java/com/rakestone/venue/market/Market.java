@@ -34,7 +34,7 @@ public final class Market {
     private final VenueState state;
     private final OrderTable orders;
     private final VenueSwitches switches;
-    private final Chance chance;
+    private final BernoulliSampler sampler;
     private final DelayedReports delayedReports;
     private final Matcher matcher;
     private long lastTimeNs;
@@ -44,9 +44,9 @@ public final class Market {
         this.state = state;
         this.switches = switches;
         orders = state.getBook().getOrders();
-        chance = new Chance(random);
+        sampler = new BernoulliSampler(random);
         delayedReports = new DelayedReports(state);
-        matcher = new Matcher(state, switches, chance, delayedReports);
+        matcher = new Matcher(state, switches, sampler, delayedReports);
         lastTimeNs = nowNs;
     }
 
@@ -70,7 +70,7 @@ public final class Market {
             state.recordRow(LedgerRowType.REJECTED, rejection);
             return;
         }
-        if (chance.drawEvent(switches.fillBeforeAcceptProbability())) {
+        if (sampler.drawEvent(switches.fillBeforeAcceptProbability())) {
             savedRequest.copyFrom(row);
             matchOrder(order);
             state.beginCopiedRow(savedRequest);
@@ -153,7 +153,7 @@ public final class Market {
         lastTimeNs = nowNs;
         dueBackgroundOrderCount += elapsedSeconds * switches.backgroundOrdersPerSecond() * listed.size();
         for (; dueBackgroundOrderCount >= 1; dueBackgroundOrderCount--) {
-            matcher.matchBackgroundOrder(listed.get(chance.random().nextInt(listed.size())));
+            matcher.matchBackgroundOrder(listed.get(sampler.random().nextInt(listed.size())));
         }
         delayedReports.recordDueReports(nowNs);
     }
@@ -163,7 +163,7 @@ public final class Market {
             return sessionRejection;
         }
         Instrument instrument = instruments.findInstrument(row.getSymbolId());
-        if (instrument == null || chance.drawEvent(switches.rejectProbability())) {
+        if (instrument == null || sampler.drawEvent(switches.rejectProbability())) {
             return Reason.VENUE_REJECTED;
         }
         return instrument.checkOrder(row.getQuantity(), row.getPrice());
@@ -171,7 +171,7 @@ public final class Market {
 
     private void acceptOrder(LedgerRow row) {
         state.recordRow(LedgerRowType.ACCEPTED, Reason.NONE);
-        if (chance.drawEvent(switches.unsolicitedCancelProbability())) {
+        if (sampler.drawEvent(switches.unsolicitedCancelProbability())) {
             delayedReports.scheduleAfter(row);
         }
     }

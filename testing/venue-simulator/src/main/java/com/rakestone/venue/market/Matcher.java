@@ -14,13 +14,13 @@ final class Matcher {
     private final OrderBook book;
     private final OrderTable orders;
     private final VenueSwitches switches;
-    private final Chance chance;
+    private final BernoulliSampler sampler;
     private final DelayedReports delayedReports;
 
-    Matcher(VenueState state, VenueSwitches switches, Chance chance, DelayedReports delayedReports) {
+    Matcher(VenueState state, VenueSwitches switches, BernoulliSampler sampler, DelayedReports delayedReports) {
         this.state = state;
         this.switches = switches;
-        this.chance = chance;
+        this.sampler = sampler;
         this.delayedReports = delayedReports;
         book = state.getBook();
         orders = book.getOrders();
@@ -32,7 +32,7 @@ final class Matcher {
         if (instrument.crossesReference(orders.isBuy(order), limitPrice)) {
             long worstPrice = instrument.clampToTicks(limitPrice, Instrument.BACKGROUND_TICK_COUNT);
             long firstPrice =
-                    chance.drawEvent(switches.priceImprovementProbability()) ? instrument.referencePrice : worstPrice;
+                    sampler.drawEvent(switches.priceImprovementProbability()) ? instrument.referencePrice : worstPrice;
             if (matchRestingOrders(order, instrument, firstPrice)) {
                 recordFill(order, drawBackgroundQuantity(order, instrument), firstPrice);
             }
@@ -46,8 +46,8 @@ final class Matcher {
 
     /** Sends one background order, with a random side and limit, against the best resting order. */
     void matchBackgroundOrder(Instrument instrument) {
-        boolean hitsBuy = chance.random().nextBoolean();
-        int tickCount = chance.random().nextInt(Instrument.BACKGROUND_TICK_COUNT + 1);
+        boolean hitsBuy = sampler.random().nextBoolean();
+        int tickCount = sampler.random().nextInt(Instrument.BACKGROUND_TICK_COUNT + 1);
         long limitPrice = instrument.clampToTicks(hitsBuy ? 0 : Long.MAX_VALUE, tickCount);
         int order = book.findBestOrder(instrument.symbolId, hitsBuy, limitPrice);
         if (order != OrderTable.NO_ORDER) {
@@ -75,8 +75,8 @@ final class Matcher {
     private long drawBackgroundQuantity(int order, Instrument instrument) {
         long openQuantity = orders.getOpenQuantity(order);
         long lotCount = openQuantity / instrument.lotSize;
-        boolean isPartial = lotCount > 1 && chance.drawEvent(switches.partialFillProbability());
-        return isPartial ? chance.random().nextLong(1, lotCount) * instrument.lotSize : openQuantity;
+        boolean isPartial = lotCount > 1 && sampler.drawEvent(switches.partialFillProbability());
+        return isPartial ? sampler.random().nextLong(1, lotCount) * instrument.lotSize : openQuantity;
     }
 
     private void recordFill(int order, long quantity, long price) {
@@ -84,7 +84,7 @@ final class Matcher {
                 .setField(LedgerField.QUANTITY, quantity)
                 .setField(LedgerField.PRICE, price);
         state.recordRow(LedgerRowType.FILLED, Reason.NONE);
-        if (chance.drawEvent(switches.bustProbability())) {
+        if (sampler.drawEvent(switches.bustProbability())) {
             delayedReports.scheduleAfter(row);
         }
     }

@@ -3,7 +3,7 @@ package com.rakestone.engine.admin;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.allocation.Allocations;
-import com.rakestone.engine.order.Components;
+import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.risk.Exposure;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.AllocationTable;
@@ -20,7 +20,7 @@ import org.agrona.BitUtil;
  * Brings the over-limit alarms and the other groups' allocations up to date after a change of limits or opening
  * positions, in bounded steps. This group's risk checks do not wait for it: they read the new values at once.
  */
-final class AccountReviews {
+final class LimitReevaluation {
     /** Work is counted in positions, allocation rows and allocation messages. */
     private static final int MAX_WORK_PER_STEP = 2048;
 
@@ -36,16 +36,16 @@ final class AccountReviews {
     private final Exposure exposure;
     private final Allocations allocations;
 
-    AccountReviews(Components components) {
-        accounts = components.state().accounts;
-        group = components.state().group;
-        allocationRows = components.state().shared.allocations;
-        positions = components.state().positions;
-        cursor = components.state().review;
-        limits = components.state().limits;
-        outbox = components.state().shared.outbox;
-        exposure = components.exposure();
-        allocations = components.allocations();
+    LimitReevaluation(EngineServices services) {
+        accounts = services.state().accounts;
+        group = services.state().group;
+        allocationRows = services.state().shared.allocations;
+        positions = services.state().positions;
+        cursor = services.state().review;
+        limits = services.state().limits;
+        outbox = services.state().shared.outbox;
+        exposure = services.exposure();
+        allocations = services.allocations();
     }
 
     /** {@code cause} is {@link AccountTable#HAS_NEW_LIMITS} or {@link AccountTable#HAS_NEW_POSITIONS}. */

@@ -10,7 +10,7 @@ import com.rakestone.engine.state.State;
 import com.rakestone.protocol.EventHistory;
 
 /** The state and the services that every entry handler works with. */
-public record Components(
+public record EngineServices(
         State state,
         EntryContext context,
         EngineOutput output,
@@ -22,7 +22,7 @@ public record Components(
         BulkCancels bulkCancels,
         StateImages images,
         Allocations allocations) {
-    public static Components create(Capacities preallocation, EventHistory history, EngineOutput output) {
+    public static EngineServices create(Capacities preallocation, EventHistory history, EngineOutput output) {
         State state = new State(preallocation);
         EntryContext context = new EntryContext();
         Alarms alarms = new Alarms(state, context, output);
@@ -32,7 +32,7 @@ public record Components(
         EventPublisher events = new EventPublisher(state.strategies, state.group, context, history, output);
 
         OrderLifecycle lifecycle = new OrderLifecycle(state, exposure, events, images);
-        return new Components(
+        return new EngineServices(
                 state,
                 context,
                 output,

@@ -3,7 +3,7 @@ package com.rakestone.venue.market;
 import java.util.random.RandomGenerator;
 
 /** The random decisions of the switches. */
-record Chance(RandomGenerator random) {
+record BernoulliSampler(RandomGenerator random) {
     /** Returns true with the given probability. A switch that is off draws no random number. */
     boolean drawEvent(double probability) {
         return probability > 0 && random.nextDouble() < probability;

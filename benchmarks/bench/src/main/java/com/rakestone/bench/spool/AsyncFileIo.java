@@ -17,7 +17,7 @@ import org.agrona.CloseHelper;
  * Reads files ahead and writes files behind on one background thread, so that the send loops never wait for a disk.
  * Writes are small and synced: on a real disk they spread over the run instead of building up a burst of write-back.
  */
-public final class FilePump implements AutoCloseable {
+public final class AsyncFileIo implements AutoCloseable {
     private static final int CHUNK_LENGTH = 64 * 1024;
     private static final int MIN_PIPE_CAPACITY = 4 * CHUNK_LENGTH;
     private static final int MAX_PIPE_CAPACITY = 256 * CHUNK_LENGTH;
@@ -28,8 +28,8 @@ public final class FilePump implements AutoCloseable {
     private final Thread thread;
     private volatile boolean isClosing;
 
-    public FilePump() {
-        thread = DaemonThreads.start("file-pump", this::transferUntilClosed);
+    public AsyncFileIo() {
+        thread = DaemonThreads.start("file-io", this::transferUntilClosed);
     }
 
     /** Returns a stream of the bytes of {@code file}, of which about {@code bufferLength} are read ahead. */

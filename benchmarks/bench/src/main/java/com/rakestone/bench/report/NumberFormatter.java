@@ -5,8 +5,8 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Rounds and formats the numbers of a report. */
-final class Figures {
-    private Figures() {}
+final class NumberFormatter {
+    private NumberFormatter() {}
 
     /** Rounds to three decimal places. */
     static double round(double value) {

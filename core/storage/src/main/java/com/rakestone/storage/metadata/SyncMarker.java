@@ -1,6 +1,6 @@
 package com.rakestone.storage.metadata;
 
-import com.rakestone.storage.Position;
+import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.ReplicaIdentity;
 import com.rakestone.storage.disk.IoCalls;
 import java.io.IOException;
@@ -29,8 +29,8 @@ import org.slf4j.LoggerFactory;
  * bytes 96-103  revision of the member table
  * </pre>
  */
-public final class Witness implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(Witness.class);
+public final class SyncMarker implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(SyncMarker.class);
     private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
     private static final int FORMAT_VERSION = 2;
     private static final int OWNER_OFFSET = 8;
@@ -43,7 +43,7 @@ public final class Witness implements AutoCloseable {
     private final AtomicBuffer buffer;
     private @Nullable FileChannel lockedChannel;
 
-    private Witness(ByteBuffer memory, ReplicaIdentity identity, UUID bootId) {
+    private SyncMarker(ByteBuffer memory, ReplicaIdentity identity, UUID bootId) {
         buffer = new UnsafeBuffer(memory);
         ByteBuffer owner = ByteBuffer.allocate(OWNER_LENGTH)
                 .putInt(FORMAT_VERSION)
@@ -60,10 +60,10 @@ public final class Witness implements AutoCloseable {
     }
 
     /**
-     * Maps the replica's witness file in {@code directory}, a tmpfs outside the data directory. On a host without that
-     * directory or a boot ID, the witness ends with the process, so every start recovers from both peers.
+     * Maps the replica's sync marker file in {@code directory}, a tmpfs outside the data directory. On a host without that
+     * directory or a boot ID, the sync marker ends with the process, so every start recovers from both peers.
      */
-    public static Witness open(Path directory, ReplicaIdentity identity) {
+    public static SyncMarker open(Path directory, ReplicaIdentity identity) {
         if (!Files.isDirectory(directory) || !Files.isReadable(BOOT_ID_FILE)) {
             LOG.warn("{} or {} is missing, so every restart will wait for both peers", directory, BOOT_ID_FILE);
             return inMemory(identity);
@@ -73,13 +73,13 @@ public final class Witness implements AutoCloseable {
         return open(directory, identity, UUID.fromString(bootId));
     }
 
-    static Witness open(Path directory, ReplicaIdentity identity, UUID bootId) {
+    static SyncMarker open(Path directory, ReplicaIdentity identity, UUID bootId) {
         Path path = getPath(directory, identity);
         return IoCalls.call("map", path, () -> mapFile(path, identity, bootId));
     }
 
-    /** Two processes that shared a witness would both trust their disks, so the second gets none. */
-    private static Witness mapFile(Path path, ReplicaIdentity identity, UUID bootId) throws IOException {
+    /** Two processes that shared a sync marker would both trust their disks, so the second gets none. */
+    private static SyncMarker mapFile(Path path, ReplicaIdentity identity, UUID bootId) throws IOException {
         FileChannel channel = FileChannel.open(
                 path,
                 StandardOpenOption.CREATE,
@@ -91,17 +91,18 @@ public final class Witness implements AutoCloseable {
             LOG.warn("Another process of this replica holds {}, so this one recovers from both peers", path);
             return inMemory(identity);
         }
-        Witness witness = new Witness(channel.map(FileChannel.MapMode.READ_WRITE, 0, LENGTH), identity, bootId);
-        witness.lockedChannel = channel;
-        return witness;
+        SyncMarker syncMarker =
+                new SyncMarker(channel.map(FileChannel.MapMode.READ_WRITE, 0, LENGTH), identity, bootId);
+        syncMarker.lockedChannel = channel;
+        return syncMarker;
     }
 
-    /** Returns a witness that lasts as long as the object. A simulated reboot calls {@link #delete()}. */
-    public static Witness inMemory(ReplicaIdentity identity) {
-        return new Witness(ByteBuffer.allocate(LENGTH), identity, new UUID(0, 0));
+    /** Returns a sync marker that lasts as long as the object. A simulated reboot calls {@link #delete()}. */
+    public static SyncMarker inMemory(ReplicaIdentity identity) {
+        return new SyncMarker(ByteBuffer.allocate(LENGTH), identity, new UUID(0, 0));
     }
 
-    /** Deletes the witness of a data directory that is being created anew, which would otherwise count as rolled back. */
+    /** Deletes the sync marker of a data directory that is being created anew, which would otherwise count as rolled back. */
     public static void deleteFile(Path directory, ReplicaIdentity identity) {
         Path path = getPath(directory, identity);
         IoCalls.run("delete", path, () -> Files.deleteIfExists(path));
@@ -112,7 +113,7 @@ public final class Witness implements AutoCloseable {
                 .formatted(identity.clusterId(), identity.groupId(), identity.replicaId()));
     }
 
-    /** Returns whether this replica updated the witness since the host booted and has not deleted it. */
+    /** Returns whether this replica updated the sync marker since the host booted and has not deleted it. */
     public boolean isValid() {
         long slotOffset = buffer.getLong(0);
         return slotOffset == FIRST_SLOT_OFFSET || slotOffset == SECOND_SLOT_OFFSET;
@@ -122,9 +123,9 @@ public final class Witness implements AutoCloseable {
         return buffer.getLong(getSlotOffset());
     }
 
-    public Position getSyncedPosition() {
+    public LogPosition getSyncedPosition() {
         int slotOffset = getSlotOffset();
-        return new Position(buffer.getLong(slotOffset + Long.BYTES), buffer.getLong(slotOffset + 2 * Long.BYTES));
+        return new LogPosition(buffer.getLong(slotOffset + Long.BYTES), buffer.getLong(slotOffset + 2 * Long.BYTES));
     }
 
     /** Fills the unused slot and then selects it, so that a process killed in between leaves the previous values. */
@@ -145,7 +146,7 @@ public final class Witness implements AutoCloseable {
         buffer.putLongVolatile(REVISION_OFFSET, revision);
     }
 
-    /** Makes the witness invalid until the next update. */
+    /** Makes the sync marker invalid until the next update. */
     public void delete() {
         buffer.putLongVolatile(0, 0);
     }
@@ -158,7 +159,7 @@ public final class Witness implements AutoCloseable {
 
     private int getSlotOffset() {
         if (!isValid()) {
-            throw new IllegalStateException("The witness is not valid");
+            throw new IllegalStateException("The sync marker is not valid");
         }
         return (int) buffer.getLong(0);
     }

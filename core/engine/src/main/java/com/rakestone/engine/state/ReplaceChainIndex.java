@@ -16,7 +16,7 @@ import org.agrona.collections.IntArrayList;
  * other settled alias is evictable: when the table is full, the strategy that has the most loses its least recently
  * used ones. See journal/replace-chains.md.
  */
-public final class ReplaceChains {
+public final class ReplaceChainIndex {
     /** The table keeps this many evictable aliases beyond its capacity, so that a denied ID is always a valid target. */
     static final int MIN_EVICTABLE_COUNT = 16_384;
 
@@ -28,23 +28,23 @@ public final class ReplaceChains {
 
     public final PendingAliases pending;
 
-    private final ReplaceChainTable aliases;
+    private final ReplaceChainTable replaceChains;
     private final OrderTable orders;
     private final StrategyTable strategies;
     private final GroupTable group;
     private final EvictableAliases evictable;
 
-    ReplaceChains(ReplaceChainTable aliases, OrderTable orders, StrategyTable strategies, GroupTable group) {
-        this.aliases = aliases;
+    ReplaceChainIndex(ReplaceChainTable replaceChains, OrderTable orders, StrategyTable strategies, GroupTable group) {
+        this.replaceChains = replaceChains;
         this.orders = orders;
         this.strategies = strategies;
         this.group = group;
-        pending = new PendingAliases(aliases, orders.extensions);
-        evictable = new EvictableAliases(aliases, strategies, group);
+        pending = new PendingAliases(replaceChains, orders.extensions);
+        evictable = new EvictableAliases(replaceChains, strategies, group);
     }
 
     public long getPinnedCount() {
-        return aliases.size() - group.get(GroupTable.EVICTABLE_ALIAS_COUNT);
+        return replaceChains.size() - group.get(GroupTable.EVICTABLE_ALIAS_COUNT);
     }
 
     public long getPinnedCount(int strategyId) {
@@ -54,13 +54,13 @@ public final class ReplaceChains {
 
     /** Returns the order that has a replace with this ID, or {@code NO_ROW}. The alias counts as used. */
     public int resolveAlias(int strategyId, long clientOrderId) {
-        int alias = aliases.findRow(strategyId, clientOrderId);
-        if (!aliases.isSet(alias, IS_EVICTABLE)) {
-            return aliases.getInt(alias, ORDER);
+        int alias = replaceChains.findRow(strategyId, clientOrderId);
+        if (!replaceChains.isSet(alias, IS_EVICTABLE)) {
+            return replaceChains.getInt(alias, ORDER);
         }
         evictable.removeAlias(alias);
         evictable.appendAlias(alias);
-        return orders.findRow(strategyId, aliases.get(alias, ReplaceChainTable.ORDER_ID));
+        return orders.findRow(strategyId, replaceChains.get(alias, ReplaceChainTable.ORDER_ID));
     }
 
     public int addPendingAlias(int order, long clientOrderId, long quantity, long price) {
@@ -76,7 +76,7 @@ public final class ReplaceChains {
     /** The alias of a confirmed replace must already be its order's current ID. */
     public void settleAlias(int alias) {
         pending.removeAlias(alias);
-        linkSettledAlias(aliases.getInt(alias, ORDER), alias);
+        linkSettledAlias(replaceChains.getInt(alias, ORDER), alias);
     }
 
     /** The order must have no pending alias, and its row must be deleted next. A long chain leaves orphans. */
@@ -87,7 +87,7 @@ public final class ReplaceChains {
                 pushOrphans(alias);
                 return;
             }
-            int next = aliases.getInt(alias, NEXT_ALIAS);
+            int next = replaceChains.getInt(alias, NEXT_ALIAS);
             deleteAlias(alias);
             alias = next;
         }
@@ -109,7 +109,7 @@ public final class ReplaceChains {
         IntArrayList chain = new IntArrayList();
         for (int alias = orders.extensions.getInt(order, SETTLED_ALIASES);
                 alias != NO_ROW;
-                alias = aliases.getInt(alias, NEXT_ALIAS)) {
+                alias = replaceChains.getInt(alias, NEXT_ALIAS)) {
             chain.pushInt(alias);
         }
         countAliases(orders.getInt(order, OrderTable.STRATEGY_ID), chain.size() + orders.getPendingReplaceCount(order));
@@ -122,12 +122,12 @@ public final class ReplaceChains {
     private int insertAlias(int order, long clientOrderId, long quantity, long price) {
         if (hasOrphans()) {
             deleteOrphan();
-        } else if (aliases.size() >= group.get(GroupTable.MAX_REPLACE_ALIASES)
+        } else if (replaceChains.size() >= group.get(GroupTable.MAX_REPLACE_ALIASES)
                 && group.get(GroupTable.EVICTABLE_ALIAS_COUNT) >= MIN_EVICTABLE_COUNT) {
             evictAliases(evictable.findLargestHolder());
         }
         int strategyId = orders.getInt(order, OrderTable.STRATEGY_ID);
-        int alias = aliases.insertAlias(strategyId, clientOrderId, order, quantity, price);
+        int alias = replaceChains.insertAlias(strategyId, clientOrderId, order, quantity, price);
         countAliases(strategyId, 1);
         return alias;
     }
@@ -136,17 +136,17 @@ public final class ReplaceChains {
     private void linkSettledAlias(int order, int alias) {
         int first = orders.extensions.getInt(order, SETTLED_ALIASES);
         if (!group.isVersionActive(Versions.V2)) {
-            aliases.set(alias, NEXT_ALIAS, first);
+            replaceChains.set(alias, NEXT_ALIAS, first);
             orders.extensions.set(order, SETTLED_ALIASES, alias);
             return;
         }
-        boolean isCurrent = aliases.get(alias, ReplaceChainTable.CLIENT_ORDER_ID) == orders.getCurrentId(order);
-        linkAliases(order, alias, isCurrent ? first : aliases.getInt(first, NEXT_ALIAS));
+        boolean isCurrent = replaceChains.get(alias, ReplaceChainTable.CLIENT_ORDER_ID) == orders.getCurrentId(order);
+        linkAliases(order, alias, isCurrent ? first : replaceChains.getInt(first, NEXT_ALIAS));
         linkAliases(order, isCurrent ? NO_ROW : first, alias);
         int unpinned = isCurrent ? first : alias;
-        if (unpinned != NO_ROW && !aliases.isSet(unpinned, IS_EVICTABLE)) {
-            aliases.setFlag(unpinned, IS_EVICTABLE, true);
-            aliases.set(unpinned, ReplaceChainTable.ORDER_ID, orders.get(order, OrderTable.ORDER_ID));
+        if (unpinned != NO_ROW && !replaceChains.isSet(unpinned, IS_EVICTABLE)) {
+            replaceChains.setFlag(unpinned, IS_EVICTABLE, true);
+            replaceChains.set(unpinned, ReplaceChainTable.ORDER_ID, orders.get(order, OrderTable.ORDER_ID));
             evictable.appendAlias(unpinned);
         }
     }
@@ -155,10 +155,10 @@ public final class ReplaceChains {
         if (previous == NO_ROW) {
             orders.extensions.set(order, SETTLED_ALIASES, next);
         } else {
-            aliases.set(previous, NEXT_ALIAS, next);
+            replaceChains.set(previous, NEXT_ALIAS, next);
         }
         if (next != NO_ROW) {
-            aliases.set(next, PREVIOUS_ALIAS, previous);
+            replaceChains.set(next, PREVIOUS_ALIAS, previous);
         }
     }
 
@@ -169,34 +169,34 @@ public final class ReplaceChains {
         for (int count = 0; count < evictionCount; count++) {
             int alias = strategies.getInt(strategyId, StrategyTable.OLDEST_EVICTABLE_ALIAS);
             linkAliases(
-                    aliases.getInt(alias, ORDER),
-                    aliases.getInt(alias, PREVIOUS_ALIAS),
-                    aliases.getInt(alias, NEXT_ALIAS));
+                    replaceChains.getInt(alias, ORDER),
+                    replaceChains.getInt(alias, PREVIOUS_ALIAS),
+                    replaceChains.getInt(alias, NEXT_ALIAS));
             deleteAlias(alias);
         }
     }
 
     /** The orphans are a stack of lists. PREVIOUS_ALIAS of a list's first alias is the list below it. */
     private void pushOrphans(int firstAlias) {
-        aliases.set(firstAlias, PREVIOUS_ALIAS, group.get(ORPHANED_ALIASES));
+        replaceChains.set(firstAlias, PREVIOUS_ALIAS, group.get(ORPHANED_ALIASES));
         group.set(ORPHANED_ALIASES, firstAlias);
     }
 
     private void deleteOrphan() {
         int alias = group.getInt(ORPHANED_ALIASES);
-        group.set(ORPHANED_ALIASES, aliases.get(alias, PREVIOUS_ALIAS));
-        if (aliases.isSet(alias, NEXT_ALIAS)) {
-            pushOrphans(aliases.getInt(alias, NEXT_ALIAS));
+        group.set(ORPHANED_ALIASES, replaceChains.get(alias, PREVIOUS_ALIAS));
+        if (replaceChains.isSet(alias, NEXT_ALIAS)) {
+            pushOrphans(replaceChains.getInt(alias, NEXT_ALIAS));
         }
         deleteAlias(alias);
     }
 
     private void deleteAlias(int alias) {
-        if (aliases.isSet(alias, IS_EVICTABLE)) {
+        if (replaceChains.isSet(alias, IS_EVICTABLE)) {
             evictable.removeAlias(alias);
         }
-        countAliases(aliases.getInt(alias, ReplaceChainTable.STRATEGY_ID), -1);
-        aliases.deleteAlias(alias);
+        countAliases(replaceChains.getInt(alias, ReplaceChainTable.STRATEGY_ID), -1);
+        replaceChains.deleteAlias(alias);
     }
 
     private void countAliases(int strategyId, int increment) {

@@ -1,12 +1,12 @@
 package com.rakestone.storage;
 
 /** A journal position. Positions are ordered by epoch, then by index. */
-public record Position(long epoch, long index) implements Comparable<Position> {
+public record LogPosition(long epoch, long index) implements Comparable<LogPosition> {
     /** The position of an empty journal. */
-    public static final Position NONE = new Position(0, 0);
+    public static final LogPosition NONE = new LogPosition(0, 0);
 
     @Override
-    public int compareTo(Position other) {
+    public int compareTo(LogPosition other) {
         return epoch != other.epoch ? Long.compare(epoch, other.epoch) : Long.compare(index, other.index);
     }
 }

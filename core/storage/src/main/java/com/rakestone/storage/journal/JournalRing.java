@@ -14,7 +14,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * until they are overwritten. The journal's one copy of a batch is thus both its write queue and its read cache.
  * Positions count bytes from the ring's creation.
  */
-final class RecordRing {
+final class JournalRing {
     static final int HEADER_LENGTH = 2 * Integer.BYTES;
     private static final int PADDING_TAG = -1;
 
@@ -26,7 +26,7 @@ final class RecordRing {
     private long readPosition;
 
     /** The capacity of {@code memory} is a power of two, more than twice the longest record. */
-    RecordRing(ByteBuffer memory) {
+    JournalRing(ByteBuffer memory) {
         buffer = new UnsafeBuffer(memory);
     }
 
