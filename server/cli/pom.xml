@@ -5,11 +5,16 @@
   <parent>
     <groupId>com.rakestone</groupId>
     <artifactId>rakestone-parent</artifactId>
-    <version>0.1.0</version>
+    <version>0.3.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>rakestone-cli</artifactId>
   <description>The rakestone command</description>
+
+  <!-- buildnumber-maven-plugin reads the commit through this. -->
+  <scm>
+    <connection>scm:git:file://${project.basedir}</connection>
+  </scm>
 
   <dependencies>
     <dependency>
@@ -75,7 +80,32 @@
   </dependencies>
 
   <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
+        <directory>src/main/filtered-resources</directory>
+        <filtering>true</filtering>
+      </resource>
+    </resources>
     <plugins>
+      <plugin>
+        <groupId>org.codehaus.mojo</groupId>
+        <artifactId>buildnumber-maven-plugin</artifactId>
+        <version>3.3.1</version>
+        <executions>
+          <execution>
+            <goals>
+              <goal>create</goal>
+            </goals>
+          </execution>
+        </executions>
+        <configuration>
+          <revisionOnScmFailure>unknown</revisionOnScmFailure>
+          <shortRevisionLength>7</shortRevisionLength>
+        </configuration>
+      </plugin>
       <!-- bin/rakestone runs target/lib, and takes the time of this module's jar as the time of the build. -->
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
@@ -97,11 +127,6 @@
         <configuration>
           <forceCreation>true</forceCreation>
           <outputDirectory>${project.build.directory}/lib</outputDirectory>
-          <archive>
-            <manifest>
-              <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
-            </manifest>
-          </archive>
         </configuration>
       </plugin>
       <plugin>

@@ -82,7 +82,7 @@ final class EngineFixture {
     }
 
     EngineFixture(Topology topology) {
-        this(topology, Versions.MIN_ACTIVE);
+        this(topology, Versions.SUPPORTED.max());
     }
 
     EngineFixture(Topology topology, int version) {

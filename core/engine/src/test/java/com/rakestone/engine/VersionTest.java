@@ -67,7 +67,7 @@ class VersionTest {
         CommandResult result = fixture.sendCommand(new Command.ActivateVersion(Versions.V1));
 
         assertThat(result.status()).isEqualTo(CommandResult.Status.REFUSED);
-        assertThat(fixture.applyCommand(new Command.ActivateVersion(Versions.MIN_ACTIVE))
+        assertThat(fixture.applyCommand(new Command.ActivateVersion(Versions.SUPPORTED.max()))
                         .affectedCount())
                 .isZero();
     }

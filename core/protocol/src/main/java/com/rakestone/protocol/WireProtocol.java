@@ -12,7 +12,7 @@ public enum WireProtocol {
     VENUE(2, 2),
     REPLICATION(2, 2),
     GROUP(2, 2),
-    ADMIN(1, 2);
+    ADMIN(1, 3);
 
     private final int minVersion;
     private final int maxVersion;

@@ -41,8 +41,7 @@ public final class AdminChannel {
 
     /** Starts to send {@code message}; {@link #flush} sends the rest. Requires that {@link #isSending} is false. */
     public void send(Object message) {
-        JsonMapper mapper = isVersion1() ? Version1Json.MAPPER : AdminJson.MAPPER;
-        sendJson(mapper.writeValueAsBytes(message));
+        sendJson(getMapper().writeValueAsBytes(message));
     }
 
     void sendJson(byte[] json) {
@@ -101,18 +100,20 @@ public final class AdminChannel {
         isMessageComplete = false;
         lastReceivedLength = json.length;
         try {
-            return AdminJson.MAPPER.readValue(json, messageType);
+            return getMapper().readValue(json, messageType);
         } catch (JacksonException cause) {
             connection.refuse(
                     RefusalReason.MALFORMED_FRAME,
                     "invalid admin message: %.300s".formatted(cause.getOriginalMessage())
-                            + (isVersion1() ? "; if the client is from 0.1.0, upgrade it" : ""));
+                            + (connection.getProtocolVersion() == 1
+                                    ? "; if the client is from 0.1.0, upgrade it"
+                                    : ""));
             return null;
         }
     }
 
-    private boolean isVersion1() {
-        return connection.getProtocolVersion() == 1;
+    private JsonMapper getMapper() {
+        return VersionedJson.getMapper(connection.getProtocolVersion());
     }
 
     private boolean onFrame(int type, DirectBuffer buffer, int offset, int length) {

@@ -1,5 +1,6 @@
 package com.rakestone.cli;
 
+import com.rakestone.admin.status.BuildInfo;
 import com.rakestone.cli.admin.AcceptJournalCommand;
 import com.rakestone.cli.admin.ActivateVersionCommand;
 import com.rakestone.cli.admin.BackupCommand;
@@ -125,9 +126,7 @@ public final class Rakestone {
                 .setParameterExceptionHandler((error, parsedArguments) -> ErrorReporter.reportUsageError(error))
                 .setExecutionExceptionHandler(
                         (failure, command, parseResult) -> ErrorReporter.reportFailure(failure, command.getErr()));
-        commandLine
-                .getCommandSpec()
-                .version("rakestone " + Rakestone.class.getPackage().getImplementationVersion());
+        commandLine.getCommandSpec().version("rakestone " + BuildInfo.DESCRIPTION);
         Converters.registerAll(commandLine);
         return commandLine.execute(arguments);
     }

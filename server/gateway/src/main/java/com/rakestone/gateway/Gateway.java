@@ -265,7 +265,8 @@ public final class Gateway implements AutoCloseable {
                 identity.replicaId(),
                 identity.secret(),
                 environment.initialData(),
-                options.state().heap());
+                options.state().heap(),
+                options.replica().versions().max());
         AdminAgent agent = new AdminAgent(getTransport(Stage.ADMIN), adminOptions, control);
         resources.push(agent::onClose);
         addAgent(Stage.ADMIN, agent);

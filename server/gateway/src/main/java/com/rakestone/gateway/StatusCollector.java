@@ -1,5 +1,6 @@
 package com.rakestone.gateway;
 
+import com.rakestone.admin.status.BuildInfo;
 import com.rakestone.admin.status.JournalStatus;
 import com.rakestone.admin.status.ReplicaStatus;
 import com.rakestone.admin.status.ReplicationStatus;
@@ -107,7 +108,7 @@ record StatusCollector(
                         .map(peer -> convertPeer(peer, hasPrimary))
                         .toList(),
                 venueStatus.takeovers(),
-                Optional.of(new VersionStatus(engineStatus.activeVersion(), supportedVersions)));
+                Optional.of(new VersionStatus(engineStatus.activeVersion(), supportedVersions, BuildInfo.DESCRIPTION)));
         return new ReplicaStatus(
                 status.replicaId(),
                 convertRole(status.role()),

@@ -46,11 +46,15 @@ public final class VersionActivation {
         if (state.group.isVersionActive(version)) {
             return;
         }
-        boolean leavesVersion1 = !state.group.isVersionActive(Versions.V2);
+        int previousVersion = state.group.getActiveVersion();
         state.group.set(GroupTable.ACTIVE_VERSION, version);
-        if (leavesVersion1) {
-            lifecycle.migrateOrders();
+        if (previousVersion < Versions.V2) {
+            migrateToVersion2();
         }
+    }
+
+    private void migrateToVersion2() {
+        lifecycle.migrateOrders();
         alarms.assignBreakToSessions();
         state.group.set(GroupTable.LAST_UNRECORDED_DAY, state.group.getTradingDay());
         AccountMoveCommands.releaseUnroutedAccounts(state);

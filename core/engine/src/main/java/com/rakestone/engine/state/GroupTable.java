@@ -4,6 +4,7 @@ import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.RowLayout;
 import com.rakestone.engine.table.ScalarTable;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.Versions;
 import java.util.concurrent.TimeUnit;
 
@@ -101,6 +102,10 @@ public final class GroupTable extends ScalarTable {
     /** Returns whether the rules of {@code version}, or of a later one, are in force. */
     public boolean isVersionActive(int version) {
         return version <= Versions.V1 || get(ACTIVE_VERSION) >= version;
+    }
+
+    public boolean isActive(Rule rule) {
+        return getActiveVersion() >= rule.getVersion();
     }
 
     public int getActiveVersion() {

@@ -98,6 +98,7 @@ public final class StatusCommand extends AdminCommand {
                 "lag_ms",
                 "version",
                 "supports",
+                "build",
                 "admin_address");
         for (GroupStatus group : status.groups()) {
             for (ReplicaStatus replica : group.replicas()) {
@@ -123,6 +124,7 @@ public final class StatusCommand extends AdminCommand {
                         group.findLagMs(replica),
                         versions.map(VersionStatus::active),
                         versions.map(own -> own.supported().toString()),
+                        versions.map(VersionStatus::build).filter(build -> !build.isEmpty()),
                         address);
             }
         }

@@ -20,7 +20,8 @@ public record AdminOptions(
         int replicaId,
         ClusterSecret secret,
         Supplier<InitialData> initialData,
-        HeapBudget heap) {
+        HeapBudget heap,
+        int maxVersion) {
     InetSocketAddress getBindAddress() {
         ReplicaConfiguration replica = getReplicas().get(replicaId);
         return replica.adminAddress().toBindAddress(replica.bindHost());

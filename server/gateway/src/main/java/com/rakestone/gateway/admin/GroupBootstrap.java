@@ -89,6 +89,9 @@ final class GroupBootstrap {
             return;
         }
         GroupCommands group = options.createGroupCommands();
+        if (control.getReferenceData().sessions().isEmpty()) {
+            remainingCommands.add(new Command.ActivateVersion(options.maxVersion()));
+        }
         if (data.addedGroupIds().contains(options.groupId())) {
             joinCluster(group.buildTopology(), data);
             return;

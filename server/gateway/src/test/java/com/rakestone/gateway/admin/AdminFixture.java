@@ -13,6 +13,7 @@ import com.rakestone.config.SymbolsFile;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
 import com.rakestone.gateway.state.HeapBudget;
+import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.SymbolDefinition;
@@ -69,7 +70,8 @@ final class AdminFixture {
                         0,
                         secret,
                         () -> InitialData.read(configuration, clock::nanoTime),
-                        new HeapBudget(Capacities.DEFAULTS, 1312L << 20)),
+                        new HeapBudget(Capacities.DEFAULTS, 1312L << 20),
+                        Versions.SUPPORTED.max()),
                 gateway);
         agent.onStart();
     }

@@ -45,7 +45,7 @@ class UpgradeScenarioTest extends ClusterScenario {
     void replicasUpgradeAndRollBackOneAtATimeUntilActivation() {
         for (VersionRange build : List.of(NEXT_BUILD, Versions.SUPPORTED, NEXT_BUILD)) {
             group.replicas().forEach(replica -> restartWithBuild(replica, build));
-            assertActiveVersion(Versions.MIN_ACTIVE);
+            assertActiveVersion(Versions.SUPPORTED.max());
         }
 
         executeCommand(new Command.ActivateVersion(NEXT_VERSION));
@@ -97,7 +97,7 @@ class UpgradeScenarioTest extends ClusterScenario {
                 .map(PeerStatus::connectionProblem)
                 .allMatch(problem -> problem.contains("UNSUPPORTED_VERSION"));
         restartWithBuild(standbyA, Versions.SUPPORTED);
-        assertActiveVersion(Versions.MIN_ACTIVE);
+        assertActiveVersion(Versions.SUPPORTED.max());
     }
 
     /** The node restarts its process when that has exited. */
