@@ -20,8 +20,8 @@ import com.rakestone.engine.venue.ReportEntries;
 import com.rakestone.engine.venue.SessionHandler;
 import com.rakestone.engine.venue.SessionResets;
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.VenueReport;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.AllocationConfirmationEntryDecoder;
 import com.rakestone.protocol.sbe.AllocationEntryDecoder;
 import com.rakestone.protocol.sbe.AuthenticatedCommandEntryDecoder;
@@ -181,7 +181,7 @@ final class EntryDispatcher implements RequestProcessor {
     }
 
     private void handleUnknownEntry(String problem) {
-        if (group.isVersionActive(Versions.V2)) {
+        if (group.isActive(Rule.UNKNOWN_ENTRY_STOP)) {
             throw new UnsupportedJournalException(group.get(GroupTable.APPLIED_INDEX), problem);
         }
         alarms.raiseMalformedEntry(problem);

@@ -5,8 +5,76 @@ package com.rakestone.protocol;
  * the code, for replays and for rolling upgrades.
  */
 public enum Rule {
-    /** An order's replaces are counted and linked, so that superseded IDs can be evicted. */
+    /** The primary answers retries, so the state machine does not read the event history. */
+    PRIMARY_ANSWERS_RETRIES(Versions.V2),
+    /** A new order's fingerprint has 64-bit hashes of its account and symbol. */
+    LONG_NAME_FINGERPRINTS(Versions.V2),
+    /** A manual logon leaves the strategy's cancel-on-disconnect setting and timer unchanged. */
+    MANUAL_LOGON(Versions.V2),
+    /** A replace that only lowers the quantity is exempt from the limit checks. */
+    REDUCING_REPLACE_EXEMPTION(Versions.V2),
+    /** The position rows that each strategy adds are counted against its share of the capacity. */
+    ADDED_POSITION_COUNT(Versions.V2),
+    /** An eighth of each capacity is reserved for the strategies that hold least. */
+    CAPACITY_RESERVE(Versions.V2),
+    /** Unanswered cancels are counted per session, and unanswered replaces per strategy. */
+    UNANSWERED_REQUEST_COUNTS(Versions.V2),
+    /** A bulk cancel sends a bounded number of cancels per entry. */
+    BOUNDED_BULK_CANCEL(Versions.V2),
+    /** An order may have more pending replaces, and only pinned IDs count against the replace capacity. */
+    LONG_REPLACE_CHAINS(Versions.V2),
+    /** An order's settled IDs are doubly linked, and the superseded ones are marked evictable. */
     LINKED_REPLACE_CHAINS(Versions.V2),
+    /** Each strategy's replace IDs are counted. */
+    STRATEGY_ALIAS_COUNT(Versions.V2),
+    /** A closed order deletes a bounded number of replace IDs, and later entries delete the rest. */
+    BOUNDED_CHAIN_DELETION(Versions.V2),
+    /** The event store hashes the events, instead of the state machine. */
+    EVENT_STORE_DIGEST(Versions.V2),
+    /** An unknown journal entry stops the replica, instead of raising an alarm. */
+    UNKNOWN_ENTRY_STOP(Versions.V2),
+    /** A venue break denies its session's new orders, instead of the whole group's. */
+    SESSION_SCOPED_BREAKS(Versions.V2),
+    /** Clearing the alarms does not end a venue break. */
+    BREAKS_OUTLAST_CLEAR_ALARMS(Versions.V2),
+    /** A logon to a session with a break drops no unanswered request as unsent. */
+    BREAK_KEEPS_UNSENT_REQUESTS(Versions.V2),
+    /** A connection entry of a removed session is ignored, instead of raising an alarm. */
+    REMOVED_SESSION_ENTRIES(Versions.V2),
+    /** A venue's report of a direct cancel is applied, instead of raising a break. */
+    DIRECT_CANCEL_REPORT(Versions.V2),
+    /** An execution of an earlier day also changes the opening quantity. */
+    PREVIOUS_DAY_OPENING_QUANTITY(Versions.V2),
+    /** An execution of a day that the journal has not opened is booked. */
+    UNKNOWN_DAY_EXECUTIONS(Versions.V2),
+    /** An execution that no position can take raises an alarm and is published. */
+    UNBOOKED_EXECUTION_ALARM(Versions.V2),
+    /** A bust or late fill of an account without a route raises an alarm. */
+    MOVED_ACCOUNT_ALARM(Versions.V2),
+    /** A topology change is refused if it redirects a session, or removes a session or route in use. */
+    SESSION_CHANGE_VALIDATION(Versions.V2),
+    /** A topology change records the accounts and strategies that it moves between groups. */
+    ACCOUNT_MOVE_TRACKING(Versions.V2),
+    /** An implausible trading day needs confirmation, and an unused earlier day may be opened. */
+    CORRECTABLE_TRADING_DAY(Versions.V2),
+    /** Opening a day records the end of the previous one. */
+    END_OF_DAY_RECORD(Versions.V2),
+    /** A position load must name the current trading day and match its state. */
+    POSITION_LOAD_DAY_CHECK(Versions.V2),
+    /** Each group books its own part of a shared account's loaded position. */
+    PER_GROUP_POSITION_LOAD(Versions.V2),
+    /** A full allocation queue expires the requests of the strategies that have most. */
+    FAIR_WAITING_QUEUE(Versions.V2),
+    /** A limit change reviews a shared account's symbols one per step. */
+    STEPWISE_SYMBOL_REVIEW(Versions.V2),
+    /** A base row's review skips the symbol rows that have no deficit or demand. */
+    SELECTIVE_SYMBOL_REVIEW(Versions.V2),
+    /** The allocation timer reviews a bounded number of rows per entry. */
+    BOUNDED_UNSETTLED_REVIEW(Versions.V2),
+    /** The allocation timer skips a base row that has no deficit. */
+    SETTLED_BASE_ROW_SKIP(Versions.V2),
+    /** No equal share of a base row is granted if it would exclude too many symbols. */
+    BOUNDED_SHARE_EXCLUSIONS(Versions.V2),
     ;
 
     private final int version;

@@ -3,8 +3,8 @@ package com.rakestone.engine.admin;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.IdSetTable;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.TradingDays;
-import com.rakestone.protocol.Versions;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -30,7 +30,7 @@ final class DateValidator {
     void validateDate(int tradingDay, boolean isConfirmed) {
         LocalDate date = parseDate(tradingDay);
         int currentDay = group.getTradingDay();
-        if (!group.isVersionActive(Versions.V2)) {
+        if (!group.isActive(Rule.CORRECTABLE_TRADING_DAY)) {
             require(tradingDay > currentDay, tradingDay, "must be after " + currentDay);
             return;
         }

@@ -10,7 +10,7 @@ import com.rakestone.engine.state.State;
 import com.rakestone.engine.strategy.LogonHandler;
 import com.rakestone.engine.table.SlotTable;
 import com.rakestone.engine.venue.ColdStartCheck;
-import com.rakestone.protocol.Versions;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.LogoutReason;
 import java.util.stream.IntStream;
 
@@ -70,7 +70,7 @@ final class DayCommands {
                 });
         state.group.setFlag(GroupTable.IS_HISTORY_LOST, false);
         boolean isCorrection = tradingDay < state.group.getTradingDay();
-        if (state.group.isVersionActive(Versions.V2)) {
+        if (state.group.isActive(Rule.END_OF_DAY_RECORD)) {
             recordEndOfDay(isCorrection);
         }
         for (int strategyId = 1; strategyId < state.strategies.getRowLimit(); strategyId++) {

@@ -13,7 +13,7 @@ import com.rakestone.engine.state.OutboxTable;
 import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.ReviewTable;
 import com.rakestone.engine.table.Column;
-import com.rakestone.protocol.Versions;
+import com.rakestone.protocol.Rule;
 import org.agrona.BitUtil;
 
 /**
@@ -102,7 +102,7 @@ final class LimitReevaluation {
 
     /** Version 1 reviews all symbols of a shared account in the account's last step instead. */
     private boolean reviewsSymbols() {
-        return cursor.isSet(ReviewTable.HAS_NEW_LIMITS) && group.isVersionActive(Versions.V2);
+        return cursor.isSet(ReviewTable.HAS_NEW_LIMITS) && group.isActive(Rule.STEPWISE_SYMBOL_REVIEW);
     }
 
     private void finishAccount() {

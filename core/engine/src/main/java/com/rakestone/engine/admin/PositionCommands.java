@@ -10,7 +10,7 @@ import com.rakestone.engine.state.StagingTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.SlotTable;
-import com.rakestone.protocol.Versions;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.CommandEntryDecoder;
 import com.rakestone.protocol.sbe.CommandType;
 import com.rakestone.protocol.sbe.StagedPositionDecoder;
@@ -56,7 +56,7 @@ final class PositionCommands implements RowHandler {
     /** Returns the number of prepared rows. */
     long loadPositions(CommandEntryDecoder entry) {
         boolean isClosingPosition = entry.type() == CommandType.LOAD_CLOSING_POSITIONS;
-        if (state.group.isVersionActive(Versions.V2)) {
+        if (state.group.isActive(Rule.POSITION_LOAD_DAY_CHECK)) {
             requireDay(
                     entry.targetId(), isClosingPosition ? EngineSummary.DayState.CLOSED : EngineSummary.DayState.OPEN);
         }
@@ -88,7 +88,7 @@ final class PositionCommands implements RowHandler {
         int position = staging.getInt(row, StagingTable.TARGET);
         int accountId = positions.getInt(position, PositionTable.ACCOUNT_ID);
         // Version 1 sent the firm-wide position to every group of a shared account.
-        boolean isBookedByHomeGroup = !state.group.isVersionActive(Versions.V2)
+        boolean isBookedByHomeGroup = !state.group.isActive(Rule.PER_GROUP_POSITION_LOAD)
                 && state.accounts.isSet(accountId, AccountTable.IS_SHARED)
                 && !state.accounts.isSet(accountId, AccountTable.IS_HOME);
         long quantity = isBookedByHomeGroup ? 0 : staging.get(row, STAGED_QUANTITY);

@@ -6,7 +6,7 @@ import com.rakestone.engine.state.SessionAddressTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.StagingTable;
 import com.rakestone.engine.state.State;
-import com.rakestone.protocol.Versions;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.StagedSessionAddressDecoder;
 import com.rakestone.protocol.sbe.StagedSessionDecoder;
 import java.util.List;
@@ -48,7 +48,7 @@ final class SessionChanges {
     }
 
     static void validateChange(State state, Topology current, Topology planned) {
-        if (!state.group.isVersionActive(Versions.V2)) {
+        if (!state.group.isActive(Rule.SESSION_CHANGE_VALIDATION)) {
             return;
         }
         SessionTable sessions = state.sessions;

@@ -14,7 +14,7 @@ import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.engine.strategy.LogonHandler;
-import com.rakestone.protocol.Versions;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.LogoutReason;
 import com.rakestone.protocol.sbe.StagedAccountGroupDecoder;
 import com.rakestone.protocol.sbe.StagedPermissionDecoder;
@@ -68,7 +68,7 @@ final class TopologyCommands {
     }
 
     private void recordMoves(Topology oldTopology, BitSet oldRoutedAccountIds) {
-        if (!state.group.isVersionActive(Versions.V2)) {
+        if (!state.group.isActive(Rule.ACCOUNT_MOVE_TRACKING)) {
             return;
         }
         AccountMoveCommands.updateAccountFlags(state, oldRoutedAccountIds);

@@ -43,10 +43,10 @@ public final class VersionActivation {
     /** Does nothing if {@code version} is already active. */
     public void activateVersion(int version) {
         requireSupported(version, context.maxVersion, context.index);
-        if (state.group.isVersionActive(version)) {
+        int previousVersion = state.group.getActiveVersion();
+        if (previousVersion >= version) {
             return;
         }
-        int previousVersion = state.group.getActiveVersion();
         state.group.set(GroupTable.ACTIVE_VERSION, version);
         if (previousVersion < Versions.V2) {
             migrateToVersion2();

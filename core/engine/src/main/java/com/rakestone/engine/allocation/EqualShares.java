@@ -7,7 +7,7 @@ import com.rakestone.engine.state.AccountGroupTable;
 import com.rakestone.engine.state.AllocationTable;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.HolderTable;
-import com.rakestone.protocol.Versions;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.AllocationKind;
 import java.util.stream.IntStream;
 
@@ -76,7 +76,7 @@ final class EqualShares {
 
     private boolean hasTooManyExclusions(int row, long total) {
         return allocations.isBaseRow(row)
-                && group.isVersionActive(Versions.V2)
+                && group.isActive(Rule.BOUNDED_SHARE_EXCLUSIONS)
                 && balances.streamSymbolIdsBelow(row, total)
                         .skip(MAX_EXCLUDED_SYMBOLS)
                         .findAny()

@@ -9,7 +9,7 @@ import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.HolderTable;
 import com.rakestone.engine.state.ReviewTable;
 import com.rakestone.engine.table.KeyedTable;
-import com.rakestone.protocol.Versions;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.AllocationEntryDecoder;
 import com.rakestone.protocol.sbe.AllocationKind;
 import java.util.concurrent.TimeUnit;
@@ -154,7 +154,7 @@ final class HomeRole implements GroupRole {
 
     /** The review of a row without a deficit or a demand only adds its holders. */
     private boolean needsReview(int symbolRow) {
-        return !group.isVersionActive(Versions.V2)
+        return !group.isActive(Rule.SELECTIVE_SYMBOL_REVIEW)
                 || allocations.isSet(symbolRow, AllocationTable.CUT_ROUND)
                 || unsettled.findRow(0, symbolRow) != NO_ROW;
     }
@@ -180,7 +180,7 @@ final class HomeRole implements GroupRole {
     }
 
     private void continueUnsettledReview() {
-        int remainingCount = group.isVersionActive(Versions.V2) ? MAX_REVIEWS_PER_STEP : Integer.MAX_VALUE;
+        int remainingCount = group.isActive(Rule.BOUNDED_UNSETTLED_REVIEW) ? MAX_REVIEWS_PER_STEP : Integer.MAX_VALUE;
         int row = cursor.getInt(ReviewTable.NEXT_UNSETTLED_ROW);
         for (; row < unsettled.getRowLimit() && remainingCount > 0; row++) {
             if (unsettled.isAllocated(row)) {
@@ -198,7 +198,7 @@ final class HomeRole implements GroupRole {
 
     private void reviewUnsettled(int unsettledRow) {
         int row = unsettled.getInt(unsettledRow, KeyedTable.KEY);
-        if (!group.isVersionActive(Versions.V2) || !isSettledBaseRow(row)) {
+        if (!group.isActive(Rule.SETTLED_BASE_ROW_SKIP) || !isSettledBaseRow(row)) {
             reviewAllocation(row);
         }
         if (!allocations.isSet(row, AllocationTable.CUT_ROUND) && !demands.hasDemand(row)) {

@@ -10,7 +10,7 @@ import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.engine.state.WaitingRequestTable;
 import com.rakestone.engine.table.SlotTable;
 import com.rakestone.protocol.Frame;
-import com.rakestone.protocol.Versions;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.DisconnectEntryDecoder;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
@@ -114,7 +114,7 @@ public final class WaitingRequests {
 
     /** Expires the older half of the requests of each strategy that has at least half the mean number. */
     private void shrinkQueue() {
-        if (!group.isVersionActive(Versions.V2)) {
+        if (!group.isActive(Rule.FAIR_WAITING_QUEUE)) {
             retryRequests(MAX_WAITING_COUNT / 2, strategyId -> false);
             return;
         }

@@ -8,7 +8,7 @@ import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.StrategyTable;
-import com.rakestone.protocol.Versions;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.Reason;
 import java.util.function.IntPredicate;
 
@@ -71,7 +71,7 @@ public final class BulkCancels {
         }
         if (budgetIndex != context.index) {
             budgetIndex = context.index;
-            remainingBudget = group.isVersionActive(Versions.V2) ? MAX_CANCELS_PER_ENTRY : Integer.MAX_VALUE;
+            remainingBudget = group.isActive(Rule.BOUNDED_BULK_CANCEL) ? MAX_CANCELS_PER_ENTRY : Integer.MAX_VALUE;
         }
         remainingBudget -= cancelableOrders.drainOrders(strategyId, remainingBudget, cancelAction);
         if (remainingBudget > 0) {

@@ -10,7 +10,7 @@ import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventHistory;
 import com.rakestone.protocol.EventRecord;
 import com.rakestone.protocol.RecordBuffer;
-import com.rakestone.protocol.Versions;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 import org.jspecify.annotations.Nullable;
@@ -108,7 +108,7 @@ public final class EventPublisher {
     }
 
     private void completeRecord(long[] words, int offset) {
-        if (!group.isVersionActive(Versions.V2)) {
+        if (!group.isActive(Rule.EVENT_STORE_DIGEST)) {
             addToDigest(words, offset);
         }
         if (decodedOutput != null) {

@@ -17,7 +17,7 @@ import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.protocol.EventHistory;
 import com.rakestone.protocol.EventRecord;
-import com.rakestone.protocol.Versions;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 
@@ -233,7 +233,7 @@ public final class OrderLifecycle {
     }
 
     private void countRequest(int order, int kind, int increment) {
-        if (!group.isVersionActive(Versions.V2)) {
+        if (!group.isActive(Rule.UNANSWERED_REQUEST_COUNTS)) {
             return;
         }
         long[] words = orders.getWords();

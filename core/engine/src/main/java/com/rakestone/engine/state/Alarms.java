@@ -2,7 +2,7 @@ package com.rakestone.engine.state;
 
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.EngineOutput;
-import com.rakestone.protocol.Versions;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.BreakCause;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,7 +43,7 @@ public final class Alarms {
             return;
         }
         state.sessions.setFlag(sessionId, SessionTable.HAS_BREAK, true);
-        boolean stopsGroup = !state.group.isVersionActive(Versions.V2);
+        boolean stopsGroup = !state.group.isActive(Rule.SESSION_SCOPED_BREAKS);
         state.group.setFlag(GroupTable.HAS_BREAK, stopsGroup);
         Alarm alarm = createEntryAlarm(
                 Alarm.Kind.VENUE_BREAK,
@@ -104,7 +104,7 @@ public final class Alarms {
     public int clearAlarms() {
         int previousCount = state.alarms.size();
         AlarmTable.KINDS.forEach(kind -> state.alarms.removeAlarm(kind, 0));
-        if (!state.group.isVersionActive(Versions.V2)) {
+        if (!state.group.isActive(Rule.BREAKS_OUTLAST_CLEAR_ALARMS)) {
             state.group.setFlag(GroupTable.HAS_BREAK, false);
             streamBrokenSessions().forEach(this::endBreak);
         }

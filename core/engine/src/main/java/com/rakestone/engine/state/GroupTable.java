@@ -99,11 +99,6 @@ public final class GroupTable extends ScalarTable {
         super(LAYOUT);
     }
 
-    /** Returns whether the rules of {@code version}, or of a later one, are in force. */
-    public boolean isVersionActive(int version) {
-        return version <= Versions.V1 || get(ACTIVE_VERSION) >= version;
-    }
-
     public boolean isActive(Rule rule) {
         return getActiveVersion() >= rule.getVersion();
     }

@@ -8,7 +8,7 @@ import static com.rakestone.engine.state.ReplaceChainTable.ORDER;
 import static com.rakestone.engine.state.ReplaceChainTable.PREVIOUS_ALIAS;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
-import com.rakestone.protocol.Versions;
+import com.rakestone.protocol.Rule;
 import org.agrona.collections.IntArrayList;
 
 /**
@@ -83,7 +83,7 @@ public final class ReplaceChainIndex {
     public void deleteChain(int order) {
         int alias = orders.extensions.getInt(order, SETTLED_ALIASES);
         for (int count = 0; alias != NO_ROW; count++) {
-            if (count == MAX_DELETIONS_PER_ORDER && group.isVersionActive(Versions.V2)) {
+            if (count == MAX_DELETIONS_PER_ORDER && group.isActive(Rule.BOUNDED_CHAIN_DELETION)) {
                 pushOrphans(alias);
                 return;
             }
@@ -135,7 +135,7 @@ public final class ReplaceChainIndex {
     /** The current ID is first in the list, so that it is found when the next replace is confirmed. */
     private void linkSettledAlias(int order, int alias) {
         int first = orders.extensions.getInt(order, SETTLED_ALIASES);
-        if (!group.isVersionActive(Versions.V2)) {
+        if (!group.isActive(Rule.LINKED_REPLACE_CHAINS)) {
             replaceChains.set(alias, NEXT_ALIAS, first);
             orders.extensions.set(order, SETTLED_ALIASES, alias);
             return;
@@ -200,7 +200,7 @@ public final class ReplaceChainIndex {
     }
 
     private void countAliases(int strategyId, int increment) {
-        if (group.isVersionActive(Versions.V2)) {
+        if (group.isActive(Rule.STRATEGY_ALIAS_COUNT)) {
             strategies.add(strategyId, StrategyTable.ALIAS_COUNT, increment);
         }
     }

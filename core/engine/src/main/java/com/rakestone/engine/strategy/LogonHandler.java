@@ -13,8 +13,8 @@ import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.TradingDays;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.DisconnectEntryDecoder;
 import com.rakestone.protocol.sbe.LogonEntryDecoder;
 import com.rakestone.protocol.sbe.LogoutReason;
@@ -180,7 +180,7 @@ public final class LogonHandler {
         strategies.set(strategyId, LOGON_NUMBER, strategies.get(strategyId, LOGON_NUMBER) % MAX_LOGON_NUMBER + 1);
         strategies.set(strategyId, CONNECTION_TOKEN, entry.connectionToken());
         strategies.set(strategyId, StrategyTable.KEY_GENERATION, entry.keyGeneration());
-        boolean isManual = entry.flags().manual() && state.group.isVersionActive(Versions.V2);
+        boolean isManual = entry.flags().manual() && state.group.isActive(Rule.MANUAL_LOGON);
         strategies.setFlag(strategyId, StrategyTable.IS_MANUAL_LOGON, isManual);
         if (!isManual) {
             timers.stopTimer(strategyId);

@@ -17,7 +17,7 @@ import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.RequestRecord;
-import com.rakestone.protocol.Versions;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.Reason;
 
 /** Checks a new order or replace and, unless the outcome is a denial, reserves its exposure and queues it. */
@@ -86,7 +86,9 @@ final class OrderAdmission {
         long price = alias == NO_ROW
                 ? orders.get(order, OrderTable.PRICE)
                 : state.replaceChains.get(alias, ReplaceChainTable.PRICE);
-        return replace.price == price && replace.quantity < quantity && state.group.isVersionActive(Versions.V2);
+        return replace.price == price
+                && replace.quantity < quantity
+                && state.group.isActive(Rule.REDUCING_REPLACE_EXEMPTION);
     }
 
     private boolean resolveNewOrder(RequestEntry entry) {
@@ -133,7 +135,7 @@ final class OrderAdmission {
     }
 
     private int addPosition() {
-        if (state.group.isVersionActive(Versions.V2)) {
+        if (state.group.isActive(Rule.ADDED_POSITION_COUNT)) {
             state.strategies.add(candidate.strategyId, StrategyTable.ADDED_POSITION_COUNT, 1);
         }
         return state.positions.findOrAddPosition(candidate.accountId, candidate.symbolId);

@@ -12,7 +12,7 @@ import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventHistory;
-import com.rakestone.protocol.Versions;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.Reason;
 
 /** Cancels and replaces, which name their order by any ID in its chain. */
@@ -91,7 +91,7 @@ final class OrderAmendment {
     }
 
     private boolean isVersion1() {
-        return !state.group.isVersionActive(Versions.V2);
+        return !state.group.isActive(Rule.LONG_REPLACE_CHAINS);
     }
 
     /** A denial records the order ID as its requested amount, so that the denied ID remains a valid target. */

@@ -16,7 +16,7 @@ import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventHistory;
 import com.rakestone.protocol.EventRecord;
 import com.rakestone.protocol.OrderTerms;
-import com.rakestone.protocol.Versions;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.RetryCountsEntryDecoder;
@@ -124,7 +124,7 @@ public final class RequestHandler {
                     strategyId, events.prepareEvent(EventType.DENIED, clientOrderId, Reason.INVALID_ORDER));
             return true;
         }
-        if (!state.group.isVersionActive(Versions.V2)) {
+        if (!state.group.isActive(Rule.PRIMARY_ANSWERS_RETRIES)) {
             return answerFromHistory(strategyId, clientOrderId);
         }
         // Only a faulty primary journals such an ID. It must not become a duplicate key in either table.
@@ -173,7 +173,7 @@ public final class RequestHandler {
 
     private long hashNewOrder(RequestEntry entry) {
         int symbolId = OrderTerms.getSymbolId(entry.attributes);
-        if (!state.group.isVersionActive(Versions.V2)) {
+        if (!state.group.isActive(Rule.LONG_NAME_FINGERPRINTS)) {
             return Fingerprints.hashVersion1Order(
                     entry, state.accounts.getNameHash(entry.accountId), state.symbols.getNameHash(symbolId));
         }

@@ -10,8 +10,8 @@ import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.VenueReport;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.BreakCause;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
@@ -56,7 +56,8 @@ public final class ExecutionHandler {
         long quantity = report.getSide() == Side.BUY ? report.quantity : -report.quantity;
         long notional = isCurrentDay ? Amounts.multiplySaturated(report.quantity, report.price) : 0;
         services.exposure().bookExecution(position, sign * quantity, sign * notional);
-        if (report.tradingDay < state.group.getTradingDay() && state.group.isVersionActive(Versions.V2)) {
+        if (report.tradingDay < state.group.getTradingDay()
+                && state.group.isActive(Rule.PREVIOUS_DAY_OPENING_QUANTITY)) {
             // Loaded opening positions include the executions of earlier days, so they must replace this one.
             state.positions.add(position, PositionTable.OPENING_QUANTITY, sign * quantity);
         }
@@ -71,7 +72,9 @@ public final class ExecutionHandler {
                                     + report.tradingDay);
         }
         // A route cannot be removed while its orders can fill, so today's fills skip the search.
-        if ((!isFill || !isCurrentDay) && state.group.isVersionActive(Versions.V2) && !hasRoute(report.accountId)) {
+        if ((!isFill || !isCurrentDay)
+                && state.group.isActive(Rule.MOVED_ACCOUNT_ALARM)
+                && !hasRoute(report.accountId)) {
             services.alarms().raiseMovedAccountExecution(report.accountId, report.symbolId, sign * quantity);
         }
         return isConsistent && isKnownDay(report);
@@ -98,7 +101,7 @@ public final class ExecutionHandler {
                 && report.price > 0
                 && report.tradingDay > 0
                 && state.group.getTradingDay() > 0
-                && (isKnownDay(report) || state.group.isVersionActive(Versions.V2));
+                && (isKnownDay(report) || state.group.isActive(Rule.UNKNOWN_DAY_EXECUTIONS));
     }
 
     /** A journal that was restored from a backup may lack days on which the venue traded. */
@@ -108,7 +111,7 @@ public final class ExecutionHandler {
 
     /** No position can take the execution, so the operator and the strategy must learn of it. */
     private void reportUnbookedExecution(VenueReport report) {
-        if (!state.group.isVersionActive(Versions.V2)) {
+        if (!state.group.isActive(Rule.UNBOOKED_EXECUTION_ALARM)) {
             return;
         }
         String account = report.accountId < 0 ? report.unknownAccount : state.accounts.getNameOrEmpty(report.accountId);

@@ -17,8 +17,8 @@ import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.EventHistory;
 import com.rakestone.protocol.EventRecord;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.VenueReport;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.BreakCause;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
@@ -66,7 +66,7 @@ public final class OrderReportHandler {
     /** A direct cancel's report names no order, and a detached session's reports name deleted ones. */
     private void handleUnmatchedReport(VenueReport report) {
         coldStartCheck.recordReportedDay(report.tradingDay);
-        if (report.getType() == EventType.SESSION_DOWN && state.group.isVersionActive(Versions.V2)) {
+        if (report.getType() == EventType.SESSION_DOWN && state.group.isActive(Rule.DIRECT_CANCEL_REPORT)) {
             sessionHandler.applyDirectCancel(report.sessionId);
         } else if (!state.sessions.isSet(report.sessionId, SessionTable.IS_DETACHED)) {
             alarms.raiseBreak(report.sessionId, BreakCause.CONTRADICTORY_REPORT, report.sequence);

@@ -20,7 +20,7 @@ import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.RequestRecord;
-import com.rakestone.protocol.Versions;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.BreakCause;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.HaltScope;
@@ -64,7 +64,8 @@ public final class SessionHandler {
         } else if (venueRequestNumber < sessions.get(sessionId, SessionTable.LAST_ANSWERED_NUMBER)) {
             // A venue that has forgotten requests cannot prove that it lacks the later ones.
             alarms.raiseBreak(sessionId, BreakCause.VENUE_STATE_LOST, venueRequestNumber);
-        } else if (!sessions.isSet(sessionId, SessionTable.HAS_BREAK) || !state.group.isVersionActive(Versions.V2)) {
+        } else if (!sessions.isSet(sessionId, SessionTable.HAS_BREAK)
+                || !state.group.isActive(Rule.BREAK_KEEPS_UNSENT_REQUESTS)) {
             dropUnsentRequests(sessionId, venueRequestNumber, entry.wallClockNs());
         }
         if (sessions.isSet(sessionId, IS_DOWN) && !sessions.isSet(sessionId, SessionTable.IS_DETACHED)) {
@@ -165,7 +166,7 @@ public final class SessionHandler {
         return !sessions.isConfigured(sessionId)
                 && sessionId < sessions.getRowLimit()
                 && sessions.isSet(sessionId, SessionTable.VENUE_ID)
-                && state.group.isVersionActive(Versions.V2);
+                && state.group.isActive(Rule.REMOVED_SESSION_ENTRIES);
     }
 
     private boolean checkSessionId(int sessionId) {
