@@ -19,11 +19,15 @@ public final class PositionsFile {
         try (CsvReader reader = CsvReader.open(file, COLUMNS)) {
             while (reader.readRow()) {
                 OpeningPosition row = new OpeningPosition(
-                        reader.getRowName("account"), reader.getName("symbol"), reader.getLong("position"));
+                        reader.getRowName("account"), reader.getRowName("symbol"), reader.getLong("position"));
                 if (positions.put(row.account() + '\n' + row.symbol(), row) != null) {
                     throw reader.createError("symbol", "appears twice for account '" + row.account() + "'");
                 }
             }
+        }
+        if (positions.isEmpty()) {
+            throw new InvalidInputException(
+                    file + " has no rows; to make every position flat, load a file with one row whose position is 0");
         }
         return List.copyOf(positions.values());
     }

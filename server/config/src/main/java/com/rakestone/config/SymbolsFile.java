@@ -54,7 +54,7 @@ public final class SymbolsFile {
         if (reader.isEmpty(BAND_COLUMN)) {
             return SymbolDefinition.DEFAULT_PRICE_BAND_BASIS_POINTS;
         }
-        long basisPoints = reader.getScaled(BAND_COLUMN, 2);
+        long basisPoints = reader.getBasisPoints(BAND_COLUMN);
         if (basisPoints < 0 || basisPoints > 100 * BASIS_POINTS_PER_PERCENT) {
             throw reader.createError(BAND_COLUMN, "must be from 0 to 100");
         }

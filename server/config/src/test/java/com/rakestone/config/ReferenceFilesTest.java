@@ -49,7 +49,14 @@ class ReferenceFilesTest {
             A,10,0.01,1 | symbol 'A' appears twice
             Total,10,0.01,1 | symbol 'Total' in the last row looks like a totals row
             GRAND TOTAL,10,0.01,1 | symbol 'GRAND TOTAL' in the last row looks like a totals row
-            B,"10,0.01,1 | invalid CSV
+            Total,,,300       | 'Total' looks like a totals row; delete the row. As data, its reference_price '' is empty
+            ,Subtotal,,300    | 'Subtotal' looks like a totals row
+            B,10%,0.01,1      | reference_price '10%' is not a number
+            B,1$0,0.01,1      | reference_price '1$0' is not a number
+            B,10,0.01,$1      | lot_size '$1' is not a 64-bit integer
+            B,10,0.01,-1-     | lot_size '-1-' is not a 64-bit integer
+            B,10,0.01,"1,000 000" | lot_size '1,000 000' is not a 64-bit integer
+            B,"10,0.01,1      | invalid CSV
             """)
     void errorNamesFileLineColumnAndValue(String row, String expectedMessage) {
         Path file = writeFile(SYMBOLS_HEADER + "A,10,0.01,1\r\n\n" + row + "\n");
@@ -65,6 +72,10 @@ class ReferenceFilesTest {
         A;12,125;0,005;1;first | 121250
         A;12.125;0,005;1;first | 121250000
         A;12,125;0.005;1;first | 121250000
+            A;25 000,500;1;1;first | 250005000
+            A;25'000.500;1;1;first | 250005000
+            A;$227.52;$0.01;1;first | 2275200
+            A;1.250 €;0,01 €;1;first | 12500000
         """)
     void otherCellsDetermineDecimalMark(String row, long expectedPrice) {
         Path file = writeFile("symbol;reference_price;tick_size;lot_size;Notes\n" + row);
@@ -73,10 +84,32 @@ class ReferenceFilesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"-1500", "\u22121500", "(1500)"})
+    @ValueSource(strings = {"-1500", "\u22121500", "(1500)", "1500-", "1 500-"})
     void shortPositionIsReadInEachNotation(String position) {
         assertThat(PositionsFile.read(writeFile("account,symbol,position\nA,XYZ," + position)))
                 .containsExactly(new OpeningPosition("A", "XYZ", -1500));
+    }
+
+    @Test
+    void pointGroupsThousandsInTabSeparatedFileWithDecimalCommas() {
+        Path file = writeFile(SYMBOLS_HEADER.replace(',', '\t') + "A\t1.250\t0,01\t1\n");
+
+        assertThat(SymbolsFile.read(file).get(0).referencePrice()).isEqualTo(12_500_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"5", "5%", "5.00 %"})
+    void priceBandIsReadWithOrWithoutPercentSign(String band) {
+        Path file = writeFile("symbol,reference_price,tick_size,lot_size,price_band_percent\nA,10,0.01,1," + band);
+
+        assertThat(SymbolsFile.read(file).get(0).priceBandBasisPoints()).isEqualTo(500);
+    }
+
+    @Test
+    void positionsFileWithoutRowsIsRefused() {
+        Path file = writeFile("account,symbol,position\n,,\n");
+
+        assertThatThrownBy(() -> PositionsFile.read(file)).hasMessageStartingWith(file + " has no rows");
     }
 
     @Test

@@ -14,7 +14,7 @@ final class CsvNumbers {
     private static final int MAX_FAST_PATH_DIGITS = 19;
     private static final int MAX_SAMPLED_ROWS = 10_000;
     private static final Pattern AMBIGUOUS = Pattern.compile("[-+]?[1-9]\\d{0,2}[.,]\\d{3}");
-    private static final Pattern ACCOUNTING_NEGATIVE = Pattern.compile("^\\((.+)\\)$");
+    private static final int GROUP_LENGTH = ".000".length();
 
     private final Path file;
     private final char separator;
@@ -30,13 +30,12 @@ final class CsvNumbers {
      *
      * @throws IllegalArgumentException with a message that completes the phrase "the value ..."
      */
-    long parseScaled(String cell, int decimalPlaces) {
-        // Semicolons indicate a locale in which a point may group thousands.
-        long value = parsePlain(cell, decimalPlaces, separator != ';');
+    long parseScaled(String cell, int decimalPlaces, NumberUnit unit) {
+        long value = parsePlain(cell, decimalPlaces, isPointDecimal(cell));
         if (value >= 0) {
             return value;
         }
-        String text = ACCOUNTING_NEGATIVE.matcher(cell.replace('\u2212', '-')).replaceFirst("-$1");
+        String text = unit.normalizeNumber(cell);
         try {
             return selectMark(text)
                     .parseDecimal(text)
@@ -51,20 +50,31 @@ final class CsvNumbers {
         }
     }
 
+    /** Semicolons and decimal commas indicate a locale in which a point before three digits may group thousands. */
+    private boolean isPointDecimal(String cell) {
+        return separator != ';'
+                && !(cell.startsWith(".", cell.length() - GROUP_LENGTH)
+                        && getSampledMarks().contains(DecimalMark.COMMA));
+    }
+
     private DecimalMark selectMark(String text) {
         if (!AMBIGUOUS.matcher(text).matches()) {
             return DecimalMark.findMatching(text).stream()
                     .findFirst()
                     .orElseThrow(() -> new NumberFormatException(text));
         }
-        if (sampledMarks == null) {
-            sampledMarks = sampleMarks();
-        }
-        if (sampledMarks.size() != 1) {
+        if (getSampledMarks().size() != 1) {
             throw new IllegalArgumentException(
                     "is ambiguous; write " + text.replaceAll("[.,]", "") + " or " + text.replace(',', '.') + "0");
         }
-        return sampledMarks.iterator().next();
+        return getSampledMarks().iterator().next();
+    }
+
+    private Set<DecimalMark> getSampledMarks() {
+        if (sampledMarks == null) {
+            sampledMarks = sampleMarks();
+        }
+        return sampledMarks;
     }
 
     /** Returns the conventions of the cells that are numbers under only one of them. */
@@ -75,6 +85,8 @@ final class CsvNumbers {
                 separator,
                 MAX_SAMPLED_ROWS,
                 row -> row.getCells().stream()
+                        .map(NumberUnit.CURRENCY::normalizeNumber)
+                        .map(NumberUnit.PERCENT::normalizeNumber)
                         .map(DecimalMark::findMatching)
                         .filter(matching -> matching.size() == 1)
                         .forEach(marks::addAll));

@@ -18,7 +18,9 @@ import tools.jackson.core.JacksonException;
  * {@link InvalidInputException} that names the file, line, column and value.
  */
 public final class CsvReader implements AutoCloseable {
-    private static final Pattern TOTALS_LABEL = Pattern.compile("(?i)(grand |sub)?totals?:?");
+    private static final Pattern TOTALS_LABEL = Pattern.compile("(?i)(grand |sub-?)?totals?:?");
+    /** Also matches labels that can be real names, so it only explains the refusal of an invalid row. */
+    private static final Pattern POSSIBLE_TOTALS_LABEL = Pattern.compile("(?i)\\b((sub)?totals?|sum|summe|gesamt)\\b");
 
     private final Path file;
     private final CsvHeader header;
@@ -88,9 +90,11 @@ public final class CsvReader implements AutoCloseable {
     public String getRowName(String column) {
         String name = getName(column);
         if (TOTALS_LABEL.matcher(name).matches()) {
-            errorIfLastRow = createError(
-                    column,
-                    "in the last row looks like a totals row; delete the row, or move it up if the name is real");
+            errorIfLastRow = new InvalidInputException(
+                    file,
+                    getLineNumber(),
+                    column + " '" + name
+                            + "' in the last row looks like a totals row; delete the row, or move it up if the name is real");
         }
         return name;
     }
@@ -110,7 +114,7 @@ public final class CsvReader implements AutoCloseable {
 
     /** Returns a price or a notional amount in units of 0.0001. */
     public long getPrice(String column) {
-        return getScaled(column, Prices.DECIMAL_PLACES);
+        return parseNumber(column, Prices.DECIMAL_PLACES, NumberUnit.CURRENCY);
     }
 
     /** Returns a price or a notional amount of at least {@code min}, both in units of 0.0001. */
@@ -124,12 +128,21 @@ public final class CsvReader implements AutoCloseable {
 
     /** Returns a decimal multiplied by 10 to the power of {@code decimalPlaces}, without rounding. */
     public long getScaled(String column, int decimalPlaces) {
+        return parseNumber(column, decimalPlaces, NumberUnit.NONE);
+    }
+
+    /** Returns a percentage, written with or without the percent sign, in units of 0.01 percent. */
+    public long getBasisPoints(String column) {
+        return parseNumber(column, 2, NumberUnit.PERCENT);
+    }
+
+    private long parseNumber(String column, int decimalPlaces, NumberUnit unit) {
         String text = getText(column);
         if (text.isEmpty()) {
             throw createError(column, "is empty; expected a number");
         }
         try {
-            return numbers.parseScaled(text, decimalPlaces);
+            return numbers.parseScaled(text, decimalPlaces, unit);
         } catch (IllegalArgumentException cause) {
             throw createError(column, String.valueOf(cause.getMessage()));
         }
@@ -148,7 +161,13 @@ public final class CsvReader implements AutoCloseable {
 
     /** Returns an error for a cell of the current row. {@code problem} follows the value, as in "must be positive". */
     public InvalidInputException createError(String column, String problem) {
-        return new InvalidInputException(file, getLineNumber(), column + " '" + getText(column) + "' " + problem);
+        String cause = rows.getCells().stream()
+                .filter(POSSIBLE_TOTALS_LABEL.asPredicate())
+                .findFirst()
+                .map(label -> "'" + label + "' looks like a totals row; delete the row. As data, its ")
+                .orElse("");
+        return new InvalidInputException(
+                file, getLineNumber(), cause + column + " '" + getText(column) + "' " + problem);
     }
 
     /** An unquoted separator inside a value shifts the following cells, which would otherwise be misread. */

@@ -16,9 +16,10 @@ enum DecimalMark {
 
     DecimalMark(char mark, char groupMark) {
         this.mark = mark;
-        groupSeparator = Pattern.compile("[" + groupMark + " '\u202F]");
-        syntax = Pattern.compile("[-+]?(\\d{0,30}|[1-9]\\d{0,2}(" + groupSeparator + "\\d{3}){1,6})([" + mark
-                + "]\\d{0,30})?([eE][-+]?\\d{1,2})?");
+        groupSeparator = Pattern.compile("[" + groupMark + " '\u2009\u2019\u202F]");
+        // One number has one group separator, so the comma of "25 000,500" is a decimal mark.
+        syntax = Pattern.compile("[-+]?(\\d{0,30}|[1-9]\\d{0,2}(?<group>" + groupSeparator
+                + ")\\d{3}(\\k<group>\\d{3}){0,5})([" + mark + "]\\d{0,30})?([eE][-+]?\\d{1,2})?");
     }
 
     /** Returns the conventions under which {@code text} is a number. */
