@@ -11,6 +11,7 @@ import java.util.Properties;
 import java.util.concurrent.ConcurrentHashMap;
 import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.SerializationConfig;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.module.SimpleModule;
@@ -22,7 +23,7 @@ import tools.jackson.databind.ser.ValueSerializerModifier;
  * {@code version-N-keys.txt}, and the keys that it omits are read as empty values. A request whose new key must not be
  * dropped therefore needs a new record.
  */
-final class VersionedJson extends ValueSerializerModifier {
+public final class VersionedJson extends ValueSerializerModifier {
     private static final long serialVersionUID = 1;
     private static final Map<Integer, JsonMapper> MAPPERS_BY_VERSION = new ConcurrentHashMap<>();
 
@@ -35,6 +36,11 @@ final class VersionedJson extends ValueSerializerModifier {
         } catch (IOException cause) {
             throw new UncheckedIOException(cause);
         }
+    }
+
+    /** Returns a reader for the output of another release: it ignores unknown keys and reads missing ones as empty. */
+    public static ObjectReader createTolerantReader(Class<?> type) {
+        return createMapper(2).readerFor(type).without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
     }
 
     static JsonMapper getMapper(int protocolVersion) {

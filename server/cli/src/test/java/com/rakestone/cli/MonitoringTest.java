@@ -67,6 +67,7 @@ class MonitoringTest extends ClusterTestBase {
                         "rakestone_limit_use_max_ratio{group='1',limit='long_position'} 1.0",
                         "rakestone_lag_seconds{group='1'}",
                         "rakestone_session_trading{group='1',session='1',venue='ALPHA'} 1.0",
+                        "rakestone_session_state{group='1',session='1',state='UP',venue='ALPHA'} 1.0",
                         "rakestone_last_takeover_step_seconds{group='1',step='election'}")
                 .containsPattern("rakestone_commit_latency_seconds_count\\{group='1'} [1-9]");
     }
@@ -122,7 +123,7 @@ class MonitoringTest extends ClusterTestBase {
                 HttpResponse<String> page = sendGet(url + "/api/status", "Authorization", "Bearer " + readKey("view"));
                 JsonNode expected = run("status --json").getJson("/groups/0");
                 assertThat(page.body())
-                        .contains("\"state\":" + expected.get("state") + ",\"reasons\":" + expected.get("reasons"));
+                        .contains("\"state\":" + expected.get("state") + ",\"problems\":" + expected.get("problems"));
                 assertThat(sendGet(url + "/metrics").body()).contains("rakestone_open_orders");
             });
         }
@@ -238,7 +239,7 @@ class MonitoringTest extends ClusterTestBase {
                 .isEmpty();
 
         browser.blockOrigins(getPrimaryUrl());
-        browser.awaitText("#summary", "Group 1\\s+DEGRADED\\s+ACCOUNT ACCOUNT3 halted");
+        browser.awaitText("#summary", "Group 1\\s+DEGRADED\\s+alarm OVER_LIMIT: account ACCOUNT1");
         browser.awaitText(".group-1 .replicas", "PRIMARY");
         browser.blockOrigins();
     }

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.agrona.collections.IntArrayList;
@@ -54,6 +55,7 @@ public final class Queries {
                 state.counters.getCounters(),
                 state.sessions.streamIds().mapToObj(this::describeSession).toList(),
                 state.halts.streamRows().mapToObj(this::describeHalt).toList(),
+                isEveryOrderHalted(),
                 alarms.listActiveAlarms(),
                 alarms.streamOverLimitAccounts()
                         .mapToObj(state.accounts::getName)
@@ -168,6 +170,18 @@ public final class Queries {
                 key.symbol(),
                 state.positions.get(position, PositionTable.OPENING_QUANTITY),
                 state.positions.get(position, PositionTable.NET_QUANTITY));
+    }
+
+    private boolean isEveryOrderHalted() {
+        HaltTable halts = state.halts;
+        PermissionTable permissions = state.permissions;
+        IntPredicate isPermissionHalted =
+                row -> halts.isHalted(HaltScope.STRATEGY, permissions.getInt(row, PermissionTable.STRATEGY_ID))
+                        || halts.isHalted(HaltScope.ACCOUNT, permissions.getInt(row, PermissionTable.ACCOUNT_ID));
+        return halts.size() > 0
+                && (permissions.streamRows().allMatch(isPermissionHalted)
+                        || IntStream.range(0, state.symbols.size())
+                                .allMatch(symbolId -> halts.isHalted(HaltScope.SYMBOL, symbolId)));
     }
 
     private EngineSummary.Session describeSession(int sessionId) {

@@ -8,6 +8,7 @@ import java.util.Map;
  * One replica's state for status and metrics. Its cost does not depend on the number of orders.
  *
  * @param tradingDay 0 until the first day opens
+ * @param isEveryOrderHalted whether the halts cover every symbol, or every strategy with each of its accounts
  */
 public record EngineSummary(
         long appliedIndex,
@@ -18,6 +19,7 @@ public record EngineSummary(
         Counters counters,
         List<Session> sessions,
         List<ResultData.ActiveHalt> halts,
+        boolean isEveryOrderHalted,
         List<Alarm> alarms,
         List<String> overLimitAccounts,
         AllocationSummary allocations) {

@@ -4,6 +4,7 @@ import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.Durability;
 import com.rakestone.config.Layout;
 import com.rakestone.engine.api.EngineSummary;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -11,20 +12,29 @@ import java.util.stream.Stream;
 
 /** The state of every group. The cluster is DEGRADED unless all of its groups have the same state. */
 public record ClusterStatus(
-        TradingState state, List<String> reasons, Layout layout, Durability durability, List<GroupStatus> groups) {
+        TradingState state, List<Problem> problems, Layout layout, Durability durability, List<GroupStatus> groups) {
 
     public static ClusterStatus evaluate(ClusterConfiguration configuration, List<GroupStatus> groups) {
         List<TradingState> states =
                 groups.stream().map(GroupStatus::state).distinct().toList();
-        List<String> reasons = groups.stream()
-                .flatMap(group -> group.reasons().stream().map(reason -> "group " + group.groupId() + ": " + reason))
+        List<Problem> problems = groups.stream()
+                .flatMap(group -> group.problems().stream()
+                        .map(problem -> new Problem(
+                                problem.severity(),
+                                "group " + group.groupId() + ": " + problem.description(),
+                                problem.nextStep())))
+                .sorted(Comparator.comparing(Problem::severity))
                 .toList();
         return new ClusterStatus(
                 states.size() == 1 ? states.get(0) : TradingState.DEGRADED,
-                reasons,
+                problems,
                 configuration.deriveLayout(),
                 configuration.durability(),
                 groups);
+    }
+
+    public List<String> reasons() {
+        return problems.stream().map(Problem::description).toList();
     }
 
     public boolean isEveryNodeUp() {

@@ -1,15 +1,19 @@
 package com.rakestone.admin.status;
 
+import static com.rakestone.admin.status.EngineProblems.formatResumeCommand;
+import static com.rakestone.admin.status.EngineProblems.prefixText;
+
 import com.rakestone.engine.api.Alarm;
-import com.rakestone.engine.api.AllocationSummary;
 import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.HaltTarget;
-import com.rakestone.engine.api.ResultData;
+import com.rakestone.protocol.sbe.HaltScope;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Finds why a group is not TRADING. A status that was redacted for the live page has empty texts, which are omitted.
@@ -17,90 +21,122 @@ import java.util.TreeMap;
  * @param reference the primary, or a standby that follows it; empty if no primary is known
  */
 record GroupDiagnosis(List<ReplicaStatus> replicas, Optional<ReplicaStatus> reference) {
-    /** Returns why the group admits no new order, or is not known to. */
-    Optional<String> findOutage() {
-        return reference.isPresent() ? findOutageWithPrimary(reference.get()) : Optional.of(describeMissingPrimary());
-    }
+    private static final String WAIT_STEP =
+            "repeat rakestone status; if the lag does not fall, read the log of replica ";
 
-    /** Returns every condition that needs attention, the outage first. */
-    List<String> listReasons() {
-        List<String> reasons = new ArrayList<>(findOutage().stream().toList());
-        reference.ifPresent(
-                source -> source.findCurrentEngine().ifPresent(engine -> addEngineReasons(reasons, source, engine)));
+    /** Returns every condition that needs attention, the most severe first. */
+    List<Problem> listProblems() {
+        List<Problem> problems = new ArrayList<>(findOutage().stream().toList());
+        reference.ifPresent(source -> source.findCurrentEngine()
+                .ifPresent(engine -> problems.addAll(EngineProblems.listProblems(source, engine))));
         for (ReplicaStatus replica : replicas) {
-            String subject = "replica " + replica.replicaId();
-            findReplicaProblem(replica).ifPresent(problem -> reasons.add(subject + " is " + problem));
-            replica.alarms().forEach(alarm -> reasons.add(subject + " alarm" + prefixText(": ", alarm)));
+            findReplicaProblem(replica).ifPresent(problems::add);
+            replica.alarms()
+                    .forEach(alarm -> problems.add(new Problem(
+                            Problem.Severity.WARNING,
+                            "replica " + replica.replicaId() + " alarm" + prefixText(": ", alarm),
+                            "read the log of replica " + replica.replicaId())));
         }
-        return reasons;
+        problems.sort(Comparator.comparing(Problem::severity));
+        return problems;
     }
 
-    private String describeMissingPrimary() {
+    /** Returns why the group admits no new order, or is not known to. */
+    private Optional<Problem> findOutage() {
+        return reference.isPresent() ? findOutageWithPrimary(reference.get()) : describeMissingPrimary();
+    }
+
+    private Optional<Problem> describeMissingPrimary() {
         List<ReplicaStatus> reachable =
                 replicas.stream().filter(ReplicaStatus::isReachable).toList();
-        return switch (reachable.size()) {
-            case 0 -> "no primary or standby answers, so the state is unknown";
-            case 1 ->
-                "no primary: two of three replicas are needed, and only replica "
-                        + reachable.get(0).replicaId() + " answers";
-            default -> "no primary: two of three replicas must be recovered and reach each other to elect one";
+        return createOutage(
+                switch (reachable.size()) {
+                    case 0 -> "no primary or standby answers, so the state is unknown";
+                    case 1 ->
+                        "no primary: two of three replicas are needed, and only replica "
+                                + reachable.get(0).replicaId() + " answers";
+                    default -> "no primary: two of three replicas must be recovered and reach each other to elect one";
+                },
+                "start or reconnect the replicas; to cancel working orders, rakestone venue cancel-all --direct");
+    }
+
+    private static Optional<Problem> findOutageWithPrimary(ReplicaStatus source) {
+        EngineSummary engine = source.findCurrentEngine().orElse(null);
+        if (engine == null) {
+            return createOutage("the primary has not caught up yet", WAIT_STEP + source.replicaId());
+        }
+        return findAlarmOutage(
+                        engine,
+                        Alarm.Kind.HISTORY_IN_DOUBT,
+                        "no strategy is served, because the journal may be incomplete")
+                .or(() -> findDayOutage(engine))
+                .or(() -> findHaltOutage(engine))
+                .or(() -> findAlarmOutage(engine, Alarm.Kind.LOW_DISK_SPACE, "the primary is low on disk space"))
+                .or(() -> findSessionOutage(source));
+    }
+
+    private static Optional<Problem> findAlarmOutage(EngineSummary engine, Alarm.Kind kind, String description) {
+        return engine.alarms().stream()
+                .filter(alarm -> alarm.kind() == kind)
+                .findFirst()
+                .flatMap(alarm -> createOutage(
+                        description, EngineProblems.describeAlarm(alarm, "NAME").nextStep()));
+    }
+
+    private static Optional<Problem> findDayOutage(EngineSummary engine) {
+        String description = "the trading day is not open";
+        return switch (engine.dayState()) {
+            case OPEN -> Optional.empty();
+            case CLOSED -> createOutage(description, "rakestone day open");
+            case CLOSING ->
+                createOutage(
+                        description, "rakestone day close; for a dead venue, rakestone session detach --venue NAME");
         };
     }
 
-    private static Optional<String> findOutageWithPrimary(ReplicaStatus source) {
-        EngineSummary engine = source.findCurrentEngine().orElse(null);
-        if (engine == null) {
-            return Optional.of("the primary has not caught up yet");
-        }
-        if (engine.alarms().stream().anyMatch(alarm -> alarm.kind() == Alarm.Kind.HISTORY_IN_DOUBT)) {
-            return Optional.of("no strategy is served, because the journal may be incomplete");
-        }
-        if (engine.dayState() != EngineSummary.DayState.OPEN) {
-            return Optional.of("the trading day is not open");
-        }
+    private static Optional<Problem> findHaltOutage(EngineSummary engine) {
         if (engine.halts().stream().anyMatch(halt -> halt.target().equals(HaltTarget.FIRM))) {
-            return Optional.of("new orders are blocked");
+            return createOutage("new orders are blocked for the whole firm", formatResumeCommand(HaltScope.FIRM, ""));
         }
-        if (engine.alarms().stream().anyMatch(alarm -> alarm.kind() == Alarm.Kind.LOW_DISK_SPACE)) {
-            return Optional.of("the primary is low on disk space");
+        return engine.isEveryOrderHalted()
+                ? createOutage(
+                        "new orders are blocked: the halts cover every account, strategy or symbol",
+                        "rakestone resume, with the scope of a halt")
+                : Optional.empty();
+    }
+
+    private static Optional<Problem> findSessionOutage(ReplicaStatus source) {
+        Map<SessionState, Long> countsByState = source.getVenuesBySessionId().keySet().stream()
+                .collect(Collectors.groupingBy(source::getSessionState, TreeMap::new, Collectors.counting()));
+        if (countsByState.containsKey(SessionState.UP)) {
+            return Optional.empty();
         }
-        boolean hasSessionUp = getVenuesBySessionId(source, engine).keySet().stream()
-                .anyMatch(sessionId -> SessionState.of(source, sessionId) == SessionState.UP);
-        return hasSessionUp ? Optional.empty() : Optional.of("no venue session is up");
+        String counts = countsByState.entrySet().stream()
+                .map(entry -> entry.getValue() + " " + entry.getKey())
+                .collect(Collectors.joining(", "));
+        boolean hasHalt =
+                countsByState.containsKey(SessionState.KILLED) || countsByState.containsKey(SessionState.HALTED);
+        return createOutage(
+                "no venue session takes orders" + prefixText(": ", counts),
+                hasHalt ? formatResumeCommand(HaltScope.VENUE, "") : "restore one of the sessions");
     }
 
-    private static void addEngineReasons(List<String> reasons, ReplicaStatus source, EngineSummary engine) {
-        engine.halts().forEach(halt -> reasons.add(describeHalt(halt, engine)));
-        engine.alarms().forEach(alarm -> reasons.add("alarm " + alarm.kind() + prefixText(": ", alarm.detail())));
-        engine.allocations().peers().stream()
-                .filter(AllocationSummary.Peer::hasPendingCut)
-                .forEach(peer -> reasons.add("a limit cut is PENDING until group " + peer.groupId() + " confirms it"));
-        getVenuesBySessionId(source, engine).forEach((sessionId, venue) -> {
-            SessionState state = SessionState.of(source, sessionId);
-            if (state != SessionState.UP) {
-                reasons.add("session " + sessionId + " to " + venue
-                        + (state == SessionState.BREAK ? " has a break" : " is down"));
-            }
-        });
+    private static Optional<Problem> createOutage(String description, String nextStep) {
+        return Optional.of(new Problem(Problem.Severity.OUTAGE, description, nextStep));
     }
 
-    /** A session can be journaled without a connection, or the reverse. */
-    private static Map<Integer, String> getVenuesBySessionId(ReplicaStatus source, EngineSummary engine) {
-        Map<Integer, String> venues = new TreeMap<>();
-        source.sessions().forEach(session -> venues.put(session.sessionId(), session.venue()));
-        engine.sessions().forEach(session -> venues.put(session.sessionId(), session.venue()));
-        return venues;
+    private Optional<Problem> findReplicaProblem(ReplicaStatus replica) {
+        int replicaId = replica.replicaId();
+        return findReplicaCondition(replica)
+                .map(condition -> new Problem(
+                        Problem.Severity.WARNING,
+                        "replica " + replicaId + " is " + condition,
+                        replica.isReachable()
+                                ? WAIT_STEP + replicaId
+                                : "read the log of replica " + replicaId + ", then start or reconnect it"));
     }
 
-    private static String describeHalt(ResultData.ActiveHalt halt, EngineSummary engine) {
-        return halt.target().scope()
-                + prefixText(" ", GroupStatus.getTargetName(halt.target(), engine.sessions()))
-                + (halt.isKill() ? " killed" : " halted")
-                + prefixText(" by ", halt.attribution().describeAuthor())
-                + prefixText(": ", halt.attribution().reason());
-    }
-
-    private Optional<String> findReplicaProblem(ReplicaStatus replica) {
+    private Optional<String> findReplicaCondition(ReplicaStatus replica) {
         String detail = prefixText(": ", replica.detail());
         long primaryEpoch = reference.orElse(replica).epoch();
         if (!replica.isPrimary() && replica.role() != ReplicaStatus.Role.STANDBY) {
@@ -110,9 +146,5 @@ record GroupDiagnosis(List<ReplicaStatus> replicas, Optional<ReplicaStatus> refe
             return Optional.of("in epoch " + replica.epoch() + ", the primary in " + primaryEpoch);
         }
         return replica.replication().isCaughtUp() ? Optional.empty() : Optional.of("not caught up" + detail);
-    }
-
-    private static String prefixText(String prefix, String text) {
-        return text.isEmpty() ? "" : prefix + text;
     }
 }

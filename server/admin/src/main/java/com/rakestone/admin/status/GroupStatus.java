@@ -1,22 +1,22 @@
 package com.rakestone.admin.status;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.HaltTarget;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
-/** The state of one group, the reasons why it is not TRADING, and its replicas by replica ID. */
-public record GroupStatus(int groupId, TradingState state, List<String> reasons, List<ReplicaStatus> replicas) {
+/** The state of one group, why it is not TRADING (the most severe problem first), and its replicas by replica ID. */
+public record GroupStatus(int groupId, TradingState state, List<Problem> problems, List<ReplicaStatus> replicas) {
     public static GroupStatus evaluate(int groupId, List<ReplicaStatus> replicas) {
-        GroupDiagnosis diagnosis = new GroupDiagnosis(replicas, findReference(replicas));
-        List<String> reasons = diagnosis.listReasons();
-        TradingState stateWithoutOutage = reasons.isEmpty() ? TradingState.TRADING : TradingState.DEGRADED;
-        return new GroupStatus(
-                groupId,
-                diagnosis.findOutage().isPresent() ? TradingState.NOT_TRADING : stateWithoutOutage,
-                reasons,
-                replicas);
+        List<Problem> problems = new GroupDiagnosis(replicas, findReference(replicas)).listProblems();
+        return new GroupStatus(groupId, TradingState.fromProblems(problems), problems, replicas);
+    }
+
+    @JsonProperty
+    public List<String> reasons() {
+        return problems.stream().map(Problem::description).toList();
     }
 
     /** Returns the primary, unless it did not answer. A deposed one, which may not know that yet, is ignored. */
@@ -36,7 +36,7 @@ public record GroupStatus(int groupId, TradingState state, List<String> reasons,
 
     public SessionState getSessionState(int sessionId) {
         return findStateSource()
-                .map(source -> SessionState.of(source, sessionId))
+                .map(source -> source.getSessionState(sessionId))
                 .orElse(SessionState.UNKNOWN);
     }
 

@@ -65,6 +65,21 @@ public record ReplicaStatus(
         return replication.isCaughtUp() || isTrading ? engine : Optional.empty();
     }
 
+    public SessionState getSessionState(int sessionId) {
+        return findCurrentEngine()
+                .map(current -> SessionState.of(this, current, sessionId))
+                .orElse(SessionState.UNKNOWN);
+    }
+
+    /** A session can be journaled without a connection, or the reverse. */
+    Map<Integer, String> getVenuesBySessionId() {
+        Map<Integer, String> venues = new TreeMap<>();
+        sessions.forEach(session -> venues.put(session.sessionId(), session.venue()));
+        engine.ifPresent(
+                summary -> summary.sessions().forEach(session -> venues.put(session.sessionId(), session.venue())));
+        return venues;
+    }
+
     /** Returns why {@code version} cannot be activated now, from what this replica knows about its peers. */
     public Optional<String> findActivationRefusal(int version) {
         if (replication.versions().filter(own -> own.active() >= version).isPresent()) {

@@ -9,6 +9,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GroupStatusTest {
     @Test
@@ -67,10 +69,59 @@ class GroupStatusTest {
     }
 
     @Test
-    void haltNamesItsVenue() {
+    void groupWithEveryVenueKilledIsNotTrading() {
         GroupStatus group = evaluateGroup(new StatusBuilder(0, PRIMARY).withKill(HaltTarget.ofVenue(1)));
 
-        assertThat(group.reasons().get(0)).startsWith("VENUE ALPHA killed by desk");
+        assertThat(group.state()).isEqualTo(TradingState.NOT_TRADING);
+        assertThat(group.getSessionState(1)).isEqualTo(SessionState.KILLED);
+        assertThat(group.reasons().get(0)).isEqualTo("no venue session takes orders: 1 KILLED");
+        assertThat(group.reasons()).last().asString().startsWith("VENUE ALPHA killed by desk");
+        assertThat(group.problems()).last().returns("rakestone resume --venue ALPHA --reason TEXT", Problem::nextStep);
+    }
+
+    @Test
+    void killOfAnotherVenueLeavesTheSessionUp() {
+        GroupStatus group = evaluateGroup(new StatusBuilder(0, PRIMARY).withKill(HaltTarget.ofVenue(2)));
+
+        assertThat(group.state()).isEqualTo(TradingState.DEGRADED);
+        assertThat(group.getSessionState(1)).isEqualTo(SessionState.UP);
+    }
+
+    @Test
+    void groupWhoseHaltsCoverEveryOrderIsNotTrading() {
+        assertThat(evaluateGroup(new StatusBuilder(0, PRIMARY).withEveryOrderHalted())
+                        .state())
+                .isEqualTo(TradingState.NOT_TRADING);
+    }
+
+    @Test
+    void connectedSessionThatIsJournaledAsDownIsDown() {
+        assertThat(evaluateGroup(new StatusBuilder(0, PRIMARY).withJournaledOutage())
+                        .getSessionState(1))
+                .isEqualTo(SessionState.DOWN);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "journal index 5: session 1 (ALPHA): REPORT_GAP at number 2"})
+    void breakIsListedOnceAndBeforeHalts(String alarmDetail) {
+        StatusBuilder primary =
+                new StatusBuilder(0, PRIMARY).withKill(HaltTarget.ofStrategy(1)).withBreak(alarmDetail);
+
+        List<Problem> problems =
+                evaluateGroup(primary, new StatusBuilder(1, STANDBY)).problems();
+
+        assertThat(problems).map(Problem::severity).containsExactly(Problem.Severity.values());
+        assertThat(problems.get(1).description()).contains("VENUE_BREAK", "session 1 (ALPHA)", alarmDetail);
+        assertThat(problems.get(1).nextStep()).contains("rakestone session resync --venue ALPHA");
+    }
+
+    @Test
+    void nextStepQuotesTheTargetForAShell() {
+        GroupStatus group = evaluateGroup(new StatusBuilder(0, PRIMARY).withKill(HaltTarget.ofSymbol("A'$B")));
+
+        assertThat(group.problems())
+                .last()
+                .returns("rakestone resume --symbol 'A'\\''$B' --reason TEXT", Problem::nextStep);
     }
 
     /** A replica that is not among {@code answers} is unreachable. */

@@ -1,5 +1,6 @@
 package com.rakestone.admin.status;
 
+import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.AllocationSummary;
 import com.rakestone.engine.api.Attribution;
 import com.rakestone.engine.api.EngineSummary;
@@ -17,6 +18,10 @@ public final class StatusBuilder {
     private final ReplicaStatus.Role role;
     private final List<ResultData.ActiveHalt> halts = new ArrayList<>();
     private final List<ReplicationStatus.Peer> peers = new ArrayList<>();
+    private final List<Alarm> alarms = new ArrayList<>();
+    private boolean isEveryOrderHalted;
+    private boolean isSessionDown;
+    private boolean hasBreak;
     private long epoch = 3;
     private boolean isCaughtUp = true;
 
@@ -46,6 +51,22 @@ public final class StatusBuilder {
         return this;
     }
 
+    StatusBuilder withEveryOrderHalted() {
+        isEveryOrderHalted = true;
+        return this;
+    }
+
+    StatusBuilder withBreak(String alarmDetail) {
+        hasBreak = true;
+        alarms.add(new Alarm(Alarm.Kind.VENUE_BREAK, alarmDetail));
+        return this;
+    }
+
+    StatusBuilder withJournaledOutage() {
+        isSessionDown = true;
+        return this;
+    }
+
     public ReplicaStatus build() {
         EngineSummary engine = new EngineSummary(
                 5,
@@ -54,9 +75,10 @@ public final class StatusBuilder {
                 EngineSummary.DayState.OPEN,
                 0,
                 new EngineSummary.Counters(0, Map.of(Reason.HALTED, 1L), 0, 0, 0, 0),
-                List.of(new EngineSummary.Session(1, 1, "ALPHA", false, false, 0, 0, 0, 0)),
+                List.of(new EngineSummary.Session(1, 1, "ALPHA", isSessionDown, hasBreak, 0, 0, 0, 0)),
                 halts,
-                List.of(),
+                isEveryOrderHalted,
+                alarms,
                 List.of(),
                 AllocationSummary.EMPTY);
         return new ReplicaStatus(

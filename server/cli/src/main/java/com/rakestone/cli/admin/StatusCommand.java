@@ -4,6 +4,7 @@ import com.rakestone.admin.AdminJson;
 import com.rakestone.admin.status.ClusterStatus;
 import com.rakestone.admin.status.GroupStatus;
 import com.rakestone.admin.status.JournalStatus;
+import com.rakestone.admin.status.Problem;
 import com.rakestone.admin.status.ReplicaStatus;
 import com.rakestone.admin.status.ReplicationStatus;
 import com.rakestone.admin.status.SessionState;
@@ -16,8 +17,10 @@ import com.rakestone.config.Address;
 import com.rakestone.config.AdminRole;
 import com.rakestone.engine.api.EngineSummary;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -36,10 +39,11 @@ public final class StatusCommand extends AdminCommand {
     protected int runRequests(AdminSession session, Report report) {
         ClusterStatus status = session.client().getStatus(timeout);
         report.addValue("state", status.state());
-        report.addValue("reasons", status.reasons());
+        report.addValue("reasons", isJson ? status.reasons() : formatProblems(status.problems()));
         report.addValue("layout", status.layout());
         report.addValue("durability", status.durability());
         if (isJson) {
+            report.addValue("problems", status.problems());
             report.addValue("groups", convertGroupsToJson(status));
         } else {
             addGroups(status, report);
@@ -55,6 +59,14 @@ public final class StatusCommand extends AdminCommand {
                 .flatMap(group -> group.replicas().stream())
                 .anyMatch(ReplicaStatus::isReachable);
         return isReachable ? ExitCodes.REFUSED : ExitCodes.UNKNOWN_OUTCOME;
+    }
+
+    private static List<String> formatProblems(List<Problem> problems) {
+        return problems.stream()
+                .flatMap(problem -> Stream.of(
+                        "%-8s  %s".formatted(problem.severity(), problem.description()),
+                        "%-8s  next: %s".formatted("", problem.nextStep())))
+                .toList();
     }
 
     /** The epoch and the indexes of an unreachable replica are unknown, so they are null. */

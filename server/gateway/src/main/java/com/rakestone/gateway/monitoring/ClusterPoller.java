@@ -5,6 +5,7 @@ import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
 import com.rakestone.admin.AdminJson;
+import com.rakestone.admin.VersionedJson;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -20,7 +21,6 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.core.JacksonException;
-import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.ObjectReader;
 
 /** Builds the {@link PageView} from {@code /api/replica} of every replica of every group. Thread-safe. */
@@ -44,10 +44,8 @@ record ClusterPoller(MonitoringOptions options, ClusterView cluster, Executor fo
                 .proxy(HttpClient.Builder.NO_PROXY)
                 .build();
 
-        /** A replica of a later build can report more fields. */
-        static final ObjectReader VIEW_READER = AdminJson.MAPPER
-                .readerFor(ReplicaView.class)
-                .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+        /** During a rolling upgrade, a replica can report more or fewer fields. */
+        static final ObjectReader VIEW_READER = VersionedJson.createTolerantReader(ReplicaView.class);
     }
 
     /**

@@ -34,9 +34,12 @@ final class MetricSet {
         }
 
         /** Adds a series for every constant of the enum, with the value 1 for {@code current}. */
-        default void addStates(String labelName, Enum<?> current) {
+        default void addStates(String labelName, Enum<?> current, String... otherLabels) {
             for (Enum<?> state : current.getDeclaringClass().getEnumConstants()) {
-                addFlag(state.equals(current), labelName, state.name());
+                addFlag(
+                        state.equals(current),
+                        Stream.concat(Stream.of(labelName, state.name()), Stream.of(otherLabels))
+                                .toArray(String[]::new));
             }
         }
     }

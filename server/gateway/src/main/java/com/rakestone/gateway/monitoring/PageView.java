@@ -2,6 +2,7 @@ package com.rakestone.gateway.monitoring;
 
 import com.rakestone.admin.status.ClusterStatus;
 import com.rakestone.admin.status.GroupStatus;
+import com.rakestone.admin.status.Problem;
 import com.rakestone.admin.status.ReplicaStatus;
 import com.rakestone.admin.status.TakeoverReport;
 import com.rakestone.admin.status.TradingState;
@@ -10,15 +11,15 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * The body of {@code /api/status}: what the live page draws. Its states and reasons are those of {@code rakestone
+ * The body of {@code /api/status}: what the live page draws. Its states and problems are those of {@code rakestone
  * status}. An empty value is unknown.
  */
 record PageView(TradingState state, List<Group> groups) {
-    /** If the group is NOT_TRADING, the first reason is the cause. {@code limits} needs the view key. */
+    /** If the group is NOT_TRADING, the first problem is the cause. {@code limits} needs the view key. */
     record Group(
             int groupId,
             TradingState state,
-            List<String> reasons,
+            List<Problem> problems,
             List<Replica> replicas,
             Optional<TradingView> trading,
             Optional<LimitsView> limits) {}
@@ -47,7 +48,7 @@ record PageView(TradingState state, List<Group> groups) {
         return new Group(
                 status.groupId(),
                 status.state(),
-                status.reasons(),
+                status.problems(),
                 status.replicas().stream()
                         .map(replica -> new Replica(
                                 replica.replicaId(),

@@ -2,6 +2,7 @@ package com.rakestone.gateway.monitoring;
 
 import com.rakestone.admin.AdminJson;
 import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.protocol.sbe.HaltScope;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueSerializer;
@@ -32,7 +33,9 @@ final class PublicJson {
     private static final class HaltTargetRedactor extends ValueSerializer<HaltTarget> {
         @Override
         public void serialize(HaltTarget target, JsonGenerator generator, SerializationContext context) {
-            generator.writeRawValue(AdminJson.MAPPER.writeValueAsString(new HaltTarget(target.scope(), 0, "")));
+            // The state of a session follows from the halt of its venue.
+            int id = target.scope() == HaltScope.VENUE ? target.id() : 0;
+            generator.writeRawValue(AdminJson.MAPPER.writeValueAsString(new HaltTarget(target.scope(), id, "")));
         }
     }
 }

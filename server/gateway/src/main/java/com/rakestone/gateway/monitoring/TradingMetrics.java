@@ -23,17 +23,17 @@ final class TradingMetrics {
         metrics.addGauge("trading", "1 on a primary that admits new orders.")
                 .addFlag(GroupStatus.evaluate(groupId, List.of(status)).state() != TradingState.NOT_TRADING);
         addConnections(metrics, status.sessions());
-        status.findCurrentEngine().ifPresent(engine -> addGroupState(metrics, engine));
+        status.findCurrentEngine().ifPresent(engine -> addGroupState(metrics, status, engine));
     }
 
     /** A replica that does not know the group's current state has none of these series. */
-    private static void addGroupState(MetricSet metrics, EngineSummary engine) {
+    private static void addGroupState(MetricSet metrics, ReplicaStatus status, EngineSummary engine) {
         metrics.addGauge("trading_day", "The trading day as YYYYMMDD.").addValue(engine.tradingDay());
         metrics.addGauge("day_state", "1 for the state of the trading day.").addStates("state", engine.dayState());
         metrics.addGauge("open_orders", "Orders that are working or await a venue's answer.")
                 .addValue(engine.openOrderCount());
         addCounters(metrics, engine.counters());
-        addSessions(metrics, engine.sessions());
+        addSessions(metrics, status, engine.sessions());
         addControls(metrics, engine);
         addAllocations(metrics, engine.allocations());
     }
@@ -62,11 +62,13 @@ final class TradingMetrics {
         }
     }
 
-    private static void addSessions(MetricSet metrics, List<EngineSummary.Session> sessions) {
+    private static void addSessions(MetricSet metrics, ReplicaStatus status, List<EngineSummary.Session> sessions) {
+        Family states = metrics.addGauge("session_state", "1 for the state of the session, as in 'rakestone status'.");
         Family unanswered = metrics.addGauge("session_unanswered_requests", "Venue requests without a report.");
         Family reports = metrics.addCounter("session_reports", "Venue reports applied.");
         for (EngineSummary.Session session : sessions) {
             String[] labels = createSessionLabels(session.sessionId(), session.venue());
+            states.addStates("state", status.getSessionState(session.sessionId()), labels);
             unanswered.addValue(session.unansweredCount(), labels);
             reports.addValue(session.lastReportSequence(), labels);
         }

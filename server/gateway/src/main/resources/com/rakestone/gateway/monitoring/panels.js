@@ -161,7 +161,7 @@ export function renderGroup(group, history, { cluster, hasViewKey, nowMs }) {
     "article",
     `group ${id}`,
     createHeading(group),
-    createReasonList(group.reasons),
+    createReasonList(group.problems.map((problem) => problem.description)),
     ...createFigures(group.trading, history),
     createPanel("rates", "Rate per second", ...createChart(history.points, rateLabels, formatCompact, nowMs)),
     createPanel("latency", "Commit latency", ...createChart(history.points, latencyLabels, formatDuration, nowMs)),

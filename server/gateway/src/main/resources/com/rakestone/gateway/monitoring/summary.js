@@ -11,9 +11,9 @@ function createBanner(state, lastDataDate, content) {
   return createElement("section", `summary ${getSeverity(state)}`, headline, content);
 }
 
-function createGroupLine({ group_id: id, state, reasons }) {
-  const moreText = reasons.length > 1 ? ` (and ${reasons.length - 1} more)` : "";
-  const cause = createElement("span", "", (reasons[0] ?? "") + moreText);
+function createGroupLine({ group_id: id, state, problems }) {
+  const moreText = problems.length > 1 ? ` (and ${problems.length - 1} more)` : "";
+  const cause = createElement("span", "", (problems[0]?.description ?? "") + moreText);
   return createElement("li", "", createLink(`#group-${id}`, `Group ${id}`), createBadge(state), cause);
 }
 
