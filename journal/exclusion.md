@@ -49,3 +49,30 @@ unconfirmed one serves it only if the third replica cannot confirm it.
 
 A comparison follows the entries, so a primary that diverges while it runs still serves until the next one: 250 ms of journal time or 65,536
 entries, plus the faster standby's lag. Waiting for a standby's digest before every output would add a round trip to each order.
+
+## A moved replica's old process must take no generation
+
+Seed 80112311 excluded the new process. One peer had accepted the move but had a stalled disk, and the other was rolled back to before it. The
+old process rebooted and read both tables, because a table was sent before the caller's address was checked. It took a generation, which the
+rolled-back peer spread.
+
+| Option | Result |
+|---|---|
+| Send no table to a refused address | Rejected: a recovering peer cannot check the address yet, so the fault remains after a reboot of that peer. A running old process would also never learn that it must stop. |
+| **Send the table after the hello, with the placement that is being checked; a process whose own address differs takes no generation** | One peer that knows the move is enough, synced or not. |
+
+If the new process starts before `move-replica` has reached any peer, a reboot of the old one still excludes it. Nothing tells the two apart
+then, and the runbook has the command first.
+
+## A snapshot for the third replica
+
+With two replicas in dispute and the third behind the pruned journal, neither sent a snapshot, and the group stayed down.
+
+| Option | Result |
+|---|---|
+| Send any snapshot at or before the confirmed index | Rejected: the state can be damaged between the comparison and the copy. |
+| In a dispute, send a snapshot that was complete before the last matching comparison | Failed a test: a diverged replica that had not yet seen the mismatch sent its newest snapshot. |
+| **Always prefer such a snapshot** | The receiver replays one more snapshot interval if the newest is younger than the last comparison. After a refusal it asks the other peer. |
+
+Confirmations are not stored. If both disputing replicas restart and still differ, each from its own snapshot, no evidence says which is
+right, and neither sends one. The operator stops the suspect and restarts the other.

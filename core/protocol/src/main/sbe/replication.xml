@@ -30,7 +30,7 @@
     </set>
   </types>
 
-  <!-- The first frame in each direction. Nothing but MemberReport follows until the peer's has arrived. -->
+  <!-- The first frame in each direction. Nothing follows until the peer's has arrived; then MemberReport is first. -->
   <sbe:message name="PeerHello" id="1">
     <field name="incarnation" id="1" type="int64"/>
     <field name="addressHash" id="75" type="int64" description="Of the sender's replication address in its own configuration"/>

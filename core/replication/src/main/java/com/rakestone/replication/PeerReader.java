@@ -155,7 +155,7 @@ final class PeerReader implements FrameHandler {
                     RefusalReason.UNSUPPORTED_VERSION,
                     "replica %d supports versions %s, but replica %d supports %s"
                             .formatted(peer.id, versions, membership.replicaId(), options.versions()));
-        } else if (members.checkPlacement(peer)) {
+        } else if (members.admitPeer(peer)) {
             peer.onHello(hello.incarnation(), versions);
         }
     }

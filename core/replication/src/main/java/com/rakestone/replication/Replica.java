@@ -80,7 +80,7 @@ public final class Replica implements AutoCloseable {
         log = new ReplicatedLog(context, options, clock, peers, localRole, application, restoredIndex);
         log.durableState.requireNotExcluded(replicaId);
         health = new Health(clock, log.journal, log.snapshotDownload);
-        members = new MemberRegistry(replicaId, peers, log.durableState, localRole, transport.random());
+        members = new MemberRegistry(membership, peers, log.durableState, localRole, transport.random());
         roles = new RoleTransitions(
                 new ElectionContext(options, clock, peers, log, health),
                 application,
@@ -217,18 +217,18 @@ public final class Replica implements AutoCloseable {
     }
 
     /** Connects to a peer at {@code address} from now on, and refuses its processes that have another address. */
-    public CommandReply setPeerAddress(int replicaId, InetSocketAddress address) {
+    public CommandReply setPeerAddress(int peerId, InetSocketAddress address) {
         for (Peer peer : peers.getAll()) {
-            if (peer.id == replicaId) {
+            if (peer.id == peerId) {
                 CommandReply reply =
                         members.movePeer(peer, address, roles.getCurrent().getRole());
                 if (reply.isAccepted()) {
-                    network.setPeerAddress(replicaId, address);
+                    network.setPeerAddress(peerId, address);
                 }
                 return reply;
             }
         }
-        return new CommandReply(false, "replica " + replicaId + " is not a peer of replica " + replicaId);
+        return new CommandReply(false, "replica " + peerId + " is not a peer of replica " + replicaId);
     }
 
     /** Returns a future that completes when every accepted {@link #setPeerAddress} call is synced. */
@@ -332,7 +332,6 @@ public final class Replica implements AutoCloseable {
         @Override
         public void onConnectionOpened(Peer peer) {
             reporter.sendHello(peer, membership, incarnation);
-            peer.writer.sendMembers(log.durableState.getSyncedMembers());
         }
 
         @Override

@@ -34,8 +34,7 @@ final class StateReporter {
         peerHello
                 .wrap(body, 0)
                 .incarnation(incarnation)
-                .addressHash(
-                        MemberRegistry.hashAddress(membership.replicaAddresses().get(membership.replicaId())))
+                .addressHash(MemberRegistry.hashLocalAddress(membership))
                 .groupId(membership.groupId())
                 .replicaId((short) membership.replicaId())
                 .minVersion(options.versions().min())

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DivergenceTest extends GroupFixture {
     @Test
@@ -80,21 +82,67 @@ class DivergenceTest extends GroupFixture {
         assertThat(getTakeoverCount()).isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void thirdReplicaCopiesOnlyConfirmedSnapshotAndDecides(boolean isPrimaryDiverged, boolean isDiskWiped) {
+        standbyB.kill();
+        if (isDiskWiped) {
+            standbyB.wipeDisk();
+        }
+        pruneJournals();
+        TestNode diverged = isPrimaryDiverged ? primary : standbyA;
+        group.commitEntry();
+        group.awaitConvergence();
+        injectDivergence(diverged);
+
+        standbyB.start();
+
+        group.runUntil(() -> !diverged.isRunning());
+        assertThat(standbyB.application.installCount).isPositive();
+        assertThat(standbyB.application.digestError).isZero();
+        group.runUntil(() -> standbyB.getStatus().isCaughtUp());
+        group.commitEntry();
+    }
+
+    @Test
+    void thirdReplicaAsksTheOtherPeerAfterRefusal() {
+        standbyB.wipeDisk();
+        pruneJournals();
+        injectDivergence(primary);
+        primary.kill();
+        primary.start();
+        group.runFor(500);
+
+        standbyB.start();
+
+        group.runUntil(() -> !primary.isRunning());
+        assertThat(standbyB.application.digestError).isZero();
+    }
+
     @Test
     void disputedSnapshotIsNotCopied() {
         standbyB.wipeDisk();
+        pruneJournals();
+        injectDivergence(standbyA);
+        for (TestNode node : List.of(primary, standbyA)) {
+            node.kill();
+            node.start();
+        }
+        assertNoEntryIsAccepted();
+
+        standbyB.start();
+
+        assertNoEntryIsAccepted();
+        assertThat(standbyB.application.installCount).isZero();
+    }
+
+    private void pruneJournals() {
         for (int snapshotCount = 0; snapshotCount < 3; snapshotCount++) {
             group.runWithLoad(300);
             List.of(primary, standbyA).forEach(node -> node.application.beginSnapshot());
         }
         group.runFor(500);
         assertThat(standbyA.storage.getJournal().getFirstIndex()).isGreaterThan(1);
-        injectDivergence(standbyA);
-
-        standbyB.start();
-
-        assertNoEntryIsAccepted();
-        assertThat(standbyB.application.installCount).isZero();
     }
 
     private void injectDivergence(TestNode node) {

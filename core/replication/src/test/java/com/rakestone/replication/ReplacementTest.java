@@ -118,6 +118,8 @@ class ReplacementTest extends GroupFixture {
                 .contains("still needs the running replica 2");
         assertThat(primary.replica.setPeerAddress(primary.id, NEW_ADDRESS).isAccepted())
                 .isFalse();
+        assertThat(primary.replica.setPeerAddress(5, NEW_ADDRESS).message())
+                .isEqualTo("replica 5 is not a peer of replica 0");
         group.commitEntry();
     }
 

@@ -5,6 +5,7 @@ import com.rakestone.replication.log.DigestHistory.Comparison;
 import com.rakestone.replication.peer.Peer;
 import com.rakestone.replication.peer.Peers;
 import com.rakestone.storage.metadata.Exclusion;
+import com.rakestone.storage.snapshot.SnapshotStore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,12 +26,15 @@ public final class DigestExchange {
     private final int replicaId;
     private final Peers peers;
     private final LocalRole localRole;
+    private final SnapshotStore snapshots;
     private final DigestHistory history = new DigestHistory();
     private long installedIndex;
     private long confirmedIndex;
     private long mismatchIndex;
+    private long confirmedSnapshotIndex;
 
-    DigestExchange(int replicaId, Peers peers, LocalRole localRole) {
+    DigestExchange(int replicaId, Peers peers, LocalRole localRole, SnapshotStore snapshots) {
+        this.snapshots = snapshots;
         this.replicaId = replicaId;
         this.peers = peers;
         this.localRole = localRole;
@@ -48,6 +52,11 @@ public final class DigestExchange {
         return confirmedIndex;
     }
 
+    /** Returns the index of the latest snapshot after whose completion or load a peer had the same digest, or 0. */
+    long getConfirmedSnapshotIndex() {
+        return confirmedSnapshotIndex;
+    }
+
     /** Returns an empty string if the state is confirmed. */
     public String describeProblem() {
         if (isDisputed()) {
@@ -61,6 +70,7 @@ public final class DigestExchange {
         installedIndex = index;
         confirmedIndex = 0;
         mismatchIndex = 0;
+        confirmedSnapshotIndex = 0;
     }
 
     /** Called with each heartbeat, since the peer may have been disconnected or silent when the digest was new. */
@@ -78,6 +88,7 @@ public final class DigestExchange {
         }
         Comparison comparison = history.addComparison(index);
         comparison.setDigest(replicaId, digest);
+        comparison.snapshotIndex = snapshots.getLatestIndex();
         for (Peer peer : peers.getAll()) {
             sendDigest(peer, comparison, false);
         }
@@ -98,7 +109,7 @@ public final class DigestExchange {
                             .formatted(comparison.getDigest(replicaId), comparison.index, report.digest()));
             return;
         }
-        recordResult(peer, comparison.index, isMatch);
+        recordResult(peer, comparison, isMatch);
         if (report.isReply() == 0) {
             sendDigest(peer, comparison, true);
         }
@@ -108,9 +119,11 @@ public final class DigestExchange {
         }
     }
 
-    private void recordResult(Peer peer, long index, boolean isMatch) {
+    private void recordResult(Peer peer, Comparison comparison, boolean isMatch) {
+        long index = comparison.index;
         if (isMatch) {
             confirmedIndex = Math.max(confirmedIndex, index);
+            confirmedSnapshotIndex = Math.max(confirmedSnapshotIndex, comparison.snapshotIndex);
         } else {
             mismatchIndex = Math.max(mismatchIndex, index);
             if (!peer.hasDigestMismatch) {

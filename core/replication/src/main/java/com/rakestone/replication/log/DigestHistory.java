@@ -12,6 +12,10 @@ final class DigestHistory {
     /** The digests at one index, by replica ID. */
     static final class Comparison {
         final long index;
+
+        /** The index of the latest snapshot that was complete when the local digest was reported. */
+        long snapshotIndex;
+
         private final long[] digests = new long[Membership.REPLICA_COUNT];
         private final boolean[] isReported = new boolean[Membership.REPLICA_COUNT];
 

@@ -60,7 +60,7 @@ public final class ReplicatedLog {
         journalEditor = new JournalEditor(peers.getLocalId(), journal, durableState, applier, this::endStreams);
         lag = new LagMeter(options, clock, peers, localRole, application, this);
         congestion = new CommitCongestion(options.maxUnappliedEntries());
-        digests = new DigestExchange(peers.getLocalId(), peers, localRole);
+        digests = new DigestExchange(peers.getLocalId(), peers, localRole, snapshots);
         snapshotDownload = new SnapshotDownload(
                 options, clock, peers, snapshots, chunkLength, snapshot -> installSnapshot(snapshot, application));
         for (Peer peer : peers.getAll()) {

@@ -3,6 +3,7 @@ package com.rakestone.replication.log;
 import com.rakestone.protocol.sbe.ReplicaRole;
 import com.rakestone.protocol.sbe.SnapshotChunkDecoder;
 import com.rakestone.protocol.sbe.SnapshotUnavailableDecoder;
+import com.rakestone.replication.Replica;
 import com.rakestone.replication.ReplicaOptions;
 import com.rakestone.replication.peer.Deadline;
 import com.rakestone.replication.peer.Peer;
@@ -32,6 +33,7 @@ public final class SnapshotDownload {
     private final Deadline connectionWait;
 
     private @Nullable ChunkFetcher fetcher;
+    private int failedSourceId = Replica.NO_REPLICA;
 
     /** {@code installer} returns false to be retried. */
     SnapshotDownload(
@@ -76,8 +78,13 @@ public final class SnapshotDownload {
                 && otherPeer.heartbeat.role() == ReplicaRole.STANDBY
                 && otherPeer.heartbeat.flags().stateConfirmed()
                 && otherPeer.heartbeat.snapshotIndex() >= minimumIndex;
-        fetcher = new ChunkFetcher(
-                peers, snapshots, isOtherPeerSuitable ? otherPeer : journalSource, minimumIndex, chunkLength);
+        Peer source = isOtherPeerSuitable ? otherPeer : journalSource;
+        if (source.id == failedSourceId && peers.getOther(source).isResponsive()) {
+            // Of two replicas that disagree, perhaps only one has a confirmed snapshot.
+            source = peers.getOther(source);
+        }
+        failedSourceId = Replica.NO_REPLICA;
+        fetcher = new ChunkFetcher(peers, snapshots, source, minimumIndex, chunkLength);
         LOG.info("Replica {} copies a snapshot from replica {}", peers.getLocalId(), fetcher.source.id);
     }
 
@@ -88,7 +95,7 @@ public final class SnapshotDownload {
 
     public void onUnavailable(SnapshotUnavailableDecoder reply) {
         if (fetcher != null && reply.transferId() == fetcher.transferId && !fetcher.isComplete()) {
-            abortTransfer(fetcher, "the source has no intact snapshot");
+            abortTransfer(fetcher, "the source has no intact and confirmed snapshot");
         }
     }
 
@@ -121,6 +128,7 @@ public final class SnapshotDownload {
     private void abortTransfer(ChunkFetcher failedFetcher, String reason) {
         LOG.warn("Replica {} aborted its snapshot transfer: {}", peers.getLocalId(), reason);
         retryDelay.restart();
+        failedSourceId = failedFetcher.source.id;
         failedFetcher.receiver.abort();
         if (!failedFetcher.isComplete()) {
             failedFetcher.source.writer.sendSnapshotCancel(failedFetcher.transferId);

@@ -11,7 +11,7 @@ import com.rakestone.storage.snapshot.SnapshotStore;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Sends the latest local snapshot to one peer, a chunk per request. A storage agent does the disk reads. */
+/** Sends a local snapshot to one peer, a chunk per request. A storage agent does the disk reads. */
 public final class SnapshotUpload {
     private final Journal journal;
     private final SnapshotStore snapshots;
@@ -49,7 +49,7 @@ public final class SnapshotUpload {
         if (request.transferId() != transferId) {
             reset();
             transferId = request.transferId();
-            sender = isStateTrusted() ? snapshots.openSender() : null;
+            sender = openSender(request.minimumIndex());
             if (sender == null || sender.getSnapshot().position().index() < request.minimumIndex()) {
                 writer.sendSnapshotUnavailable(transferId);
                 closeSender();
@@ -93,6 +93,13 @@ public final class SnapshotUpload {
         transferId = 0;
         requestedChunkCount = 0;
         sentLength = 0;
+    }
+
+    /** A snapshot that predates a confirmation is correct, even if the state has diverged since. */
+    private @Nullable SnapshotSender openSender(long minimumIndex) {
+        long confirmedIndex = digests.getConfirmedSnapshotIndex();
+        SnapshotSender confirmed = confirmedIndex >= minimumIndex ? snapshots.openSender(confirmedIndex) : null;
+        return confirmed == null && isStateTrusted() ? snapshots.openSender() : confirmed;
     }
 
     /**

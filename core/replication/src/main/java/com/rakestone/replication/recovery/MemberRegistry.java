@@ -4,6 +4,7 @@ import com.rakestone.protocol.sbe.MemberReportDecoder;
 import com.rakestone.protocol.sbe.RefusalReason;
 import com.rakestone.protocol.sbe.ReplicaRole;
 import com.rakestone.replication.CommandReply;
+import com.rakestone.replication.Membership;
 import com.rakestone.replication.log.DurableState;
 import com.rakestone.replication.log.LocalRole;
 import com.rakestone.replication.peer.Peer;
@@ -33,6 +34,7 @@ public final class MemberRegistry {
     private static final long FORCED_COUNTER_STEP = 1024;
 
     private final int replicaId;
+    private final long localAddressHash;
     private final Peers peers;
     private final DurableState durableState;
     private final LocalRole localRole;
@@ -42,12 +44,21 @@ public final class MemberRegistry {
     private long highestReportedGeneration;
 
     public MemberRegistry(
-            int replicaId, Peers peers, DurableState durableState, LocalRole localRole, RandomGenerator random) {
-        this.replicaId = replicaId;
+            Membership membership,
+            Peers peers,
+            DurableState durableState,
+            LocalRole localRole,
+            RandomGenerator random) {
+        replicaId = membership.replicaId();
+        localAddressHash = hashLocalAddress(membership);
         this.peers = peers;
         this.durableState = durableState;
         this.localRole = localRole;
         this.random = random;
+    }
+
+    public static long hashLocalAddress(Membership membership) {
+        return hashAddress(membership.replicaAddresses().get(membership.replicaId()));
     }
 
     public static long hashAddress(InetSocketAddress address) {
@@ -76,6 +87,11 @@ public final class MemberRegistry {
     /** Returns whether a recovery of this replica ID is missing from the local disk. */
     boolean isSuperseded() {
         return highestReportedGeneration > getGeneration();
+    }
+
+    /** Returns whether {@code move-replica} has given this replica ID to another address than the configured one. */
+    boolean isMovedAway() {
+        return !isPlacedAt(getTable().getPlacement(replicaId), localAddressHash);
     }
 
     /** The peers learn the generation only after its local sync, so a crash never makes this disk look superseded. */
@@ -116,21 +132,31 @@ public final class MemberRegistry {
                         .formatted(replicaId, peer.id, address.getHostString(), address.getPort()));
     }
 
-    /** A recovering replica's disk may predate a move, so it checks the address only when it has the peer's table. */
-    public boolean checkPlacement(Peer peer) {
+    /**
+     * Answers a peer's hello with the member table, and returns false if it refuses the peer's address. The table has
+     * the placement of that check even before its sync, so that a refused process takes no generation. A recovering
+     * replica's disk may predate a move, so it checks the address only when it has the peer's table.
+     */
+    public boolean admitPeer(Peer peer) {
+        peer.writer.sendMembers(durableState
+                .getSyncedMembers()
+                .withPlacement(peer.id, getTable().getPlacement(peer.id)));
         return !localRole.isVoter() || checkPlacement(peer, getTable());
     }
 
     /** Refuses the peer's connection and returns false if the replica has moved away from the peer's address. */
     private boolean checkPlacement(Peer peer, MemberTable table) {
-        long placement = table.getPlacement(peer.id);
-        if (placement == 0 || (placement & SUFFIX_MASK) == peer.addressHash) {
+        if (isPlacedAt(table.getPlacement(peer.id), peer.addressHash)) {
             return true;
         }
         String reason = "the replication_address of replica " + peer.id + " is not the one that move-replica recorded";
         Objects.requireNonNull(peer.getConnection()).refuse(RefusalReason.NOT_AUTHORIZED, reason);
         peer.disconnect(reason);
         return false;
+    }
+
+    private static boolean isPlacedAt(long placement, long addressHash) {
+        return placement == 0 || (placement & SUFFIX_MASK) == addressHash;
     }
 
     public static long createSuccessor(long value, long counterStep, long suffix) {

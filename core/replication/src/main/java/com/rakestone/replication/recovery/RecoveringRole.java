@@ -148,8 +148,9 @@ public final class RecoveringRole extends RoleState {
         }
     }
 
+    /** A peer that lacks the move would spread a moved process's generation, and so exclude its replacement. */
     private void startRegistration() {
-        if (requiredPeers.stream().allMatch(peer -> peer.members != null)) {
+        if (!members.isMovedAway() && requiredPeers.stream().allMatch(peer -> peer.members != null)) {
             if (!hasGeneration) {
                 members.startGeneration(isForced);
                 hasGeneration = true;
@@ -233,6 +234,9 @@ public final class RecoveringRole extends RoleState {
     }
 
     private String describePeers() {
+        if (members.isMovedAway()) {
+            return "its replication_address is not the one that move-replica recorded";
+        }
         if (secondFaultyReplica != null && requiredPeers.stream().allMatch(Peer::isResponsive)) {
             return "replica " + secondFaultyReplica.id + " has lost data too, so an operator must run force-join";
         }

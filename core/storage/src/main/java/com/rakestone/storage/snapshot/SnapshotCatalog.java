@@ -97,8 +97,11 @@ final class SnapshotCatalog {
         loadable.remove(snapshot);
     }
 
-    synchronized @Nullable Snapshot pinLatest() {
-        Snapshot latest = getLatest();
+    synchronized @Nullable Snapshot pinLatest(long maxIndex) {
+        Snapshot latest = kept.stream()
+                .filter(snapshot -> snapshot.position().index() <= maxIndex)
+                .findFirst()
+                .orElse(null);
         if (latest != null) {
             pinned.add(latest);
         }

@@ -133,7 +133,12 @@ public final class SnapshotStore implements AutoCloseable {
 
     /** Starts reading the latest snapshot for a peer, or returns null if there is none. */
     public @Nullable SnapshotSender openSender() {
-        Snapshot snapshot = catalog.pinLatest();
+        return openSender(Long.MAX_VALUE);
+    }
+
+    /** As {@link #openSender()}, among the snapshots at or before {@code maxIndex}. */
+    public @Nullable SnapshotSender openSender(long maxIndex) {
+        Snapshot snapshot = catalog.pinLatest(maxIndex);
         return snapshot == null ? null : startJob(new SnapshotSender(context, snapshot, verifierFactory));
     }
 

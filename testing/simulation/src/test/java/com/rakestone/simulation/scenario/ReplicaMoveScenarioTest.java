@@ -11,6 +11,8 @@ import com.rakestone.storage.memory.MemoryDisk;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicaMoveScenarioTest extends ClusterScenario {
     @Test
@@ -44,6 +46,32 @@ class ReplicaMoveScenarioTest extends ClusterScenario {
         peers.forEach(GatewayNode::start);
 
         invariants.settleAndCheck();
+    }
+
+    /** The old process reads a table without the move from each peer, unless the stalled one sends what it checks. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oldProcessThatRebootsDoesNotExcludeItsReplacement(boolean isMoveSynced) {
+        startCluster();
+        standbyB.losePower();
+        MemoryDisk backup = primary.getDisk().getFiles().copy();
+        GatewayNode moved = replaceGateway(standbyB);
+        cluster.runUntilSettled();
+        standbyA.getDisk().setLatency(isMoveSynced ? Duration.ZERO : Duration.ofHours(1));
+        group.listPeers(moved).forEach(peer -> sendMove(moved, peer));
+        moved.kill();
+        primary.kill();
+        primary.getDisk().getFiles().rollBackTo(backup);
+        primary.start();
+
+        standbyB.start();
+        cluster.runFor(Duration.ofMillis(500));
+        standbyA.getDisk().setLatency(Duration.ZERO);
+        moved.start();
+
+        invariants.settleAndCheck();
+        assertThat(moved.getReplica().getStatus().isCaughtUp()).isTrue();
+        assertThat(standbyB.getReplica().getStatus().detail()).contains("move-replica");
     }
 
     private void movePeers() {
