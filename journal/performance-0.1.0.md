@@ -1,6 +1,6 @@
 # Performance of release 0.1.0
 
-All figures, targets and bottlenecks here describe release 0.1.0. [performance.md](../docs/performance.md) has the current ones.
+All figures, targets and bottlenecks here describe release 0.1.0. [performance.md](../docs/internals/performance.md) has the current ones.
 
 At 200,000 requests/s in disk mode, an order reaches its venue in 466 µs at p50 and 867 µs at p99. Aeron Cluster's round trip
 on the same machine takes 821 and 1,288 µs. A failover's median wait is 6 to 13 times shorter than Aeron's outage.
@@ -16,7 +16,7 @@ tools/compare.py --common="--rate 200000 --durability disk" \
 - **Hardware:** virtual machines with 32 AMD EPYC vCPUs, 125 GiB, Linux 6.18 and one single-queue ext4 virtual disk, which all three
   replicas share. Traffic is on loopback. The gateway ran on JDK 25, and the peer and the floor on JDK 17, because Aeron 1.47.4 does not start on 25.
 - **Gateway:** commit `7d646b5`, one group, 60 strategy connections in two processes, skewed traffic, risk checks and the history
-  checker. Latency counts from the intended send time, from the first request. See [benchmarking.md](../docs/benchmarking.md).
+  checker. Latency counts from the intended send time, from the first request. See [benchmarking.md](../benchmarks/bench/README.md).
 - **Peer and floor:** an Aeron Cluster echo service, and a bare three-process group commit. Both have one connection, even pacing,
   no order logic and an unmeasured warm-up. See [the peer benchmark](../benchmarks/peer/README.md).
 - **Noise:** the machines ran nothing else, but their hosts had other tenants. *Steal* is the time that all vCPUs together waited for a
@@ -112,7 +112,7 @@ Ratios apply to the peer's medians above. Where a disk-mode ratio lies below the
 | Freeze or partition | 135 ms, or 0.25x: 108 ms | Medians 76 and 78 ms; worst of 263, 120 ms | The worst meets only the first |
 | From a freeze with 60,000 in doubt | 200 ms | Median 122 ms, worst 213 ms | Missed by the worst |
 | Handover, or SIGTERM | 20 ms | Medians 11 and 24 ms; worst 32 ms | Missed |
-| False takeovers | None in 30 minutes, or in the demo on two cores | None in [30 minutes](../docs/full-day.md#measuring), or in three demos | Met |
+| False takeovers | None in 30 minutes, or in the demo on two cores | None in [30 minutes](full-day.md#measuring), or in three demos | Met |
 | Others' p99 during a flood | 2x | 2.6x, 1.7x and 1.8x | Met in two of three runs |
 | Allocation on the order path | None | None per order, about 1 MiB per snapshot | Met on [an earlier build](throughput.md) |
 | Peak rate with four cores per gateway | Held | Held on four CPUs each, where `threads=split` is automatic: p99 9.5, 2.2 and 4.7 ms. Otherwise a primary uses 4.4 cores | Met |
@@ -136,6 +136,6 @@ At p50 and 200,000 requests/s. The first two rows are differences between the me
   p99 is 0.42 times the peer's. Without snapshots and archives, p99 is 3% lower.
 - **Memory-mode latency:** a socket write takes about 7 µs, and the primary serves 66 sockets from four threads.
 - **Rate and bursts:** the primary's engine thread, at about 750 ns per entry, socket I/O included, and two entries per request. Its profile is
-  flat ([throughput.md](throughput.md)). More needs [more groups](../docs/layouts.md).
+  flat ([throughput.md](throughput.md)). More needs [more groups](../docs/operating/layouts.md).
 - **A crash:** the kernel frees a killed process's memory for 19 to 35 ms before it closes its sockets.
 - **Disk bandwidth** is not the limit: at 400,000 requests/s the gateways write 503 bytes per request, 14% of the disk's 1.4 GB/s.

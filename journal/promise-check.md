@@ -105,7 +105,7 @@ kind of limit. No run broke promises 1 to 4 or the retry rule, and no engine fel
 | E | The ID hash added the strategy times the golden-ratio constant. The generator multiplied its counter by the same constant, so new IDs collided with other strategies' old ones, and each collision read the disk. | The strategy ID is mixed first. |
 
 The commits are 4057437 (A, B), 63d5782 (C, D) and 9c619aa (E). Afterwards 3,400 fresh `per-venue` simulator seeds and 600 others passed.
-[docs/testing.md](../docs/testing.md#separate-machines) has the wait for each fault.
+[docs/testing.md](../docs/internals/testing.md#separate-machines) has the wait for each fault.
 
 `bench --chaos` for 40 s on eight cores that other work shared, with all fixes. Only waits failed, all in the first 7 s of a run. Cold JVMs without spare CPU
 are the likely cause, which was not confirmed.

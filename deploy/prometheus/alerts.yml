@@ -13,7 +13,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "The job rakestone has no target, so no other alert can fire."
-          runbook: docs/runbooks.md#rakestonenotscraped
+          runbook: docs/operating/runbooks.md#rakestonenotscraped
 
       - alert: RakestoneGatewayDown
         expr: up{job="rakestone"} == 0
@@ -21,7 +21,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Gateway {{ $labels.instance }} does not answer scrapes."
-          runbook: docs/runbooks.md#rakestonegatewaydown
+          runbook: docs/operating/runbooks.md#rakestonegatewaydown
 
       - alert: RakestoneNoPrimary
         expr: max by (job, group) (rakestone_role{role="PRIMARY"}) == 0
@@ -29,7 +29,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Group {{ $labels.group }} has no primary."
-          runbook: docs/runbooks.md#rakestonenoprimary
+          runbook: docs/operating/runbooks.md#rakestonenoprimary
 
       - alert: RakestoneStateUnknown
         expr: |
@@ -39,7 +39,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "No replica of group {{ $labels.group }} has its current state, so its halts, alarms and limit use are unknown."
-          runbook: docs/runbooks.md#rakestonestateunknown
+          runbook: docs/operating/runbooks.md#rakestonestateunknown
 
       - alert: RakestonePeerUnreachable
         expr: min by (job, group, peer) (rakestone_peer_reachable) == 0
@@ -47,7 +47,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "A replica of group {{ $labels.group }} does not hear replica {{ $labels.peer }}."
-          runbook: docs/runbooks.md#rakestonepeerunreachable
+          runbook: docs/operating/runbooks.md#rakestonepeerunreachable
 
       - alert: RakestoneReplicaNotCaughtUp
         expr: min by (job, group, replica) (rakestone_caught_up) == 0
@@ -55,7 +55,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Replica {{ $labels.replica }} of group {{ $labels.group }} is recovering or lagging."
-          runbook: docs/runbooks.md#rakestonereplicanotcaughtup
+          runbook: docs/operating/runbooks.md#rakestonereplicanotcaughtup
 
       - alert: RakestoneReplicaLag
         expr: max by (job, group, replica) (quantile_over_time(0.5, rakestone_lag_seconds[1m])) > 0.25
@@ -63,21 +63,21 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Replica {{ $labels.replica }} of group {{ $labels.group }} is over 250 ms behind for half of the time."
-          runbook: docs/runbooks.md#rakestonereplicalag
+          runbook: docs/operating/runbooks.md#rakestonereplicalag
 
       - alert: RakestoneFrequentTakeovers
         expr: max by (job, group) (changes(rakestone_epoch[10m])) > 3
         labels: { severity: warning }
         annotations:
           summary: "Group {{ $labels.group }} changed its primary more than three times in ten minutes."
-          runbook: docs/runbooks.md#rakestonefrequenttakeovers
+          runbook: docs/operating/runbooks.md#rakestonefrequenttakeovers
 
       - alert: RakestoneDigestMismatch
         expr: max by (job, group) (rakestone_peer_digest_mismatch) == 1
         labels: { severity: critical }
         annotations:
           summary: "The replicas of group {{ $labels.group }} hold different states."
-          runbook: docs/runbooks.md#rakestonedigestmismatch
+          runbook: docs/operating/runbooks.md#rakestonedigestmismatch
 
       - alert: RakestoneVenueBreak
         expr: |
@@ -85,7 +85,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "A venue contradicts the journal of group {{ $labels.group }}, so its session admits no new order."
-          runbook: docs/runbooks.md#rakestonevenuebreak
+          runbook: docs/operating/runbooks.md#rakestonevenuebreak
 
       - alert: RakestoneOverLimit
         expr: |
@@ -93,7 +93,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "An account of group {{ $labels.group }} is over a limit."
-          runbook: docs/runbooks.md#rakestoneoverlimit
+          runbook: docs/operating/runbooks.md#rakestoneoverlimit
 
       - alert: RakestoneMalformedEntry
         expr: |
@@ -101,7 +101,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Group {{ $labels.group }} ignored a malformed journal entry."
-          runbook: docs/runbooks.md#rakestonemalformedentry
+          runbook: docs/operating/runbooks.md#rakestonemalformedentry
 
       - alert: RakestonePreviousDayExecution
         expr: |
@@ -109,7 +109,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Group {{ $labels.group }} booked a fill or bust of an earlier day."
-          runbook: docs/runbooks.md#rakestonepreviousdayexecution
+          runbook: docs/operating/runbooks.md#rakestonepreviousdayexecution
 
       - alert: RakestoneLowDiskSpaceDenials
         expr: |
@@ -117,7 +117,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Group {{ $labels.group }} denies new orders because disk space is low."
-          runbook: docs/runbooks.md#rakestonelowdiskspacedenials
+          runbook: docs/operating/runbooks.md#rakestonelowdiskspacedenials
 
       - alert: RakestoneOtherAlarm
         expr: |
@@ -128,7 +128,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Group {{ $labels.group }} has the alarm {{ $labels.kind }}."
-          runbook: docs/runbooks.md#rakestoneotheralarm
+          runbook: docs/operating/runbooks.md#rakestoneotheralarm
 
       - alert: RakestoneDiskFilling
         expr: |
@@ -139,7 +139,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The disk of replica {{ $labels.replica }} of group {{ $labels.group }} is nearly full, or will be within an hour."
-          runbook: docs/runbooks.md#rakestonediskfilling
+          runbook: docs/operating/runbooks.md#rakestonediskfilling
 
       - alert: RakestoneSessionDown
         expr: |
@@ -150,7 +150,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Session {{ $labels.session }} to {{ $labels.venue }} is down."
-          runbook: docs/runbooks.md#rakestonesessiondown
+          runbook: docs/operating/runbooks.md#rakestonesessiondown
 
       - alert: RakestoneVenueBacklog
         expr: |
@@ -161,7 +161,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.venue }} has not answered over 10,000 requests of session {{ $labels.session }}."
-          runbook: docs/runbooks.md#rakestonevenuebacklog
+          runbook: docs/operating/runbooks.md#rakestonevenuebacklog
 
       - alert: RakestoneCapacityDenials
         expr: |
@@ -171,7 +171,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Group {{ $labels.group }} denies orders because a capacity is reached."
-          runbook: docs/runbooks.md#rakestonecapacitydenials
+          runbook: docs/operating/runbooks.md#rakestonecapacitydenials
 
       - alert: RakestoneLowCapacityMargin
         expr: |
@@ -182,7 +182,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "A replica of group {{ $labels.group }} has under 10% of its processing time left."
-          runbook: docs/runbooks.md#rakestonelowcapacitymargin
+          runbook: docs/operating/runbooks.md#rakestonelowcapacitymargin
 
       - alert: RakestoneOrdersTooOld
         expr: |
@@ -192,7 +192,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Group {{ $labels.group }} denies orders that waited longer than max_order_age_ms."
-          runbook: docs/runbooks.md#rakestoneorderstooold
+          runbook: docs/operating/runbooks.md#rakestoneorderstooold
 
       - alert: RakestoneHighCommitLatency
         expr: |
@@ -201,7 +201,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The p99 commit latency of group {{ $labels.group }} is above 5 ms."
-          runbook: docs/runbooks.md#rakestonehighcommitlatency
+          runbook: docs/operating/runbooks.md#rakestonehighcommitlatency
 
       - alert: RakestoneNotionalNearLimit
         expr: |
@@ -212,7 +212,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "An account of group {{ $labels.group }} uses over 90% of its gross notional limit."
-          runbook: docs/runbooks.md#rakestonenotionalnearlimit
+          runbook: docs/operating/runbooks.md#rakestonenotionalnearlimit
 
       - alert: RakestoneFirmNotionalNearLimit
         expr: >
@@ -225,7 +225,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Over all its groups, an account uses over 90% of its gross notional limit."
-          runbook: docs/runbooks.md#rakestonefirmnotionalnearlimit
+          runbook: docs/operating/runbooks.md#rakestonefirmnotionalnearlimit
 
       # Another group can offset the position of a shared account, so only the next rule applies to those.
       - alert: RakestonePositionNearLimit
@@ -238,7 +238,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "An account of group {{ $labels.group }} uses over 90% of a position limit."
-          runbook: docs/runbooks.md#rakestonepositionnearlimit
+          runbook: docs/operating/runbooks.md#rakestonepositionnearlimit
 
       - alert: RakestoneFirmPositionNearLimit
         expr: |
@@ -252,7 +252,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Over all its groups, an account uses over 90% of a position limit."
-          runbook: docs/runbooks.md#rakestonefirmpositionnearlimit
+          runbook: docs/operating/runbooks.md#rakestonefirmpositionnearlimit
 
       - alert: RakestoneLimitCutPending
         expr: max by (job, group) (rakestone_allocation_pending_cuts and on (job, instance) rakestone:current) > 0
@@ -260,11 +260,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Another group has not confirmed a limit cut by group {{ $labels.group }}."
-          runbook: docs/runbooks.md#rakestonelimitcutpending
+          runbook: docs/operating/runbooks.md#rakestonelimitcutpending
 
       - alert: RakestoneHaltInForce
         expr: max by (job, group, scope) (rakestone_halts and on (job, instance) rakestone:current) > 0
         labels: { severity: info }
         annotations:
           summary: "Group {{ $labels.group }} has a halt or kill of scope {{ $labels.scope }}."
-          runbook: docs/runbooks.md#rakestonehaltinforce
+          runbook: docs/operating/runbooks.md#rakestonehaltinforce

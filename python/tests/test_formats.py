@@ -9,7 +9,7 @@ from rakestone import ClientConfiguration, ConfigurationError, Key, Reason, Rout
 from rakestone._handshake import Handshake
 from support import KEY_TEXT
 
-SPECIFICATION = (Path(__file__).parents[2] / "docs/protocol.md").read_text(encoding="utf-8")
+SPECIFICATION = (Path(__file__).parents[2] / "docs/using/protocol.md").read_text(encoding="utf-8")
 
 CONFIGURATION = """
 key_directory = "."

@@ -1,4 +1,4 @@
-"""Checks a record against docs/guarantees.md. Each check yields a description of each violation."""
+"""Checks a record against docs/using/guarantees.md. Each check yields a description of each violation."""
 
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict

@@ -1,4 +1,4 @@
-"""Indexes over one strategy's record, and its exposure by the rules of docs/risk.md."""
+"""Indexes over one strategy's record, and its exposure by the rules of docs/using/risk.md."""
 
 from collections import Counter, defaultdict
 from dataclasses import dataclass

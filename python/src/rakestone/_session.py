@@ -1,4 +1,4 @@
-"""Failover: the session rules of docs/protocol.md, for one group."""
+"""Failover: the session rules of docs/using/protocol.md, for one group."""
 
 import secrets
 import selectors

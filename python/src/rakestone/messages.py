@@ -1,4 +1,4 @@
-"""The values that a strategy sends and receives. docs/protocol.md defines each one."""
+"""The values that a strategy sends and receives. docs/using/protocol.md defines each one."""
 
 from dataclasses import dataclass, field
 from enum import IntEnum

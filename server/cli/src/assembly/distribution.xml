@@ -6,19 +6,35 @@
   </formats>
   <fileSets>
     <fileSet>
-      <directory>../../bin</directory>
-      <outputDirectory>bin</outputDirectory>
+      <directory>../..</directory>
+      <outputDirectory/>
       <fileMode>0755</fileMode>
+      <includes>
+        <include>bin/**</include>
+      </includes>
     </fileSet>
     <fileSet>
       <directory>../..</directory>
       <outputDirectory/>
       <includes>
         <include>README.md</include>
+        <include>CHANGELOG.md</include>
         <include>conf/**</include>
         <include>deploy/**</include>
         <include>docs/**</include>
+        <include>benchmarks/bench/README.md</include>
+        <include>core/*/README.md</include>
+        <include>testing/*/README.md</include>
+        <include>python/pyproject.toml</include>
+        <include>python/src/rakestone/*</include>
+        <include>python/examples/*.py</include>
+        <include>clients/examples/src/main/**</include>
+        <include>clients/examples/standalone/pom.xml</include>
+        <include>clients/examples/standalone/src/**</include>
       </includes>
+      <excludes>
+        <exclude>**/__pycache__/**</exclude>
+      </excludes>
     </fileSet>
   </fileSets>
   <dependencySets>

@@ -9,7 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** The backup and restore procedure of docs/operations.md. */
+/** The backup and restore procedure of docs/operating/maintenance.md. */
 class BackupTest extends ClusterTestBase {
     private static final String CROSSING_ORDER =
             "order submit --strategy 1 --id 2 --venue ALPHA --symbol SYM1 --side BUY --quantity 1 --price 100.05";

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 
-/** The procedures of docs/operations.md. */
+/** The procedures of docs/operating/maintenance.md. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class MaintenanceTest extends ClusterTestBase {
     private static final int ORDERS_PER_STEP = 100;

@@ -79,7 +79,7 @@ class MonitoringTest extends ClusterTestBase {
         assertThat(findMatches("rakestone_\\w+", metrics))
                 // PerVenueCommandsTest checks the metric that only its layout exports.
                 .containsAll(findMatches("rakestone_(?!shared_limit_use_ratio)\\w+", rules));
-        assertThat(findMatches("(?<=# )Rakestone\\w+", TextFiles.read(Path.of("../../docs/runbooks.md"))))
+        assertThat(findMatches("(?<=# )Rakestone\\w+", TextFiles.read(Path.of("../../docs/operating/runbooks.md"))))
                 .containsExactlyInAnyOrderElementsOf(findMatches("(?<=alert: )\\w+", rules));
     }
 

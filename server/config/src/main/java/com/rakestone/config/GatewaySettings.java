@@ -8,7 +8,7 @@ import java.util.Optional;
 
 /**
  * The {@code [gateway]} table: tuning that is local to a process and never affects the state machine. To add a setting,
- * add a component with a {@link Default}, and a row to docs/configuration.md.
+ * add a component with a {@link Default}, and a row to docs/operating/configuration.md.
  *
  * @param failureTimeoutMs the silence after which a standby starts an election; 0 chooses it from the core count
  * @param maxOrderAgeMs a primary denies an older new order or replace; 0 for no limit

@@ -54,7 +54,7 @@ public final class Backup {
     public static void requireRestorableLayout(ClusterConfiguration configuration) {
         if (configuration.deriveLayout() == Layout.PER_VENUE) {
             throw new InvalidInputException(
-                    "groups of the per-venue layout share limits, so one cannot be restored from a backup; see docs/operations.md");
+                    "groups of the per-venue layout share limits, so one cannot be restored from a backup; see docs/operating/maintenance.md");
         }
     }
 

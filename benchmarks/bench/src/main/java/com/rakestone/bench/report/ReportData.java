@@ -11,7 +11,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The contents of report.json. docs/benchmarking.md defines each key.
+ * The contents of report.json. benchmarks/bench/README.md defines each key.
  *
  * @param cluster null, like {@code resources}, if the run did not start the cluster
  */

@@ -1,6 +1,6 @@
 package com.rakestone.bench.stage;
 
-/** The consecutive stages of a request's critical path. docs/benchmarking.md defines where each one ends. */
+/** The consecutive stages of a request's critical path. benchmarks/bench/README.md defines where each one ends. */
 enum PathStage {
     SEND_LAG,
     INGRESS,

@@ -1,2 +1,2 @@
-/** The files of a history. docs/history.md defines their formats. */
+/** The files of a history. testing/checker/README.md defines their formats. */
 package com.rakestone.checker.csv;

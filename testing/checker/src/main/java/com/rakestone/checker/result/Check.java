@@ -1,6 +1,6 @@
 package com.rakestone.checker.result;
 
-/** The checks, each with the number of the promise that it tests. docs/history.md defines them. */
+/** The checks, each with the number of the promise that it tests. testing/checker/README.md defines them. */
 public enum Check {
     LOST_REQUEST(1),
     UNAUTHORIZED_ARRIVAL(1),

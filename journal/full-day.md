@@ -29,7 +29,7 @@ Below `low_disk_space_mib`, the replica raises an alarm and, as the primary, den
 
 ## Memory
 
-The heap is fixed at 1,312 MiB in `conf/gateway.jvm.options`, and holds the default [capacities](risk.md#capacities).
+The heap is fixed at 1,312 MiB in `conf/gateway.jvm.options`, and holds the default [capacities](../docs/using/risk.md#capacities).
 
 | Capacities that do not fit the heap | Result |
 |---|---|
@@ -97,7 +97,7 @@ Steal varies within a run, which distorts the ratios: in the first column, a slo
 
 The ten-times run lasted 1,800 s, on 24 of the cores while the others were busy: 360 million requests and 744 million entries, with archives
 discarded. It had no takeover or violation, and the longest wait was 106 ms. On an earlier build, the same run
-[stalled once for about 6 s](../journal/memory-bounds.md#the-ten-times-runs).
+[stalled once for about 6 s](memory-bounds.md#the-ten-times-runs).
 
 | Tenth of the run | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
 |---|---|---|---|---|---|---|---|---|---|---|
@@ -105,5 +105,5 @@ discarded. It had no takeover or violation, and the longest wait was 106 ms. On 
 | Steal, ms/s | 774 | 524 | 605 | 728 | 329 | 293 | 528 | 989 | 481 | 377 |
 | Anonymous memory, MiB | 1,600 | 1,600 | 1,602 | 1,614 | 1,622 | 1,634 | 1,642 | 1,652 | 1,664 | 1,666 |
 
-[Restart time](../journal/restart-time.md), [file deletion](../journal/file-deletion.md) and
-[memory bounds](../journal/memory-bounds.md) give the reasons for this design.
+[Restart time](restart-time.md), [file deletion](file-deletion.md) and
+[memory bounds](memory-bounds.md) give the reasons for this design.
