@@ -55,7 +55,7 @@ The alternatives below were rejected by reasoning, not measured.
 After these fixes, `simulate --layout per-venue --seed 7100001 --count 50000` passed, in ten parts: 148,000 simulated seconds with two to four
 groups and the sums checked at every step.
 
-The [promise checks](promise-check.md#an-interrupted-check) then kept accounts at their limits at 200,000 requests/s:
+The [promise checks](promise-check.md#every-layout-at-200000-requestss) then kept accounts at their limits at 200,000 requests/s:
 
 - **A pass for each entry.** Retrying the whole queue after almost every entry stalled the home group. Passes are now spaced by 5 µs per waiting request.
 - **Starved members.** That spacing also skipped the pass before a recall, so a member returned its grant unused. In 20 s without a fault, 685 orders

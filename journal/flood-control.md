@@ -9,8 +9,8 @@ A low fixed limit is no answer. At a round trip of 3 ms between machines, a stra
 
 ## Choice
 
-`InFlightLimit` halves the limit after each millisecond in which the engine stage never caught up, down to 128, and otherwise raises
-it by a quarter. The signal is the engine's backlog and not the commit latency, so a slow disk or network does not lower the limit.
+`InFlightLimit` lowers the limit by an eighth after each millisecond in which the engine stage never caught up and answers took over 4 ms, down to 128, and otherwise raises
+it by a quarter. The engine's backlog is a necessary condition, so a slow disk or network alone does not lower the limit.
 The first run gave the others 0.85 / 3.2 ms, on a shared machine where a run without a flood had about the same p99.
 
 ## Wrong guess: equal shares after a takeover

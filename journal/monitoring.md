@@ -54,7 +54,7 @@ under a keyed hash of its name, which the alert sums. The cost is two series per
 The first measurement timed whole client calls during 200,000 requests/s: 32 to 71 ms for a halt. That included the role probe before each
 command, whose reply did not wake the admin thread. With the wakeup, a kill was journaled 9.5 to 38 ms after the start of the call, probe
 included, but the load average had also fallen from 80 to 36, so the gain of the wakeup alone is unknown. The figures without the probe are
-in [operations](../docs/operating/maintenance.md#stopping-trading).
+in [performance-0.2.0.md](performance-0.2.0.md#the-kill-switch).
 
 ## Full disks
 

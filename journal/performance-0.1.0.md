@@ -139,3 +139,41 @@ At p50 and 200,000 requests/s. The first two rows are differences between the me
   flat ([throughput.md](throughput.md)). More needs [more groups](../docs/operating/layouts.md).
 - **A crash:** the kernel frees a killed process's memory for 19 to 35 ms before it closes its sockets.
 - **Disk bandwidth** is not the limit: at 400,000 requests/s the gateways write 503 bytes per request, 14% of the disk's 1.4 GB/s.
+
+## Faults on separate machines
+
+These figures are from release 0.1.0, on AMD EPYC virtual machines at 200,000 requests/s: one for each gateway, one for the venues and three for
+60 strategies. Group 1 had 8 vCPUs per gateway, and the other groups 4. Traffic passed through tunnels that used the same cores, with a
+round trip of at least 2 ms. A tenth of the orders were for accounts at their limits. A wait ends at the receipt of the venue's answer;
+the median was 12 to 35 ms. Speed varied between machines, and CPU steal reached 21%. Each figure is one trial unless it is a range.
+
+| Longest wait (ms) after a fault of group 1's primary | `shared` | `per-account`, two groups | `per-venue` |
+|---|---|---|---|
+| Freeze | 150 | 111 | 423 |
+| SIGTERM | 42 | | |
+| SIGKILL; while it catches up after a restart | 176; 899 | | |
+| Power loss | 390 | 113 | 433 |
+| Machine destroyed | 157 | 124 | 389 |
+| Its empty replacement catches up | 225 | 80 | 428 |
+| Partition from every host | 141 | 126 | 401 |
+| Partition from the standbys; the venues; the strategies | 145; 467; 372 | | |
+| One-way partition: nothing reaches the strategies | 408 to 591 in six trials | 473 | 877 |
+| Loss of 1%, 5% or 30% of its packets | 245, 788, 589 | | |
+| Loss of 1% or 5% of every host's packets | 274, 1,567 | | |
+| Low disk space; full disk; a standby's full disk | 142; 185; 222 | | |
+| Disk limited to 20 operations/s (R10) | 604 | 477 | 484 |
+| Disk limited to 100 or 300 operations/s; to 20 MiB/s | 536, 490; 442 | | |
+| Handover to a clock that is 5 s ahead, and then jumps back | 96 | 60 | 411 |
+| Partition between group 1 and the other groups | | | 431 |
+| Power loss on all three, started again after 1 s (R7) | 8,529 | 4,458 | 6,423, with 30% at their limits |
+
+The `per-venue` runs used an [allocation](../docs/operating/layouts.md#allocations) wait of 400 ms, twice the default. `verify` and an
+[independent checker](promise-check.md) found no breach of promises 1 to 4 or the retry rule in the 175 million requests of these
+eight runs. The waits above one second are in cases that [the limit excludes](../docs/using/guarantees.md#the-one-second-limit).
+
+These machines have little spare capacity at this rate: one restarted standby's state machine lagged for 59 s, until after the load ended. The
+one-way partitions in `per-account` and `per-venue` were measured with a detection time about 0.2 s longer, with which `shared` waited up to 1,413 ms.
+[Layouts](performance-0.2.0.md#layouts-on-separate-machines) has runs at higher rates.
+
+On one 32-core host, both checkers also passed 40 s of `--chaos` at 200,000 requests/s in each layout. The longest waits while a quorum ran were 483 ms in `shared`,
+449 ms in `per-account` and 592 ms in `per-venue`. On eight shared cores, the last two layouts waited up to 3.1 s in their first seconds.

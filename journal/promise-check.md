@@ -7,8 +7,8 @@ used a real network or a real power loss.
 
 ## Method
 
-A model that had written none of the code wrote a second history checker and a second workload generator in Python, from the
-specification and the docs. They are not in the repository. The checker also demands that each limit denial is justified, and
+A second history checker and a second workload generator were written in Python from the specification and the docs alone. Like every
+checker here, they were written by a model, without the gateway's code. They are not in the repository. The checker also demands that each limit denial is justified, and
 recomputes the report's counts, latencies and waits.
 
 The workloads had 25 skewed strategies with increasing, decreasing, permuted and random IDs; chains of up to 11 replaces; cancels in
@@ -16,7 +16,7 @@ the microsecond of their order; targets that were denied replaces; retries and c
 account at each limit. They ran at 2,500 to 5,000 requests/s with every fault action of a fault file, singly and overlapping. The
 host was shared, with a load average of 20 to 220, so these runs test safety and say little about waits.
 
-Five more runs used separate machines, mostly at 20,000 or 50,000 requests/s. Of their faults, [the second check](#the-second-check) did not
+Five more runs used separate machines, mostly at 20,000 or 50,000 requests/s. Of their faults, [the runs at the limits](#accounts-at-their-limits) did not
 repeat these: 1%, 5% and 30% packet loss (longest waits 246, 724 and 878 ms), a full disk (126 ms), and partitions from the standbys (181 ms),
 the venues (426 ms) and the strategies (606 ms).
 
@@ -56,9 +56,9 @@ the strategies as unresponsive, the 200 ms handover delay, and the takeover.
 - In one run at a load average near 100, a strategy process ended with an empty log, and `bench` exited with 3. The same workload
   passed on a later build. The error now includes the process's exit code.
 
-## An interrupted check
+## Every layout at 200,000 requests/s
 
-A check at 200,000 requests/s in every layout was cut off. Only its commits remain.
+These findings have commits, but no record of their runs.
 
 | Commit | Finding | Change |
 |---|---|---|
@@ -74,9 +74,9 @@ A check at 200,000 requests/s in every layout was cut off. Only its commits rema
 `SESSION_DOWN` events before its first logon, and `load` recorded only from the logon. Marking such a history as partial hid the violations, but
 skipped the exposure, report and lifecycle checks. `load` now records a strategy's first run of the day from sequence 1.
 
-## The second check
+## Accounts at their limits
 
-Another model that had written none of the code wrote a third checker and generator from the docs, in C++ and outside the repository. The checker
+A third checker and generator were written from the docs alone, in C++ and outside the repository. The checker
 caught all 21 planted breaches, and takes about a minute for 32 million requests. Unlike `verify`, it checks waits, summed exposure and the firm-wide
 rate on separate machines, using the clock of the one venue host. It does not check that a denial was justified.
 
@@ -105,7 +105,7 @@ kind of limit. No run broke promises 1 to 4 or the retry rule, and no engine fel
 | E | The ID hash added the strategy times the golden-ratio constant. The generator multiplied its counter by the same constant, so new IDs collided with other strategies' old ones, and each collision read the disk. | The strategy ID is mixed first. |
 
 The commits are 4057437 (A, B), 63d5782 (C, D) and 9c619aa (E). Afterwards 3,400 fresh `per-venue` simulator seeds and 600 others passed.
-[docs/testing.md](../docs/internals/testing.md#separate-machines) has the wait for each fault.
+[performance-0.1.0.md](performance-0.1.0.md#faults-on-separate-machines) has the wait for each fault.
 
 `bench --chaos` for 40 s on eight cores that other work shared, with all fixes. Only waits failed, all in the first 7 s of a run. Cold JVMs without spare CPU
 are the likely cause, which was not confirmed.
@@ -132,9 +132,9 @@ are the likely cause, which was not confirmed.
 - A disk whose reads take a few milliseconds blocks the history thread in too few ticks for a handover. Hundreds of late retries a second could
   still saturate it. This was not tested.
 
-## The third check
+## Network and disk faults
 
-A third model that had written none of the code repeated the second check in `shared`, with its checker and generator. The checker again caught all 21
+The C++ checker and generator ran again in `shared`. The checker again caught all 21
 planted breaches. Each gateway and the venue host had 8 vCPUs, and each of three load hosts 4. The MTU was 60,000 bytes and TCP used BBR, which affects
 the packet loss figures. The full disk was an 8 GiB ext4 loop device.
 
@@ -211,10 +211,10 @@ A restarted replica usually caught up 3 to 11 s after it answered again, and onc
 - The systemd units: the machines did not run systemd.
 - The other layouts on 9993015.
 
-## The fourth check
+## Operator commands during faults
 
-The order path was rebuilt, retries left the journal, and no earlier check had an operator. A model that had written none of the code wrote
-`tools/promise-check` from the docs and the Python client.
+The order path was rebuilt, retries left the journal, and no earlier check had an operator. `tools/promise-check` was written from the
+docs and the Python client alone.
 
 Four recording strategies use increasing, decreasing, permuted and random IDs, the same ones on both trading days. They send retries of any age, conflicts
 and bursts of up to 40 replaces, and restart up to 5,000 sequences back with requests pending. Three stay at a limit. `load` runs 20 more for 50 s.

@@ -23,7 +23,6 @@
         <include>deploy/**</include>
         <include>docs/**</include>
         <include>benchmarks/bench/README.md</include>
-        <include>core/*/README.md</include>
         <include>testing/*/README.md</include>
         <include>python/pyproject.toml</include>
         <include>python/src/rakestone/*</include>

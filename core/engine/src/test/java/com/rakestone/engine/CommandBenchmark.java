@@ -24,7 +24,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Measures the longest engine step of each admin command at its largest size, with one million working orders of one
- * strategy. Each command runs once, before the JIT has compiled it, as in a gateway. See docs/using/risk.md.
+ * strategy. Each command runs once, before the JIT has compiled it, as in a gateway. See journal/performance-0.2.0.md.
  */
 public final class CommandBenchmark {
     private static final int ACCOUNT_COUNT = 600;

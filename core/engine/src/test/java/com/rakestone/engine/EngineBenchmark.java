@@ -7,7 +7,7 @@ import java.io.IOException;
 import java.util.LongSummaryStatistics;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** Times the engine alone with one million working orders. docs/using/risk.md has the command and the results. */
+/** Times the engine alone with one million working orders. journal/performance-0.2.0.md has the command and the results. */
 public final class EngineBenchmark {
     private static final int BATCH_COUNT = 50_000;
     private static final int SNAPSHOT_READ_LENGTH = 65_536;

@@ -23,7 +23,7 @@ import java.util.stream.LongStream;
 
 /**
  * Records the journal of each large operation, and measures its longest entry in compiled code. An entry's time is the
- * least of three replays, which excludes the host's noise. See docs/using/risk.md.
+ * least of three replays, which excludes the host's noise. See journal/performance-0.2.0.md.
  */
 public final class EntryWorkBenchmark {
     private static final int ORDER_COUNT = 1_000_000;

@@ -8,7 +8,7 @@ import java.nio.ByteBuffer;
 import org.agrona.CloseHelper;
 
 /**
- * The trading day's events and request outcomes, in constant memory. See core/eventstore/README.md.
+ * The trading day's events and request outcomes, in constant memory. See docs/internals/event-store.md.
  *
  * <p>The event stage calls the {@link EventHistory} methods, {@link #hasCapacity} and {@link #capture}; of these only
  * {@link #findOutcome} can read the disk. {@link #getAgent} does all writing. Other threads use their own

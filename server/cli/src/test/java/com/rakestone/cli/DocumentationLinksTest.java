@@ -23,7 +23,8 @@ class DocumentationLinksTest {
     private static final Path ROOT = Path.of("../..").toAbsolutePath().normalize();
     private static final Set<String> GENERATED_DIRECTORIES = Set.of("target", "build", "venv");
     private static final Pattern RELATIVE_LINK = Pattern.compile("]\\((?!\\w+:)([^)\\s]+)\\)");
-    private static final Pattern PATH_FROM_ROOT = Pattern.compile("(?<![\\w/.-])((?:docs|journal)/[\\w/.-]+\\.md(?:#[\\w-]+)?)");
+    private static final Pattern PATH_FROM_ROOT =
+            Pattern.compile("(?<![\\w/.-])((?:docs|journal)/[\\w/.-]+\\.md(?:#[\\w-]+)?)");
     private static final Pattern HEADING = Pattern.compile("(?m)^#+ (.+)$");
     private static final Pattern ASSEMBLY_INCLUDE = Pattern.compile("<include>(.+)</include>");
 
@@ -70,7 +71,9 @@ class DocumentationLinksTest {
 
     private static boolean isResolvable(Path document, String link, Predicate<Path> isIncluded) {
         String[] parts = link.split("#", 2);
-        Path target = parts[0].isEmpty() ? document : document.resolveSibling(parts[0]).normalize();
+        Path target = parts[0].isEmpty()
+                ? document
+                : document.resolveSibling(parts[0]).normalize();
         return Files.exists(target)
                 && isIncluded.test(target)
                 && (parts.length == 1

@@ -93,7 +93,8 @@ class ClusterConfigurationTest {
     void documentedExampleIsValid() {
         Path file = directory.resolve("cluster.toml");
         TextFiles.write(
-                file, TextFiles.read(Path.of("../../docs/operating/configuration.md")).split("```(toml)?", -1)[1]);
+                file,
+                TextFiles.read(Path.of("../../docs/operating/configuration.md")).split("```(toml)?", -1)[1]);
 
         assertThat(ClusterConfiguration.read(file).getGroup(1).getReplica(2).adminAddress())
                 .isEqualTo(new Address("gateway-c", 7002));

@@ -72,6 +72,11 @@ public final class RunReport {
                 : figures + "\n\n" + PromiseSummary.format(analysis.getResult(), data.violations());
     }
 
+    /** Formats the outcome and the promises without the tables of latencies, stages and threads. */
+    public String formatOverview() {
+        return TextSummary.formatOverview(data) + "\n" + PromiseSummary.format(analysis.getResult(), data.violations());
+    }
+
     /** The other checks need the whole day's history and limits, which a run on an existing cluster may lack. */
     private static CheckResult retainAnswerCheck(CheckResult result) {
         long unansweredCount = result.counts().unanswered();

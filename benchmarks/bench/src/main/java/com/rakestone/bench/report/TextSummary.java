@@ -48,6 +48,28 @@ final class TextSummary {
         return summary.lines.toString();
     }
 
+    /** Formats the outcome of a run on a local cluster in sentences, for a reader who is new to the product. */
+    static String formatOverview(ReportData report) {
+        TextSummary summary = new TextSummary();
+        TrafficReport traffic = report.traffic();
+        summary.addLine(
+                "%s strategies sent %s requests (orders, cancels and replaces) and received %s fills.",
+                report.generator().strategies(), traffic.requests(), traffic.fills());
+        summary.addLine("%s requests were acknowledged, and %s are unanswered.", traffic.acked(), traffic.unanswered());
+        summary.addLine("The workload exceeds some risk limits on purpose. Denials by reason: %s", traffic.denied());
+        LatencyHistogram.Percentiles latency = traffic.latencyUs().toVenue();
+        if (latency.count() > 0) {
+            summary.addLine(
+                    "From strategy to venue, half took at most %s us and 99%% at most %s us, faults included.",
+                    latency.p50(), latency.p99());
+        }
+        report.faults()
+                .forEach(fault -> summary.addLine(
+                        "The %s of the primary delayed requests by at most %s ms.", fault.action(), fault.maxWaitMs()));
+        summary.addLine("\nThe strategies' records were compared with the venues' ledgers:");
+        return summary.lines.toString();
+    }
+
     private void addCluster(ClusterReport cluster, ResourceReport resources) {
         addLine(
                 "Cluster   layout %s, durability %s on %s, %s cores; %s epoch changes, %s fenced messages",

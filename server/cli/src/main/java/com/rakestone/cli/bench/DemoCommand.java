@@ -45,6 +45,12 @@ public final class DemoCommand extends RunCommand {
 
     private static final long PAUSE_DURATION_US = 2_000_000;
 
+    private static final String INTRODUCTION = """
+            Strategies trade for %d s through replicated gateways: one primary and two standbys in each group.
+            The demo crashes a primary (KILL), and later freezes its successor (PAUSE). Each time a standby
+            takes over in a new epoch, and asks the venues about the requests that are in doubt.
+            """.formatted(DURATION_SECONDS);
+
     @Option(
             names = "--rate",
             paramLabel = "N",
@@ -69,7 +75,13 @@ public final class DemoCommand extends RunCommand {
 
     @Override
     RunReport runWorkload(RunOptions options, Consumer<String> progressOutput) {
+        progressOutput.accept(INTRODUCTION);
         return Bench.run(cluster.createBenchOptions(options, DemoCommand::createSchedule, List.of()), progressOutput);
+    }
+
+    @Override
+    String formatReport(RunReport report) {
+        return report.formatOverview();
     }
 
     private static FaultSchedule createSchedule(ClusterConfiguration configuration) {

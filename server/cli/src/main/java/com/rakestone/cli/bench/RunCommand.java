@@ -12,11 +12,15 @@ abstract class RunCommand extends BaseCommand {
 
     abstract RunReport runWorkload(RunOptions options, Consumer<String> progressOutput);
 
+    String formatReport(RunReport report) {
+        return report.formatSummary();
+    }
+
     @Override
     public final Integer call() {
         RunOptions options = createRunOptions();
         RunReport report = runWorkload(options, getOutput()::println);
-        getOutput().println("\n" + report.formatSummary());
+        getOutput().println("\n" + formatReport(report));
         options.outputDirectory()
                 .ifPresent(
                         directory -> getOutput().println("\nReport: " + directory.resolve(RunReport.HTML_FILE_NAME)));
