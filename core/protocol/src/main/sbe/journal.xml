@@ -189,7 +189,7 @@
     <field name="maxAgeMs" id="13" type="int32"/>
   </sbe:message>
 
-  <!-- A ReplaceEntry that was older than the primary allows. It is always denied. -->
+  <!-- A ReplaceEntry that was older than the primary allows. It is denied, unless it only lowers the quantity in version 3. -->
   <sbe:message name="ExpiredReplaceEntry" id="141">
     <field name="clientOrderId" id="1" type="int64"/>
     <field name="strategyId" id="2" type="uint16"/>
@@ -283,7 +283,7 @@
     <field name="sessionId" id="2" type="uint16"/>
   </sbe:message>
 
-  <!-- A request was not sent: a new order that was killed or past its send deadline, or a cancel or replace of one. -->
+  <!-- A request was not sent: a new order or replace that was halted or past its send deadline, a killed order, or a later request of an unsent order. -->
   <sbe:message name="OrderWithheldEntry" id="17">
     <field name="requestNumber" id="1" type="int64"/>
     <field name="sessionId" id="2" type="uint16"/>

@@ -59,7 +59,12 @@ public final class RandomRequests {
                 (int) ((orderId >>> 20) % SYMBOL_COUNT), 1, isBuy ? Side.BUY : Side.SELL, TimeInForce.DAY);
         RequestRecord.putHeader(words, offset, number, kind, 1 + accountId, 1);
         RequestRecord.putIds(
-                words, offset, orderId, kind == RequestRecord.NEW ? 0 : random.nextLong() >>> 1, accountId, 20270108);
+                words,
+                offset,
+                orderId,
+                kind == RequestRecord.NEW ? orderId : random.nextLong() >>> 1,
+                accountId,
+                20270108);
         RequestRecord.putTerms(
                 words, offset, 100, REFERENCE_PRICE + (isBuy ? -tickCount : tickCount) * TICK_SIZE, attributes);
     }

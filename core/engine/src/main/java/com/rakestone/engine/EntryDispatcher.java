@@ -109,6 +109,7 @@ final class EntryDispatcher implements RequestProcessor {
                 services.state().strategies,
                 services.state().heldRequests,
                 services.bulkCancels(),
+                services.context(),
                 frame -> dispatchValidEntry(frame, 0));
     }
 

@@ -1,19 +1,20 @@
 package com.rakestone.protocol;
 
 /**
- * A venue request in no venue's encoding: eight words of a {@code long[]}, which is one cache line.
+ * A venue request in no venue's encoding: nine words of a {@code long[]}.
  *
  * <pre>
  * 0    request number, which the state machine assigns consecutively in each session
  * 1    bits 0-7 kind, 8 withheld flag, 16-31 strategy ID, 32-63 order handle
  * 2    order ID
- * 3    a new order's send deadline, or the client order ID of a cancel or replace
+ * 3    the request's own client order ID; 0 for one that the gateway made itself
  * 4-6  {@link OrderTerms}; for a replace, the requested ones
  * 7    bits 0-31 trading day, 32-63 account ID
+ * 8    send deadline as Unix time; 0 for none
  * </pre>
  */
 public final class RequestRecord {
-    public static final int WORD_COUNT = 8;
+    public static final int WORD_COUNT = 9;
 
     // The kinds. Snapshots store these values.
     public static final int NEW = 2;
@@ -23,11 +24,12 @@ public final class RequestRecord {
 
     private static final int HEADER = 1;
     private static final int ORDER_ID = 2;
-    private static final int ARGUMENT = 3;
+    private static final int CLIENT_ORDER_ID = 3;
     private static final int QUANTITY = 4;
     private static final int PRICE = 5;
     private static final int ATTRIBUTES = 6;
     private static final int ACCOUNT_AND_DAY = 7;
+    private static final int SEND_DEADLINE = 8;
     private static final long WITHHELD_FLAG = 1 << 8;
 
     private RequestRecord() {}
@@ -37,9 +39,10 @@ public final class RequestRecord {
         words[offset + HEADER] = kind | (long) strategyId << Short.SIZE | (long) orderHandle << Integer.SIZE;
     }
 
-    public static void putIds(long[] words, int offset, long orderId, long argument, int accountId, int tradingDay) {
+    public static void putIds(
+            long[] words, int offset, long orderId, long clientOrderId, int accountId, int tradingDay) {
         words[offset + ORDER_ID] = orderId;
-        words[offset + ARGUMENT] = argument;
+        words[offset + CLIENT_ORDER_ID] = clientOrderId;
         words[offset + ACCOUNT_AND_DAY] = (long) accountId << Integer.SIZE | Integer.toUnsignedLong(tradingDay);
     }
 
@@ -49,14 +52,17 @@ public final class RequestRecord {
         words[offset + ATTRIBUTES] = attributes;
     }
 
+    public static void putSendDeadline(long[] words, int offset, long sendDeadlineNs) {
+        words[offset + SEND_DEADLINE] = sendDeadlineNs;
+    }
+
     public static void markWithheld(long[] words, int offset) {
         words[offset + HEADER] |= WITHHELD_FLAG;
     }
 
     /** Returns whether the request is marked as withheld, or is past its send deadline at this Unix time. */
     public static boolean isWithheld(long[] words, int offset, long wallClockNs) {
-        return (words[offset + HEADER] & WITHHELD_FLAG) != 0
-                || (getKind(words, offset) == NEW && isExpired(words[offset + ARGUMENT], wallClockNs));
+        return (words[offset + HEADER] & WITHHELD_FLAG) != 0 || isExpired(words[offset + SEND_DEADLINE], wallClockNs);
     }
 
     /** A {@code sendDeadlineNs} of 0 never expires. */
@@ -87,7 +93,7 @@ public final class RequestRecord {
 
     /** Returns the request's own ID; 0 for one that the gateway made itself. */
     public static long getClientOrderId(long[] words, int offset) {
-        return words[offset + (getKind(words, offset) == NEW ? ORDER_ID : ARGUMENT)];
+        return words[offset + CLIENT_ORDER_ID];
     }
 
     public static long getQuantity(long[] words, int offset) {

@@ -75,6 +75,14 @@ public enum Rule {
     SETTLED_BASE_ROW_SKIP(Versions.V2),
     /** No equal share of a base row is granted if it would exclude too many symbols. */
     BOUNDED_SHARE_EXCLUSIONS(Versions.V2),
+    /** New orders and replaces have a send deadline by default, which starts when they are journaled. */
+    DEFAULT_SEND_DEADLINE(Versions.V3),
+    /** A halt withholds the unsent new orders and replaces in its scope. */
+    HALT_WITHHOLDS_REQUESTS(Versions.V3),
+    /** A withheld replace ends with REPLACE_REJECTED, and a withheld request's event names the cause. */
+    UNSENT_REPLACE_REJECTION(Versions.V3),
+    /** A replace that only lowers the quantity is exempt from the age check. */
+    REDUCING_REPLACE_AT_ANY_AGE(Versions.V3),
     ;
 
     private final int version;

@@ -39,7 +39,9 @@ public final class GroupCommands {
                 .map(strategy -> new Topology.Strategy(
                         strategy.id(),
                         selectServed(strategy.accounts(), account -> account),
-                        strategy.sendDeadlineMs()))
+                        strategy.sendDeadlineMs()
+                                .map(deadlineMs -> deadlineMs == 0 ? Topology.Strategy.NO_SEND_DEADLINE : deadlineMs)
+                                .orElse(0)))
                 .filter(strategy -> !strategy.accounts().isEmpty())
                 .toList();
         List<Topology.Route> groupRoutes = Stream.concat(

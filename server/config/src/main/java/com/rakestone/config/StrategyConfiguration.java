@@ -3,19 +3,21 @@ package com.rakestone.config;
 import com.rakestone.config.toml.Default;
 import com.rakestone.config.toml.Range;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One strategy.
  *
  * @param accounts the accounts that it may trade
  * @param keyGeneration the generation of its key; earlier generations are revoked
- * @param sendDeadlineMs the send deadline of its orders that have none, counted from their admission; 0 for none
+ * @param sendDeadlineMs the send deadline of its replaces and of its orders that have none; 0 for none, empty for the
+ *     default
  */
 public record StrategyConfiguration(
         @Range(min = 1, max = ClusterConfiguration.MAX_ID) int id,
         List<String> accounts,
         @Default("1") @Range(min = 1) int keyGeneration,
-        @Default("0") @Range(max = 3_600_000) int sendDeadlineMs) {
+        @Range(max = 3_600_000) Optional<Integer> sendDeadlineMs) {
     public StrategyConfiguration {
         accounts = List.copyOf(accounts);
     }
@@ -25,6 +27,6 @@ public record StrategyConfiguration(
     }
 
     public StrategyConfiguration(int id, List<String> accounts, int keyGeneration) {
-        this(id, accounts, keyGeneration, 0);
+        this(id, accounts, keyGeneration, Optional.empty());
     }
 }

@@ -1,5 +1,7 @@
 package com.rakestone.checker;
 
+import static com.rakestone.checker.result.RequestTiming.NO_TIME;
+
 import com.rakestone.checker.history.Action;
 import com.rakestone.checker.history.VenueRow;
 import com.rakestone.checker.history.VenueRowType;
@@ -22,7 +24,8 @@ final class ArrivalCheck {
     /** Checks that {@code request} arrived if and only if it had to. Call it after every event and ledger row. */
     static void checkDelivery(StrategyContext context, Request request) {
         Order order = request.order;
-        boolean isEndedUnsent = order != null && order.isCanceled() && !order.newRequest.hasArrived;
+        boolean isEndedUnsent = request.unsentTimeNs != NO_TIME
+                || (order != null && order.isCanceled() && !order.newRequest.hasArrived);
         boolean mustArrive = request.isAcked() && request.action != Action.CANCEL_ALL && !isEndedUnsent;
         if (request.hasArrived && !mustArrive) {
             context.addViolation(
@@ -30,7 +33,7 @@ final class ArrivalCheck {
                     request.clientOrderId,
                     request.action + " reached a venue, but "
                             + (isEndedUnsent
-                                    ? "its order ended unsent"
+                                    ? "it or its order ended unsent"
                                     : "its outcome is " + request.describeOutcome()));
         } else if (mustArrive && !request.hasArrived) {
             context.addViolation(

@@ -4,6 +4,7 @@ import com.rakestone.checker.history.Action;
 import com.rakestone.checker.history.EventRow;
 import com.rakestone.checker.result.Check;
 import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.Reason;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -74,7 +75,9 @@ final class EventJoin {
             return;
         }
         LedgerJoin ledger = ledgersByVenue.get(order.newRequest.venue);
-        if (ledger != null && !ledger.matchReport(report, row) && !endsUnsentRequest(report.type(), order)) {
+        if (isUnsentReplace(row)) {
+            request.unsentTimeNs = row.receiveTimeNs;
+        } else if (ledger != null && !ledger.matchReport(report, row) && !endsUnsentRequest(report.type(), order)) {
             addViolation(
                     Check.UNREPORTED_EVENT,
                     row,
@@ -85,6 +88,13 @@ final class EventJoin {
             order.canceledTimeNs = row.receiveTimeNs;
         }
         exposure.recordReport(request, report, row.event.journalIndex, row.receiveTimeNs);
+    }
+
+    /** No venue uses these reasons. {@link ArrivalCheck} demands that the replace never arrives. */
+    private static boolean isUnsentReplace(EventRow row) {
+        Reason reason = row.event.reason;
+        return row.event.type == EventType.REPLACE_REJECTED
+                && (reason == Reason.SEND_DEADLINE || reason == Reason.HALTED || reason == Reason.UNSENT);
     }
 
     private static boolean endsUnsentRequest(EventType type, Order order) {

@@ -34,6 +34,9 @@ final class Request {
     /** The arrival or, if arrival times are not comparable, the receipt of the venue's answer. */
     long deliveryTimeNs = NO_TIME;
 
+    /** When the strategy learned that the gateway had rejected this replace unsent. */
+    long unsentTimeNs = NO_TIME;
+
     EventType outcome = EventType.NULL_VAL;
     Reason reason = Reason.NONE;
     long outcomeTimeNs = NO_TIME;

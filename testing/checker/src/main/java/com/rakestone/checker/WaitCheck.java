@@ -54,6 +54,9 @@ final class WaitCheck {
         if (request.deliveryTimeNs != NO_TIME) {
             return request.deliveryTimeNs;
         }
+        if (request.unsentTimeNs != NO_TIME) {
+            return request.unsentTimeNs;
+        }
         Order order = request.order;
         return order != null && order.isCanceled()
                 ? Math.max(order.canceledTimeNs, request.outcomeTimeNs)

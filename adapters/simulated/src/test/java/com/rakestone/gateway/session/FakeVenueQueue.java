@@ -31,7 +31,8 @@ final class FakeVenueQueue implements VenueQueue {
                 kindsByNumber.getOrDefault(number, RequestRecord.NEW),
                 1,
                 orderHandlesByNumber.getOrDefault(number, (int) number));
-        RequestRecord.putIds(words, offset, number, sendDeadlinesByNumber.getOrDefault(number, 0L), 0, 1);
+        RequestRecord.putIds(words, offset, number, number, 0, 1);
+        RequestRecord.putSendDeadline(words, offset, sendDeadlinesByNumber.getOrDefault(number, 0L));
         if (withheldNumbers.contains(number)) {
             RequestRecord.markWithheld(words, offset);
         }

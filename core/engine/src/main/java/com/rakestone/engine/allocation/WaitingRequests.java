@@ -135,6 +135,7 @@ public final class WaitingRequests {
     private void retryRequests(int expiredCount, IntPredicate isStrategyExpired) {
         dependencies.unblockAll();
         int requestCount = queue.size();
+        long callerDelayNs = context.requestDelayNs;
         for (int position = 0; position < requestCount; position++) {
             int row = queue.getOldest();
             long arrivalIndex = queue.get(row, ARRIVAL_INDEX);
@@ -147,10 +148,12 @@ public final class WaitingRequests {
                     || isStrategyExpired.test(strategyId)
                     || context.journalTimeNs - arrivalTimeNs >= group.getMaxAllocationWaitNs();
             checks.beginAttempt(arrivalIndex, isExpired);
+            context.requestDelayNs = context.journalTimeNs - arrivalTimeNs;
             if (!attemptRequest(frame, 0, isDeferred)) {
                 enqueueFrame(arrivalIndex, arrivalTimeNs);
             }
         }
+        context.requestDelayNs = callerDelayNs;
         queue.setNextRetryTimeNs(context.journalTimeNs
                 + Math.max(0, queue.size() - UNDELAYED_REQUEST_COUNT) * RETRY_DELAY_PER_REQUEST_NS);
         allocations.discardAnswers();

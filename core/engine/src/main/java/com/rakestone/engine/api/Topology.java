@@ -28,8 +28,16 @@ public record Topology(
     /** The account reaches the session's venue through this session. */
     public record Route(String account, int sessionId) {}
 
-    /** {@code sendDeadlineMs} applies to orders without a send deadline, from their admission; 0 for none. */
+    /**
+     * One strategy.
+     *
+     * @param sendDeadlineMs applies to replaces and to orders without a send deadline; 0 selects the default of the
+     *     active version
+     */
     public record Strategy(int strategyId, List<String> accounts, int sendDeadlineMs) {
+        /** The highest {@code sendDeadlineMs} that version 2 accepts. There it is a deadline of over four hours. */
+        public static final int NO_SEND_DEADLINE = Capacities.MAX_VALUE;
+
         public Strategy(int strategyId, List<String> accounts) {
             this(strategyId, accounts, 0);
         }

@@ -23,14 +23,13 @@ public interface VenueQueue {
     int getStrategyId(long requestNumber);
 
     /**
-     * Returns whether a request must not be sent at this Unix time: one that is no longer unanswered;
-     * a new order that is past its send
-     * deadline, killed, or canceled behind a throttle; a request of an order that ended unsent; or, during a break, any
-     * new order or replace.
+     * Returns whether a request must not be sent at this Unix time: one that is no longer unanswered; a new order or
+     * replace that is past its send deadline, halted, or in a session with a break; a new order that is killed, or
+     * canceled behind a throttle; or a request of an order that ended unsent.
      */
     boolean isWithheld(long requestNumber, long wallClockNs);
 
-    /** Returns a value that changes whenever a cancel may have made {@link #isWithheld} true for a new order. */
+    /** Returns a value that changes whenever a cancel or a halt may have made {@link #isWithheld} true. */
     long getWithholdingVersion();
 
     int getUnansweredCount();

@@ -60,13 +60,14 @@ public final class OrderLifecycle {
         queueRequest(order, RequestTable.NEW, sendDeadlineNs);
     }
 
-    /** Reserves the exposure of an admitted replace, and queues it. */
-    public void queueReplace(int order, long clientOrderId, long quantity, long price) {
+    /** Reserves the exposure of an admitted replace, queues it, and returns its alias. */
+    public int queueReplace(int order, long clientOrderId, long quantity, long price) {
         orders.addExtension(order);
         int alias = state.replaceChainIndex.addPendingAlias(order, clientOrderId, quantity, price);
         updateReservation(order);
         orders.add(order, OrderTable.UNANSWERED_COUNT, 1);
         queueRequest(order, RequestTable.REPLACE, alias);
+        return alias;
     }
 
     /** Keeps the ID of a denied replace as a target, because the strategy may already have used it as one. */

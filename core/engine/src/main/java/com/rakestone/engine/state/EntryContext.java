@@ -7,6 +7,9 @@ public final class EntryContext {
     public long journalTimeNs;
     public long wallClockNs;
 
+    /** The journal time for which the request being applied has waited in the state machine; otherwise 0. */
+    public long requestDelayNs;
+
     /** The highest version that this build can apply. */
     public int maxVersion;
 }

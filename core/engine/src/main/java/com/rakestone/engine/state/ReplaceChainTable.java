@@ -32,6 +32,12 @@ public final class ReplaceChainTable extends KeyedTable {
 
     static final Column SECOND_LINK = LAYOUT.addRowNumber("second_link");
 
+    /** Of a pending alias, as Unix time; 0 for none. */
+    public static final Column SEND_DEADLINE_NS = LAYOUT.addLong("send_deadline_ns");
+
+    /** The alias only lowers the quantity of each version that was pending at its admission. */
+    public static final Column IS_REDUCING = LAYOUT.addFlag("is_reducing");
+
     ReplaceChainTable(int initialCapacity) {
         super(LAYOUT, initialCapacity);
     }
@@ -59,9 +65,20 @@ public final class ReplaceChainTable extends KeyedTable {
                         + NEXT_ALIAS.set(words, offset, 0)
                         + PREVIOUS_ALIAS.set(words, offset, 0)
                         + IS_EVICTABLE.set(words, offset, 0)
+                        + SEND_DEADLINE_NS.set(words, offset, 0)
+                        + IS_REDUCING.set(words, offset, 0)
                         + FIRST_LINK.set(words, offset, 0)
                         + SECOND_LINK.set(words, offset, 0));
         deleteRow(alias);
+    }
+
+    public void setSendCondition(int alias, long sendDeadlineNs, boolean isReducing) {
+        long offset = beginWrite(alias);
+        long[] words = getWords();
+        endWrite(
+                alias,
+                SEND_DEADLINE_NS.set(words, offset, sendDeadlineNs)
+                        + IS_REDUCING.set(words, offset, isReducing ? 1 : 0));
     }
 
     void setLinks(int alias, int nextAlias, int firstLink, int secondLink) {

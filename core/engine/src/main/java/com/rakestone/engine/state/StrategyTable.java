@@ -3,7 +3,6 @@ package com.rakestone.engine.state;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.RowLayout;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /** Strategies, by strategy ID. */
@@ -73,7 +72,7 @@ public final class StrategyTable extends TopologyTable {
     static final Column OLDEST_EVICTABLE_ALIAS = LAYOUT.addRowNumber("oldest_evictable_alias");
     static final Column NEWEST_EVICTABLE_ALIAS = LAYOUT.addRowNumber("newest_evictable_alias");
 
-    /** The default send deadline, counted from an order's admission; 0 for none. */
+    /** As in {@code Topology.Strategy}. */
     public static final Column SEND_DEADLINE_MS = LAYOUT.addBits("send_deadline_ms", Integer.SIZE);
 
     StrategyTable(int initialCapacity) {
@@ -84,14 +83,6 @@ public final class StrategyTable extends TopologyTable {
         return isConfigured(strategyId)
                 && isSet(strategyId, IS_LOGGED_ON)
                 && get(strategyId, LOGON_NUMBER) == logonNumber;
-    }
-
-    /** Returns {@code sendDeadlineNs} or, if that is 0, the strategy's default for an admission at {@code wallClockNs}. */
-    public long resolveSendDeadline(int strategyId, long sendDeadlineNs, long wallClockNs) {
-        long defaultMs = get(strategyId, SEND_DEADLINE_MS);
-        return defaultMs == 0 || sendDeadlineNs != 0
-                ? sendDeadlineNs
-                : wallClockNs + TimeUnit.MILLISECONDS.toNanos(defaultMs);
     }
 
     public boolean hasBulkCancel(int strategyId) {

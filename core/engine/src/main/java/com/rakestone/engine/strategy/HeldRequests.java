@@ -3,10 +3,12 @@ package com.rakestone.engine.strategy;
 import static com.rakestone.engine.state.GroupTable.BULK_CANCEL_STRATEGY_ID;
 
 import com.rakestone.engine.order.BulkCancels;
+import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.HeldRequestTable;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.CancelAllEntryDecoder;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
@@ -26,6 +28,7 @@ public final class HeldRequests {
     private final StrategyTable strategies;
     private final HeldRequestTable queues;
     private final BulkCancels bulkCancels;
+    private final EntryContext context;
     private final Consumer<DirectBuffer> requestProcessor;
     private final UnsafeBuffer frame = new UnsafeBuffer(new byte[HeldRequestTable.FRAME_LENGTH]);
 
@@ -38,8 +41,10 @@ public final class HeldRequests {
             StrategyTable strategies,
             HeldRequestTable queues,
             BulkCancels bulkCancels,
+            EntryContext context,
             Consumer<DirectBuffer> requestProcessor) {
         this.requestProcessor = requestProcessor;
+        this.context = context;
         this.group = group;
         this.strategies = strategies;
         this.queues = queues;
@@ -62,7 +67,7 @@ public final class HeldRequests {
         }
         frame.setMemory(0, frame.capacity(), (byte) 0);
         frame.putBytes(0, buffer, frameOffset, Frame.getFrameLength(buffer, frameOffset));
-        queues.appendRequest(strategyId, frame);
+        queues.appendRequest(strategyId, frame, group.isActive(Rule.DEFAULT_SEND_DEADLINE) ? context.journalTimeNs : 0);
         releaseRequests(strategyId, RELEASES_PER_ARRIVAL);
         if (queues.size() > MAX_HELD_COUNT) {
             takeStep();
@@ -92,8 +97,10 @@ public final class HeldRequests {
         for (int count = 0;
                 count < maxCount && queues.hasRequests(strategyId) && !bulkCancels.isPending(strategyId);
                 count++) {
-            queues.removeOldestRequest(strategyId, frame.byteArray());
+            long arrivalTimeNs = queues.removeOldestRequest(strategyId, frame.byteArray());
+            context.requestDelayNs = arrivalTimeNs == 0 ? 0 : context.journalTimeNs - arrivalTimeNs;
             requestProcessor.accept(frame);
         }
+        context.requestDelayNs = 0;
     }
 }

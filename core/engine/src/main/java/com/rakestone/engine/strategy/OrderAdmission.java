@@ -1,8 +1,11 @@
 package com.rakestone.engine.strategy;
 
+import static com.rakestone.engine.state.Strides.STRATEGIES;
 import static com.rakestone.engine.state.Strides.SYMBOLS;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.rakestone.engine.api.Topology;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.OrderLifecycle;
 import com.rakestone.engine.risk.AdmissionChecks;
@@ -22,6 +25,9 @@ import com.rakestone.protocol.sbe.Reason;
 
 /** Checks a new order or replace and, unless the outcome is a denial, reserves its exposure and queues it. */
 final class OrderAdmission {
+    /** Three times the limit of a failover, which leaves two seconds for the offset between two primaries' clocks. */
+    private static final long DEFAULT_SEND_TIMEOUT_NS = MILLISECONDS.toNanos(3000);
+
     private final State state;
     private final OrderTable orders;
     private final EntryContext context;
@@ -43,14 +49,12 @@ final class OrderAdmission {
     }
 
     void admitNewOrder(RequestEntry entry) {
-        if (checkAge(entry) && resolveNewOrder(entry) && checkDeadline(entry.sendDeadlineNs) && admitCandidate()) {
+        long sendDeadlineNs = entry.sendDeadlineNs != 0 ? entry.sendDeadlineNs : computeDeadline(entry.strategyId);
+        if (checkAge(entry) && resolveNewOrder(entry) && checkDeadline(sendDeadlineNs) && admitCandidate()) {
             if (candidate.position == NO_ROW) {
                 candidate.position = addPosition();
             }
-            lifecycle.openOrder(
-                    entry.clientOrderId,
-                    candidate,
-                    state.strategies.resolveSendDeadline(entry.strategyId, entry.sendDeadlineNs, context.wallClockNs));
+            lifecycle.openOrder(entry.clientOrderId, candidate, sendDeadlineNs);
         }
     }
 
@@ -66,16 +70,54 @@ final class OrderAdmission {
         candidate.sessionId = orders.getInt(order, OrderTable.SESSION_ID);
         setTerms(entry, orders.getAttributes(order));
         candidate.isReducing = isReducing(entry, order);
-        if (!admitCandidate()) {
+        long sendDeadlineNs = computeDeadline(entry.strategyId);
+        if (!(candidate.isReducing || checkDeadline(sendDeadlineNs)) || !admitCandidate()) {
             return false;
         }
-        lifecycle.queueReplace(order, entry.clientOrderId, entry.quantity, entry.price);
+        queueReplace(entry, order, sendDeadlineNs);
         return true;
     }
 
     /** Returns false after a denial. */
-    boolean checkAge(RequestEntry entry) {
+    boolean checkReplaceAge(RequestEntry entry, int order) {
+        return (entry.isExpired && state.group.isActive(Rule.REDUCING_REPLACE_AT_ANY_AGE) && isReducing(entry, order))
+                || checkAge(entry);
+    }
+
+    /**
+     * If the pending replace before a reducing one is withheld, the reducing one can raise the quantity or move the price
+     * at the venue. So it has a deadline too, which is that of its predecessor if it is already too old.
+     */
+    private void queueReplace(RequestEntry entry, int order, long sendDeadlineNs) {
+        ReplaceChainTable aliases = state.replaceChains;
+        int previous = candidate.isReducing ? state.replaceChainIndex.pending.findNewestAlias(order) : NO_ROW;
+        boolean reducesEveryVersion = candidate.isReducing
+                && (orders.getPendingReplaceCount(order) <= 1
+                        || aliases.isSet(previous, ReplaceChainTable.IS_REDUCING));
+        long aliasDeadlineNs = entry.isExpired && previous != NO_ROW
+                ? aliases.get(previous, ReplaceChainTable.SEND_DEADLINE_NS)
+                : sendDeadlineNs;
+        int alias = lifecycle.queueReplace(order, entry.clientOrderId, entry.quantity, entry.price);
+        if (state.group.isActive(Rule.DEFAULT_SEND_DEADLINE)) {
+            aliases.setSendCondition(alias, aliasDeadlineNs, reducesEveryVersion);
+        }
+    }
+
+    private boolean checkAge(RequestEntry entry) {
         return !entry.isExpired || outcome.deny(Reason.ORDER_TOO_OLD, entry.maxAgeMs, entry.ageMs, 0);
+    }
+
+    /** Returns the send deadline of a request that brings none, or 0. */
+    private long computeDeadline(int strategyId) {
+        long deadlineMs =
+                StrategyTable.SEND_DEADLINE_MS.get(state.strategies.getWords(), STRATEGIES.getOffset(strategyId));
+        if (!state.group.isActive(Rule.DEFAULT_SEND_DEADLINE)) {
+            return deadlineMs == 0 ? 0 : context.wallClockNs + MILLISECONDS.toNanos(deadlineMs);
+        }
+        long timeoutNs = deadlineMs == 0 ? DEFAULT_SEND_TIMEOUT_NS : MILLISECONDS.toNanos(deadlineMs);
+        return deadlineMs == Topology.Strategy.NO_SEND_DEADLINE
+                ? 0
+                : context.wallClockNs - context.requestDelayNs + timeoutNs;
     }
 
     private boolean isReducing(RequestEntry replace, int order) {

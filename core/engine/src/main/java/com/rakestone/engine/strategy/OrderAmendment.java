@@ -51,7 +51,7 @@ final class OrderAmendment {
         if (!checkOpen(order) || (isVersion1() && !checkVersion1AliasCapacity(order))) {
             return;
         }
-        boolean isAdmitted = admission.checkAge(entry)
+        boolean isAdmitted = admission.checkReplaceAge(entry, order)
                 && checkNoCancelPending(order)
                 && checkChainLength(order)
                 && checkAliasCapacity(entry.strategyId)

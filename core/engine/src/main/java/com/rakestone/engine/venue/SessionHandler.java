@@ -6,20 +6,15 @@ import static com.rakestone.engine.state.SessionTable.LAST_REQUEST_NUMBER;
 import static com.rakestone.engine.state.Strides.SESSIONS;
 
 import com.rakestone.engine.api.Attribution;
-import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.EventPublisher;
 import com.rakestone.engine.state.Alarms;
 import com.rakestone.engine.state.EntryContext;
-import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.HaltTable;
-import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.PermissionTable;
-import com.rakestone.engine.state.RequestTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.Event;
-import com.rakestone.protocol.RequestRecord;
 import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.BreakCause;
 import com.rakestone.protocol.sbe.EventType;
@@ -40,12 +35,14 @@ public final class SessionHandler {
     private final State state;
     private final SessionTable sessions;
     private final Alarms alarms;
+    private final UnsentRequests unsentRequests;
 
     public SessionHandler(EngineServices services) {
         this.services = services;
         state = services.state();
         sessions = state.sessions;
         alarms = services.alarms();
+        unsentRequests = new UnsentRequests(services);
     }
 
     public void applyReconciled(SessionReconciledEntryDecoder entry) {
@@ -66,7 +63,7 @@ public final class SessionHandler {
             alarms.raiseBreak(sessionId, BreakCause.VENUE_STATE_LOST, venueRequestNumber);
         } else if (!sessions.isSet(sessionId, SessionTable.HAS_BREAK)
                 || !state.group.isActive(Rule.BREAK_KEEPS_UNSENT_REQUESTS)) {
-            dropUnsentRequests(sessionId, venueRequestNumber, entry.wallClockNs());
+            unsentRequests.dropStaleRequests(sessionId, venueRequestNumber, entry.wallClockNs());
         }
         if (sessions.isSet(sessionId, IS_DOWN) && !sessions.isSet(sessionId, SessionTable.IS_DETACHED)) {
             sessions.setFlag(sessionId, IS_DOWN, false);
@@ -109,20 +106,8 @@ public final class SessionHandler {
         }
     }
 
-    /** After a break an earlier connection may have sent the order, so it remains until the reset. */
     public void applyOrderWithheld(OrderWithheldEntryDecoder entry) {
-        OrderTable orders = state.orders;
-        int request = state.requests.findRow(entry.sessionId(), entry.requestNumber());
-        int order = state.requests.getInt(request, RequestTable.ORDER);
-        if (state.requests.getInt(request, RequestTable.KIND) == RequestTable.NEW
-                && orders.isSet(order, OrderTable.IS_OPEN)
-                && !sessions.isSet(entry.sessionId(), SessionTable.HAS_BREAK)) {
-            Reason reason = orders.isCancelable(order) ? Reason.SEND_DEADLINE : orders.getCancelReason(order);
-            services.lifecycle().endUnsentOrder(order, reason);
-        }
-        if (orders.isSet(order, OrderTable.IS_ENDED_UNSENT)) {
-            services.lifecycle().retireRequest(request);
-        }
+        unsentRequests.applyOmission(entry.sessionId(), entry.requestNumber());
     }
 
     /** A direct cancel stands in for a kill, so it becomes one: orders that wait anywhere must not trade afterwards. */
@@ -193,45 +178,6 @@ public final class SessionHandler {
         }
         sessions.set(sessionId, LAST_REQUEST_NUMBER, venueRequestNumber);
         return true;
-    }
-
-    /** Requests above {@code venueRequestNumber} are proven not to be at the venue. */
-    private void dropUnsentRequests(int sessionId, long venueRequestNumber, long wallClockNs) {
-        RequestTable requests = state.requests;
-        for (long number = requests.findNextNumber(sessionId, venueRequestNumber);
-                number != VenueQueue.NO_REQUEST;
-                number = requests.findNextNumber(sessionId, number)) {
-            int request = requests.findRow(sessionId, number);
-            int order = requests.getInt(request, RequestTable.ORDER);
-            if (requests.getInt(request, RequestTable.KIND) == RequestTable.NEW
-                    && state.orders.isSet(order, OrderTable.IS_OPEN)) {
-                Reason reason = findEndReason(order, requests.get(request, RequestTable.ARGUMENT), wallClockNs);
-                if (reason != Reason.NONE) {
-                    services.lifecycle().endUnsentOrder(order, reason);
-                }
-            }
-            if (state.orders.isSet(order, OrderTable.IS_ENDED_UNSENT)) {
-                services.lifecycle().retireRequest(request);
-            }
-        }
-    }
-
-    /** Returns why an unsent order must not be sent any more, or NONE. */
-    private Reason findEndReason(int order, long sendDeadlineNs, long wallClockNs) {
-        if (!state.orders.isCancelable(order)) {
-            return state.orders.getCancelReason(order);
-        }
-        Reason bulkCancelReason = services.bulkCancels().getPendingReason(order);
-        if (bulkCancelReason != Reason.NONE) {
-            return bulkCancelReason;
-        }
-        if (services.kills().isAwaitingCancel(order)) {
-            return Reason.KILL_SWITCH;
-        }
-        if (RequestRecord.isExpired(sendDeadlineNs, wallClockNs)) {
-            return Reason.SEND_DEADLINE;
-        }
-        return state.group.isSet(GroupTable.IS_DAY_OPEN) ? Reason.NONE : Reason.UNSENT;
     }
 
     /** Tells each strategy that has an account routed through the session. */

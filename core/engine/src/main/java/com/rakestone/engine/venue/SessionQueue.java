@@ -20,11 +20,13 @@ public final class SessionQueue implements VenueQueue {
     private final OrderTable orders;
     private final RequestTable requests;
     private final OrderLifecycle lifecycle;
+    private final UnsentRequests unsentRequests;
     private final int sessionId;
 
     public SessionQueue(EngineServices services, int sessionId) {
         state = services.state();
         lifecycle = services.lifecycle();
+        unsentRequests = new UnsentRequests(services);
         this.sessionId = sessionId;
         orders = state.orders;
         requests = state.requests;
@@ -41,11 +43,13 @@ public final class SessionQueue implements VenueQueue {
         int kind = requests.getInt(request, RequestTable.KIND);
         int order = requests.getInt(request, RequestTable.ORDER);
         long argument = requests.get(request, RequestTable.ARGUMENT);
+        long orderId = orders.get(order, OrderTable.ORDER_ID);
+        long clientOrderId = kind == RequestTable.NEW ? orderId : argument;
         long quantity = orders.get(order, OrderTable.QUANTITY);
         long price = orders.get(order, OrderTable.PRICE);
         if (kind == RequestTable.REPLACE) {
             int alias = (int) argument;
-            argument = state.replaceChains.get(alias, ReplaceChainTable.CLIENT_ORDER_ID);
+            clientOrderId = state.replaceChains.get(alias, ReplaceChainTable.CLIENT_ORDER_ID);
             quantity = state.replaceChains.get(alias, ReplaceChainTable.QUANTITY);
             price = state.replaceChains.get(alias, ReplaceChainTable.PRICE);
         }
@@ -54,12 +58,13 @@ public final class SessionQueue implements VenueQueue {
         RequestRecord.putIds(
                 words,
                 offset,
-                orders.get(order, OrderTable.ORDER_ID),
-                argument,
+                orderId,
+                clientOrderId,
                 orders.getInt(order, OrderTable.ACCOUNT_ID),
                 state.group.getTradingDay());
         RequestRecord.putTerms(words, offset, quantity, price, orders.getAttributes(order));
-        if (isRowWithheld(kind, order)) {
+        RequestRecord.putSendDeadline(words, offset, unsentRequests.getDeadline(kind, order, argument));
+        if (isRowWithheld(kind, order, argument)) {
             RequestRecord.markWithheld(words, offset);
         }
     }
@@ -79,16 +84,17 @@ public final class SessionQueue implements VenueQueue {
     public boolean isWithheld(long requestNumber, long wallClockNs) {
         int request = requests.findRow(sessionId, requestNumber);
         int kind = requests.getInt(request, RequestTable.KIND);
+        int order = requests.getInt(request, RequestTable.ORDER);
+        long argument = requests.get(request, RequestTable.ARGUMENT);
         return request == NO_ROW
-                || isRowWithheld(kind, requests.getInt(request, RequestTable.ORDER))
-                || (kind == RequestTable.NEW
-                        && RequestRecord.isExpired(requests.get(request, RequestTable.ARGUMENT), wallClockNs));
+                || isRowWithheld(kind, order, argument)
+                || RequestRecord.isExpired(unsentRequests.getDeadline(kind, order, argument), wallClockNs);
     }
 
     @Override
     public long getWithholdingVersion() {
         boolean hasThrottle = getSessionValue(SessionTable.MAX_REQUESTS_PER_SECOND) != 0;
-        return hasThrottle ? getLastRequestNumber() : lifecycle.getKillCancelCount();
+        return state.halts.getDigest() + (hasThrottle ? getLastRequestNumber() : lifecycle.getKillCancelCount());
     }
 
     @Override
@@ -142,7 +148,10 @@ public final class SessionQueue implements VenueQueue {
                 || state.sessions.isSet(sessionId, SessionTable.MAX_REQUESTS_PER_SECOND);
     }
 
-    private boolean isRowWithheld(int kind, int order) {
+    private boolean isRowWithheld(int kind, int order, long argument) {
+        if (unsentRequests.isHalted(kind, order, argument)) {
+            return true;
+        }
         boolean hasBreak = state.sessions.isSet(sessionId, SessionTable.HAS_BREAK);
         if (kind != RequestTable.NEW) {
             return orders.isSet(order, OrderTable.IS_ENDED_UNSENT) || (hasBreak && kind == RequestTable.REPLACE);

@@ -5,6 +5,7 @@ import com.rakestone.audit.replay.Replay;
 import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.protocol.VenueReport;
 import com.rakestone.venue.ledger.LedgerRow;
+import org.agrona.collections.LongArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,10 @@ final class SessionReconciler implements AutoCloseable {
     private final VenueQueue queue;
     private final SessionRows rows;
     private final RowComparator comparator;
+
+    /** The requests that the ledger has passed over. The entry of an omission may not be applied yet. */
+    private final LongArrayQueue skippedNumbers = new LongArrayQueue();
+
     private long lastArrivalNumber;
     private long requestCount;
     private long reportCount;
@@ -50,7 +55,8 @@ final class SessionReconciler implements AutoCloseable {
             executionCount++;
             completeReport(row, comparator.compareExecution(report, replay.getReferenceData(), row));
         } else {
-            reportMissingArrivals(report.requestNumber + 1);
+            skipRequests(report.requestNumber + 1);
+            reportMissingArrivals(report.requestNumber, 0);
             completeReport(row, comparator.compareOrderReport(report, row));
         }
     }
@@ -66,6 +72,7 @@ final class SessionReconciler implements AutoCloseable {
                 addBreak(Kind.LEDGER_TRUNCATED, 0, 0, "may have more rows: the ledger ends inside a block");
             }
         }
+        reportMissingArrivals(Long.MAX_VALUE, Long.MAX_VALUE);
         result.addSession(
                 new SessionSummary(
                         replay.getGroupId(),
@@ -141,7 +148,7 @@ final class SessionReconciler implements AutoCloseable {
     }
 
     private void compareArrival(LedgerRow row, long number) {
-        reportMissingArrivals(number);
+        skipRequests(number);
         lastArrivalNumber = number;
         requestCount++;
         String differences = comparator.compareRequest(queue, replay.getReferenceData(), row);
@@ -150,21 +157,30 @@ final class SessionReconciler implements AutoCloseable {
         }
     }
 
-    /** Requests are sent in order, so each one below {@code endNumber} must have arrived, unless it was withheld. */
-    private void reportMissingArrivals(long endNumber) {
-        while (lastArrivalNumber + 1 < endNumber) {
-            long number = queue.findNextRequestNumber(lastArrivalNumber);
-            if (number == VenueQueue.NO_REQUEST || number >= endNumber) {
-                return;
-            }
-            if (!queue.isWithheld(number, Long.MAX_VALUE)) {
+    /** Requests are sent in order, so none below {@code endNumber} arrives later. */
+    private void skipRequests(long endNumber) {
+        if (lastArrivalNumber + 1 >= endNumber) {
+            return;
+        }
+        for (long number = queue.findNextRequestNumber(lastArrivalNumber);
+                number != VenueQueue.NO_REQUEST && number < endNumber;
+                number = queue.findNextRequestNumber(number)) {
+            skippedNumbers.offerLong(number);
+            lastArrivalNumber = number;
+        }
+    }
+
+    /** An omission is journaled before the answer to any later request, so a deadline excuses only the last requests. */
+    private void reportMissingArrivals(long lastNumber, long wallClockNs) {
+        while (!skippedNumbers.isEmpty() && skippedNumbers.peekLong() <= lastNumber) {
+            long number = skippedNumbers.pollLong();
+            if (!queue.isWithheld(number, wallClockNs)) {
                 addBreak(
                         Kind.REQUEST_MISSING_AT_VENUE,
                         queue.getStrategyId(number),
                         queue.getClientOrderId(number),
                         "request " + number);
             }
-            lastArrivalNumber = number;
         }
     }
 

@@ -126,7 +126,7 @@ public final class SessionJournal {
                 .side(report.getSide());
     }
 
-    /** Records that a request was not sent, which ends a new order. Only {@link FencingModel#EPOCH} can prove that. */
+    /** Records that a request was not sent, which ends a new order or replace. Only {@link FencingModel#EPOCH} can prove that. */
     public void appendOmission(long requestNumber) {
         if (fencingModel != FencingModel.EPOCH) {
             throw new IllegalStateException(

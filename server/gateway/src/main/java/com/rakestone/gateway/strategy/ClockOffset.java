@@ -8,21 +8,41 @@ import java.util.concurrent.TimeUnit;
  * as much. See journal/overload.md.
  */
 final class ClockOffset {
-    /** A sample counts for one or two windows. Its expiry lets the offset follow a clock that drifts or was suspended. */
+    /** A sample counts for one or two windows. Its expiry lets the offset follow a clock that drifts. */
     static final long WINDOW_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(2500);
+
+    /** A rise of this size between two samples is a stall of the network or a suspension of the client's clock. */
+    private static final long MIN_STEP_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** After a stall, the delayed heartbeats arrive together, so each sample is a heartbeat interval lower. */
+    private static final long MAX_STEP_JITTER_NS = TimeUnit.MILLISECONDS.toNanos(40);
+
+    /** Two heartbeat intervals. A step that lasts this long on a drained connection is a suspension. */
+    private static final long STEP_CONFIRMATION_NS = TimeUnit.MILLISECONDS.toNanos(90);
 
     private boolean hasSample;
     private boolean hasDrainedSinceSample;
     private long windowStartTimeNs;
     private long windowOffsetNs;
     private long offsetNs;
+    private long lastSampleNs;
+
+    // The unconfirmed step.
+    private boolean hasStep;
+    private long stepSampleNs;
+    private long stepSendTimeNs;
+
+    /** Requests from before this client time have also aged by {@link #suspensionNs}. */
+    private long resumeSendTimeNs;
+
+    private long suspensionNs;
 
     boolean hasSample() {
         return hasSample;
     }
 
     long convertToLocalTime(long clientTimeNs) {
-        return clientTimeNs + offsetNs;
+        return clientTimeNs + offsetNs - (clientTimeNs - resumeSendTimeNs < 0 ? suspensionNs : 0);
     }
 
     /** Reports that no received frame is waiting. Otherwise no window ends, because a backlog delays every sample. */
@@ -32,6 +52,7 @@ final class ClockOffset {
 
     void addSample(long sendTimeNs, long receiveTimeNs) {
         long sampleNs = receiveTimeNs - sendTimeNs;
+        detectSuspension(sendTimeNs, sampleNs);
         if (!hasSample || (hasDrainedSinceSample && receiveTimeNs - windowStartTimeNs >= WINDOW_DURATION_NS)) {
             offsetNs = hasSample ? windowOffsetNs : sampleNs;
             windowOffsetNs = sampleNs;
@@ -42,5 +63,22 @@ final class ClockOffset {
         offsetNs += Math.min(0, sampleNs - offsetNs);
         hasSample = true;
         hasDrainedSinceSample = false;
+    }
+
+    private void detectSuspension(long sendTimeNs, long sampleNs) {
+        if (hasSample && sampleNs - lastSampleNs >= MIN_STEP_NS) {
+            hasStep = true;
+            stepSampleNs = sampleNs;
+            stepSendTimeNs = sendTimeNs;
+        } else if (!hasDrainedSinceSample || Math.abs(sampleNs - stepSampleNs) > MAX_STEP_JITTER_NS) {
+            hasStep = false;
+        } else if (hasStep && sendTimeNs - stepSendTimeNs >= STEP_CONFIRMATION_NS) {
+            hasStep = false;
+            resumeSendTimeNs = stepSendTimeNs;
+            suspensionNs = sampleNs - offsetNs;
+            offsetNs = sampleNs;
+            windowOffsetNs = sampleNs;
+        }
+        lastSampleNs = sampleNs;
     }
 }

@@ -3,10 +3,10 @@ package com.rakestone.gateway.strategy;
 import com.rakestone.engine.strategy.Fingerprints;
 import com.rakestone.engine.strategy.RequestEntry;
 import com.rakestone.protocol.NameTable;
-import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.sbe.CancelOrderDecoder;
 import com.rakestone.protocol.sbe.NewOrderDecoder;
 import com.rakestone.protocol.sbe.ReplaceOrderDecoder;
+import java.nio.ByteOrder;
 import org.agrona.DirectBuffer;
 
 /** Compares a strategy's message with the stored fingerprint of an earlier request. */
@@ -36,7 +36,9 @@ final class FingerprintMatcher {
     /** An outcome does not record the version that stored it, so either version's fingerprint matches. */
     private boolean matchesNewOrder(long fingerprint, DirectBuffer body) {
         newOrder.wrap(body, 0, NewOrderDecoder.BLOCK_LENGTH, 0);
-        fields.attributes = OrderTerms.createAttributes(0, newOrder.venueId(), newOrder.side(), newOrder.timeInForce());
+        // The entry has these bytes unchanged. The decoder would map every undefined code to one constant.
+        fields.attributes =
+                (long) body.getInt(NewOrderDecoder.venueIdEncodingOffset(), ByteOrder.LITTLE_ENDIAN) << Integer.SIZE;
         fields.quantity = newOrder.quantity();
         fields.price = newOrder.price();
         fields.sendDeadlineNs = newOrder.sendDeadlineNs();

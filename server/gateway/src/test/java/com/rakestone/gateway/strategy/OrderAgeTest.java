@@ -48,13 +48,41 @@ class OrderAgeTest {
     }
 
     @Test
-    void networkDelayCountsAsAgeUntilItIsTakenForAClockStep() {
+    void gradualNetworkDelayCountsAsAgeForOneWindow() {
         receiveHeartbeats(100, true);
-        gatewayTimeNs += DELAY_NS;
-        long heartbeatsPerWindow = ClockOffset.WINDOW_DURATION_NS / HEARTBEAT_INTERVAL_NS;
+        for (int step = 0; step < 10; step++) {
+            gatewayTimeNs += 3 * HEARTBEAT_INTERVAL_NS;
+            receiveHeartbeats(1, true);
+        }
 
-        assertThat(receiveHeartbeats(heartbeatsPerWindow, true)).isEqualTo(DELAY_NS);
+        assertThat(receiveHeartbeats(10, true)).isEqualTo(30 * HEARTBEAT_INTERVAL_NS);
+        assertThat(receiveHeartbeats(2 * ClockOffset.WINDOW_DURATION_NS / HEARTBEAT_INTERVAL_NS, true))
+                .isZero();
+    }
+
+    @Test
+    void heartbeatsThatArriveTogetherAfterAStallKeepTheirAge() {
+        receiveHeartbeats(100, true);
+
+        gatewayTimeNs += DELAY_NS;
+        for (long ageNs = DELAY_NS; ageNs > 0; ageNs -= HEARTBEAT_INTERVAL_NS) {
+            assertThat(receiveHeartbeats(1, true)).isEqualTo(ageNs);
+            gatewayTimeNs -= HEARTBEAT_INTERVAL_NS;
+        }
+    }
+
+    @Test
+    void suspensionAgesOnlyTheOrdersFromBeforeIt() {
+        receiveHeartbeats(100, true);
+        long creationTimeNs = clientTimeNs + 1;
+        long localCreationTimeNs = gatewayTimeNs + 1;
+
+        gatewayTimeNs += DELAY_NS;
+
+        assertThat(receiveHeartbeats(2, true)).isEqualTo(DELAY_NS);
         assertThat(receiveHeartbeats(1, true)).isZero();
+        receiveHeartbeats(200, true);
+        assertThat(clockOffset.convertToLocalTime(creationTimeNs)).isEqualTo(localCreationTimeNs);
     }
 
     /** Returns the age of an order that was created with the last heartbeat. */

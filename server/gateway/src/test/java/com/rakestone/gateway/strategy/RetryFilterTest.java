@@ -3,6 +3,8 @@ package com.rakestone.gateway.strategy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.strategy.Fingerprints;
+import com.rakestone.protocol.NameTable;
+import com.rakestone.protocol.Names;
 import com.rakestone.protocol.sbe.CancelOrderEncoder;
 import com.rakestone.protocol.sbe.DisconnectEntryDecoder;
 import com.rakestone.protocol.sbe.NewOrderEncoder;
@@ -10,6 +12,7 @@ import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -120,6 +123,32 @@ class RetryFilterTest {
                     .venueId(1)
                     .side(Side.BUY)
                     .timeInForce(TimeInForce.DAY);
+        }
+        fixture.runCycles(10);
+
+        assertThat(listAnswers()).endsWith("ACKED 5000 #0", "ID_CONFLICT 5000 #0");
+    }
+
+    @Test
+    void retryWithUndefinedCodesIsComparedByItsBytes() {
+        long attributes = 1L << 32 | 3L << 48 | 4L << 56;
+        long emptyNameHash = NameTable.computeLongHash(new UnsafeBuffer(new byte[Names.LENGTH]), 0);
+        fixture.sendCancelAlls(9_000);
+        fixture.publishOutcome(5_000, Fingerprints.hashNewOrder(attributes, 10, 20, 0, emptyNameHash, emptyNameHash));
+        fixture.runCycles(5);
+
+        for (byte sideCode : new byte[] {3, 4}) {
+            NewOrderEncoder order = fixture.client
+                    .claimMessage(new NewOrderEncoder())
+                    .clientOrderId(5_000)
+                    .quantity(10)
+                    .price(20)
+                    .sendDeadlineNs(0)
+                    .account("")
+                    .symbol("")
+                    .venueId(1);
+            order.buffer().putByte(order.offset() + NewOrderEncoder.sideEncodingOffset(), sideCode);
+            order.buffer().putByte(order.offset() + NewOrderEncoder.timeInForceEncodingOffset(), (byte) 4);
         }
         fixture.runCycles(10);
 

@@ -116,6 +116,10 @@ public final class GatewayNode extends Node {
         isBuildReplaced = true;
     }
 
+    public long getWallClockTimeNs() {
+        return cluster.getWallClockTimeNs() + wallClockOffsetNs;
+    }
+
     public void setWallClockOffset(Duration offset) {
         wallClockOffsetNs = offset.toNanos();
     }
@@ -226,7 +230,7 @@ public final class GatewayNode extends Node {
                 common.network(), common.poller(), () -> cluster.getTimeNs() + originNs, common.random());
         return new GatewayEnvironment(
                 new PolledThreads(transport),
-                () -> cluster.getWallClockTimeNs() + wallClockOffsetNs,
+                this::getWallClockTimeNs,
                 disk.getFiles(),
                 disk.getFiles(),
                 syncMarker,

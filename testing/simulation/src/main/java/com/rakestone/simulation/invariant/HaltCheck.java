@@ -8,6 +8,7 @@ import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.simulation.cluster.GatewayNode;
 import com.rakestone.simulation.cluster.SimulatedCluster;
 import com.rakestone.simulation.cluster.StrategyLog;
 import com.rakestone.simulation.cluster.StrategyNode;
@@ -31,6 +32,10 @@ public final class HaltCheck implements Invariant {
     private final SimulatedCluster cluster;
     private final VenueResets resets;
     private final List<Halt> halts = new ArrayList<>();
+
+    /** The halts between their result and the start of their resume. */
+    private final List<Halt> confirmedHalts = new ArrayList<>();
+
     private final Set<HaltTarget> blockedVenues = new HashSet<>();
 
     HaltCheck(SimulatedCluster cluster, VenueResets resets) {
@@ -39,7 +44,9 @@ public final class HaltCheck implements Invariant {
     }
 
     public void recordHalt(HaltTarget target, boolean isKill, List<GroupResult> results) {
-        halts.add(new Halt(target, isKill, addOtherGroups(results), JournalIndexes.NONE));
+        Halt halt = new Halt(target, isKill, addOtherGroups(results), JournalIndexes.NONE);
+        halts.add(halt);
+        confirmedHalts.add(halt);
     }
 
     public void recordDirectCancel(VenueNode venue) {
@@ -49,6 +56,7 @@ public final class HaltCheck implements Invariant {
     /** Runs {@code resume}, and ends the halts of {@code target} at its results. */
     public void recordResume(HaltTarget target, Supplier<List<GroupResult>> resume) {
         blockedVenues.remove(target);
+        confirmedHalts.removeIf(halt -> halt.target().equals(target));
         JournalIndexes end = addOtherGroups(resume.get());
         halts.replaceAll(halt -> halt.target().equals(target) && halt.end().equals(JournalIndexes.NONE)
                 ? new Halt(target, halt.isKill(), halt.start(), end)
@@ -72,6 +80,21 @@ public final class HaltCheck implements Invariant {
                         .forEach(row -> log.findRequest(row.event.clientOrderId)
                                 .ifPresent(request -> checkAck(log, request, row)));
                 cluster.getGroups().forEach(group -> checkOpenOrders(log, group.id()));
+            }
+        }
+    }
+
+    /** A deposed primary may not have applied the halt. The venue has fenced it. */
+    void checkSentRequest(GatewayNode gateway, int strategyId, long orderId) {
+        for (Halt halt : confirmedHalts) {
+            long haltIndex = halt.start().indexesByGroupId().getOrDefault(gateway.getGroupId(), Long.MAX_VALUE);
+            if (gateway.getEngine().getAppliedIndex() >= haltIndex
+                    && cluster.getStrategies().stream()
+                            .filter(strategy -> strategy.getStrategyId() == strategyId)
+                            .flatMap(strategy -> strategy.getLog().findRequest(orderId).stream())
+                            .anyMatch(order -> coversOrder(halt, order))) {
+                throw new AssertionError(
+                        "HALT_IGNORED: " + gateway + " sent a request of order " + orderId + " during " + halt);
             }
         }
     }

@@ -11,6 +11,7 @@ import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.venue.ledger.LedgerRowType;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -77,7 +78,7 @@ class OrderAgeScenarioTest extends ClusterScenario {
     @Test
     void configuredSendDeadlineEndsThrottledOrdersAndCausesNoConflict() {
         options.builder.strategies(List.of(
-                new StrategyConfiguration(1, List.of("ACCOUNT1"), 1, 50),
+                new StrategyConfiguration(1, List.of("ACCOUNT1"), 1, Optional.of(50)),
                 new StrategyConfiguration(2, List.of("ACCOUNT2"))));
         startCluster("max_requests_per_second=100");
         long deadlineNs = cluster.getTimeNs() + Duration.ofMillis(65).toNanos();

@@ -61,7 +61,7 @@ final class StatusQuery {
         for (long position = stream.getHead(); position < endPosition; position++) {
             int offset = stream.getOffset(position);
             boolean isAnswered = RequestRecord.getNumber(words, offset) == answeredNumber;
-            if (!isAnswered && withheldOrders.isWithheld(words, offset, Long.MAX_VALUE)) {
+            if (!isAnswered && withheldOrders.mayBeOmitted(words, offset)) {
                 withheldOrders.recordOmission(words, offset);
             } else {
                 withheldOrders.recordSend(words, offset);

@@ -22,6 +22,13 @@ final class WithheldOrders {
                 || (!omittedOrderHandles.isEmpty() && followsOmission(words, offset));
     }
 
+    /** An earlier primary may have omitted any new order or replace, because of a halt that has ended since. */
+    boolean mayBeOmitted(long[] words, int offset) {
+        return isNewOrder(words, offset)
+                || RequestRecord.getKind(words, offset) == RequestRecord.REPLACE
+                || isWithheld(words, offset, 0);
+    }
+
     void recordOmission(long[] words, int offset) {
         if (isNewOrder(words, offset)) {
             omittedOrderHandles.set(RequestRecord.getOrderHandle(words, offset));

@@ -1,0 +1,134 @@
+package com.rakestone.simulation.invariant;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.rakestone.config.StrategyConfiguration;
+import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.Versions;
+import com.rakestone.protocol.sbe.DeadlineOrderEntryDecoder;
+import com.rakestone.protocol.sbe.ExpiredReplaceEntryDecoder;
+import com.rakestone.protocol.sbe.NewOrderEntryDecoder;
+import com.rakestone.protocol.sbe.ReplaceEntryDecoder;
+import com.rakestone.protocol.sbe.StreamBatchDecoder;
+import com.rakestone.protocol.sbe.VenueNewOrderDecoder;
+import com.rakestone.protocol.sbe.VenueReplaceOrderDecoder;
+import com.rakestone.simulation.cluster.GatewayNode;
+import com.rakestone.simulation.cluster.SimulatedCluster;
+import com.rakestone.simulation.cluster.WireFrame;
+import com.rakestone.storage.journal.Batch;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.agrona.DirectBuffer;
+
+/**
+ * From version 3, no primary writes a new order or replace to a venue after its send deadline or during a halt, unless it
+ * lowers the quantity of an earlier version. The deadline is derived from the journal's bytes.
+ */
+final class StaleRequests implements Invariant {
+    private static final int DEFAULT_DEADLINE_MS = 3000;
+
+    /** Covers the rest of a partly written frame. */
+    private static final long TOLERANCE_NS = MILLISECONDS.toNanos(50);
+
+    private record RequestId(int groupId, int strategyId, long clientOrderId) {}
+
+    private record Version(long requestNumber, long quantity, long price) {
+        boolean isReducedBy(Version later) {
+            return requestNumber < later.requestNumber && price == later.price && quantity > later.quantity;
+        }
+    }
+
+    private final SimulatedCluster cluster;
+    private final HaltCheck halts;
+    private final Map<RequestId, Long> deadlinesById = new HashMap<>();
+    private final Map<RequestId, Set<Version>> sentVersionsByOrderId = new HashMap<>();
+    private final Batch sentBatch = new Batch();
+
+    StaleRequests(SimulatedCluster cluster, HaltCheck halts) {
+        this.cluster = cluster;
+        this.halts = halts;
+    }
+
+    @Override
+    public void onBatchSynced(GatewayNode gateway, Batch batch) {
+        recordDeadlines(gateway, batch);
+    }
+
+    @Override
+    public void onFrameSent(WireFrame frame) {
+        if (!(frame.source() instanceof GatewayNode gateway)) {
+            return;
+        }
+        if (frame.hasType(WireFrame.Schema.REPLICATION, StreamBatchDecoder.TEMPLATE_ID)) {
+            sentBatch.wrap(frame.buffer(), frame.offset() + StreamBatchDecoder.BLOCK_LENGTH);
+            recordDeadlines(gateway, sentBatch);
+        } else if (frame.hasType(WireFrame.Schema.VENUE, VenueNewOrderDecoder.TEMPLATE_ID)) {
+            VenueNewOrderDecoder order = frame.decodeBody(new VenueNewOrderDecoder());
+            checkRequest(
+                    gateway,
+                    new RequestId(gateway.getGroupId(), order.strategyId(), order.clientOrderId()),
+                    order.clientOrderId(),
+                    new Version(order.requestNumber(), order.quantity(), order.price()));
+        } else if (frame.hasType(WireFrame.Schema.VENUE, VenueReplaceOrderDecoder.TEMPLATE_ID)) {
+            VenueReplaceOrderDecoder replace = frame.decodeBody(new VenueReplaceOrderDecoder());
+            checkRequest(
+                    gateway,
+                    new RequestId(gateway.getGroupId(), replace.strategyId(), replace.clientOrderId()),
+                    replace.orderId(),
+                    new Version(replace.requestNumber(), replace.quantity(), replace.price()));
+        }
+    }
+
+    /** A standby only relays frames that have left a primary. */
+    private void checkRequest(GatewayNode gateway, RequestId id, long orderId, Version version) {
+        Set<Version> sentVersions = sentVersionsByOrderId.computeIfAbsent(
+                new RequestId(id.groupId(), id.strategyId(), orderId), key -> new HashSet<>());
+        sentVersions.add(version);
+        if (gateway.getPrimaryEpoch() == 0
+                || gateway.getEngine().getActiveVersion() < Versions.V3
+                || sentVersions.stream().anyMatch(earlier -> earlier.isReducedBy(version))) {
+            return;
+        }
+        long delayNs = gateway.getWallClockTimeNs() - deadlinesById.getOrDefault(id, Long.MAX_VALUE);
+        if (delayNs > TOLERANCE_NS) {
+            throw new AssertionError(
+                    "STALE_REQUEST: " + gateway + " sent " + id + " " + delayNs / 1e6 + " ms after its deadline");
+        }
+        halts.checkSentRequest(gateway, id.strategyId(), orderId);
+    }
+
+    /** A resent request is journaled again if its first entry is lost, so its latest deadline counts. */
+    private void recordDeadlines(GatewayNode gateway, Batch batch) {
+        DirectBuffer buffer = batch.getBuffer();
+        for (int offset = batch.getEntriesOffset();
+                offset < batch.getEndOffset();
+                offset += Frame.getFrameLength(buffer, offset)) {
+            int type = Frame.getType(buffer, offset);
+            if (type == NewOrderEntryDecoder.TEMPLATE_ID
+                    || type == DeadlineOrderEntryDecoder.TEMPLATE_ID
+                    || type == ReplaceEntryDecoder.TEMPLATE_ID
+                    || type == ExpiredReplaceEntryDecoder.TEMPLATE_ID) {
+                // Each of these entries starts with the same IDs.
+                DeadlineOrderEntryDecoder entry =
+                        new DeadlineOrderEntryDecoder().wrap(buffer, offset + Frame.HEADER_LENGTH, 0, 0);
+                deadlinesById.merge(
+                        new RequestId(gateway.getGroupId(), entry.strategyId(), entry.clientOrderId()),
+                        type == DeadlineOrderEntryDecoder.TEMPLATE_ID
+                                ? entry.sendDeadlineNs()
+                                : computeDeadline(entry.strategyId(), batch.getWallClockTimeNs()),
+                        Math::max);
+            }
+        }
+    }
+
+    private long computeDeadline(int strategyId, long entryTimeNs) {
+        int deadlineMs = cluster.getConfiguration().strategies().stream()
+                .filter(strategy -> strategy.id() == strategyId)
+                .findFirst()
+                .flatMap(StrategyConfiguration::sendDeadlineMs)
+                .orElse(DEFAULT_DEADLINE_MS);
+        return deadlineMs == 0 ? Long.MAX_VALUE : entryTimeNs + MILLISECONDS.toNanos(deadlineMs);
+    }
+}

@@ -1,0 +1,155 @@
+package com.rakestone.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rakestone.checker.history.Action;
+import com.rakestone.checker.history.TraceRow;
+import com.rakestone.config.Layout;
+import com.rakestone.config.StrategyConfiguration;
+import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.simulation.cluster.GatewayNode;
+import com.rakestone.venue.ledger.LedgerRowType;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class StaleRequestScenarioTest extends ClusterScenario {
+    private static final Duration LONG_OUTAGE = Duration.ofMillis(3500);
+
+    @ParameterizedTest
+    @EnumSource(Layout.class)
+    void onlyTheReducingReplaceIsSentAfterAnOutageOfTheVenueAndTheGroup(Layout layout) {
+        options.builder.layout(layout);
+        startCluster();
+        TraceRow raisedOrder = openOrder();
+        TraceRow reducedOrder = openOrder();
+        long startTimeNs = cluster.getTimeNs();
+        venue.kill();
+        TraceRow order = sendOrder(strategy, venue, CROSSING_PRICE);
+        TraceRow raise = sendReplace(raisedOrder, 3 * QUANTITY, CROSSING_PRICE);
+        TraceRow smallerRaise = sendReplace(raise, 2 * QUANTITY, CROSSING_PRICE);
+        TraceRow reduction = sendReplace(reducedOrder, QUANTITY / 2, RESTING_PRICE);
+        awaitEvent(reduction, EventType.ACKED);
+        group.replicas().forEach(GatewayNode::kill);
+        cluster.runFor(LONG_OUTAGE);
+        venue.start();
+        group.replicas().forEach(GatewayNode::start);
+        settleAfterOutage(startTimeNs);
+
+        assertEndedUnsent(order, EventType.CANCELED, Reason.SEND_DEADLINE);
+        assertEndedUnsent(raise, EventType.REPLACE_REJECTED, Reason.SEND_DEADLINE);
+        assertEndedUnsent(smallerRaise, EventType.REPLACE_REJECTED, Reason.SEND_DEADLINE);
+        assertThat(listLedgerIds(LedgerRowType.REPLACE)).containsExactly(reduction.clientOrderId);
+    }
+
+    @Test
+    void strategyWithoutADeadlineTradesAfterAnOutage() {
+        disableDeadline();
+        startCluster();
+        long startTimeNs = cluster.getTimeNs();
+        venue.kill();
+        TraceRow order = sendOrder(strategy, venue, CROSSING_PRICE);
+        cluster.runFor(LONG_OUTAGE);
+        venue.start();
+        settleAfterOutage(startTimeNs);
+
+        assertThat(listEventTypes(order)).contains(EventType.FILLED);
+    }
+
+    @Test
+    void haltEndsTheThrottledRequestsInItsScopeOnly() {
+        startCluster("max_requests_per_second=100");
+        TraceRow restingOrder = openOrder();
+        TraceRow order = sendBurst();
+        TraceRow replace = sendReplace(restingOrder, QUANTITY, CROSSING_PRICE);
+        TraceRow otherOrder = sendOrder(otherStrategy, venue, CROSSING_PRICE);
+        awaitEvent(otherOrder, EventType.ACKED);
+        HaltTarget target = HaltTarget.ofAccount("ACCOUNT1");
+        invariants.getHalts().recordHalt(target, false, List.of(executeCommand(new Command.Halt(target))));
+        invariants.settleAndCheck();
+
+        assertEndedUnsent(order, EventType.CANCELED, Reason.HALTED);
+        assertEndedUnsent(replace, EventType.REPLACE_REJECTED, Reason.HALTED);
+        assertThat(listEventTypes(otherOrder)).contains(EventType.FILLED);
+    }
+
+    /** The next primary finds neither a halt nor a deadline that explains the gap in the venue's answers. */
+    @Test
+    void omissionsOfAnEndedHaltSurviveAFailover() {
+        disableDeadline();
+        startCluster("max_requests_per_second=100");
+        for (int count = 0; count < 15; count++) {
+            sendOrder(otherStrategy, venue, CROSSING_PRICE);
+        }
+        cluster.runFor(Duration.ofMillis(10));
+        TraceRow order = sendOrder();
+        awaitEvent(order, EventType.ACKED);
+        TraceRow laterOrder = sendOrder(otherStrategy, venue, CROSSING_PRICE);
+        executeCommand(new Command.Halt(HaltTarget.ofAccount("ACCOUNT1")));
+        executeCommand(new Command.Resume(HaltTarget.ofAccount("ACCOUNT1")));
+        cluster.runUntil(() -> listLedgerIds(LedgerRowType.NEW).size() == 14);
+        cluster.setPartitioned(primary, group.listPeers(primary), true);
+        cluster.runUntil(() -> listLedgerIds(LedgerRowType.NEW).contains(laterOrder.clientOrderId));
+        primary.losePower();
+        invariants.settleAndCheck();
+
+        assertEndedUnsent(order, EventType.CANCELED, Reason.UNSENT);
+    }
+
+    @Test
+    void failoverEndsNoRequestInDoubt() {
+        startCluster("max_requests_per_second=100");
+        TraceRow order = sendBurst();
+        awaitEvent(order, EventType.ACKED);
+        primary.losePower();
+        invariants.settleAndCheck();
+
+        assertThat(listEventTypes(order)).contains(EventType.FILLED);
+    }
+
+    private void disableDeadline() {
+        options.builder.strategies(List.of(
+                new StrategyConfiguration(1, List.of("ACCOUNT1"), 1, Optional.of(0)),
+                new StrategyConfiguration(2, List.of("ACCOUNT2"))));
+    }
+
+    private TraceRow openOrder() {
+        TraceRow order = sendOrder();
+        awaitEvent(order, EventType.ACCEPTED);
+        return order;
+    }
+
+    /** Returns the last order. */
+    private TraceRow sendBurst() {
+        for (int count = 1; count < 20; count++) {
+            sendOrder(strategy, venue, CROSSING_PRICE);
+        }
+        return sendOrder(strategy, venue, CROSSING_PRICE);
+    }
+
+    private TraceRow sendReplace(TraceRow target, long quantity, long price) {
+        TraceRow replace = createRequest(Action.REPLACE, target.venue);
+        replace.origClientOrderId = target.clientOrderId;
+        replace.quantity = quantity;
+        replace.price = price;
+        strategy.sendRequest(replace);
+        return replace;
+    }
+
+    private void settleAfterOutage(long startTimeNs) {
+        cluster.runUntilSettled();
+        invariants.getHistory().exemptFromWaitLimit(startTimeNs, "outage");
+        invariants.settleAndCheck();
+    }
+
+    private void assertEndedUnsent(TraceRow request, EventType type, Reason reason) {
+        assertThat(listEventTypes(request)).containsExactly(EventType.ACKED, type);
+        assertThat(listEvents(request).get(1).reason).isEqualTo(reason);
+    }
+}
