@@ -66,6 +66,12 @@ class FakeReplica:
             _wire.LOGON_ACCEPTED.pack(self.epoch, 1, last_sequence, self.highest_client_order_id, TRADING_DAY),
         )
 
+    def send_conflict(self, client_order_id: int) -> None:
+        layout = _wire.EVENT_LAYOUTS[MessageType.ORDER_EVENT]
+        self.send_frame(
+            MessageType.ORDER_EVENT, layout.pack(0, 1, 1, client_order_id, 0, 0, 1, EventType.ID_CONFLICT, 0)
+        )
+
     def send_ack(self, sequence: int, client_order_id: int) -> None:
         self.send_bytes(encode_ack(sequence, client_order_id))
 

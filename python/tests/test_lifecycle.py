@@ -10,7 +10,13 @@ from contextlib import contextmanager, suppress
 from types import FrameType
 from unittest import mock
 
-from rakestone import ClientTerminatedError, Event, UnansweredRequestsWarning
+from rakestone import (
+    ClientTerminatedError,
+    DeniedRequestsWarning,
+    DiscardedOrdersWarning,
+    Event,
+    UnansweredRequestsWarning,
+)
 from session_fixture import SessionTestCase
 from support import submit_buy
 
@@ -101,6 +107,25 @@ class LifecycleTest(SessionTestCase):
         request_id = self.client.cancel_all()
         with self.assertWarnsRegex(UnansweredRequestsWarning, "1 unanswered requests"):
             self.assertEqual(self.client.close(timeout_s=0.002), [request_id])
+
+    def test_close_reports_an_undelivered_denial(self) -> None:
+        request_id = submit_buy(self.client)
+        self.primary.send_conflict(request_id)
+        with self.assertWarnsRegex(DeniedRequestsWarning, f"ID_CONFLICT for client order ID {request_id},"):
+            self.client.close()
+
+    def test_exception_discards_unsent_orders_but_sends_cancels(self) -> None:
+        sent_id = submit_buy(self.client)
+        self.client.flush()
+        submit_buy(self.client)
+        self.client.replace_order(venue="ALPHA", orig_client_order_id=sent_id, quantity=5, price=1)
+        cancel_id = self.client.cancel_order(venue="ALPHA", orig_client_order_id=sent_id)
+        self.primary.send_ack(1, sent_id)
+        self.primary.send_ack(2, cancel_id)
+        with self.assertWarnsRegex(DiscardedOrdersWarning, r"\[2, 3]"), suppress(KeyError), self.client:
+            raise KeyError
+        self.primary.poll()
+        self.assertEqual((self.primary.request_ids, self.client.pending_count), ([sent_id, cancel_id], 0))
 
     def test_child_process_cannot_use_or_disturb_the_client(self) -> None:
         def run_child() -> None:

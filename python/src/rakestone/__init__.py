@@ -2,7 +2,14 @@
 
 from .client import GatewayClient
 from .configuration import ClientConfiguration, Route
-from .errors import BackPressureError, ClientTerminatedError, ConfigurationError, UnansweredRequestsWarning
+from .errors import (
+    BackPressureError,
+    ClientTerminatedError,
+    ConfigurationError,
+    DeniedRequestsWarning,
+    DiscardedOrdersWarning,
+    UnansweredRequestsWarning,
+)
 from .key import Key
 from .messages import Event, EventType, OpenOrder, Position, Reason, Side, StateImage, TerminationReason, TimeInForce
 from .options import PREVIOUS_DAY, ClientOptions, ResumePoint
@@ -15,6 +22,8 @@ __all__ = [
     "ClientOptions",
     "ClientTerminatedError",
     "ConfigurationError",
+    "DeniedRequestsWarning",
+    "DiscardedOrdersWarning",
     "Event",
     "EventType",
     "GatewayClient",

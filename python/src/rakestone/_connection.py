@@ -4,10 +4,10 @@ import math
 import secrets
 import selectors
 import socket
-import time
 from typing import Protocol
 
 from . import _wire
+from ._clock import CLOCK
 from ._frame_socket import BUFFER_SIZE, FrameSocket
 from ._handshake import Handshake
 from ._resolver import Resolver
@@ -142,7 +142,7 @@ class ReplicaConnection:
         """Requests do not replace a heartbeat, because the replica takes the offset between the two clocks from it."""
         if self.free_capacity > 0:
             self._heartbeat_time_s = now_s
-            body = _wire.STRATEGY_HEARTBEAT.pack(time.monotonic_ns())
+            body = _wire.STRATEGY_HEARTBEAT.pack(CLOCK.read_time_ns())
             self.write(encode_frame(MessageType.STRATEGY_HEARTBEAT, body))
 
     def _start_handshake(self, route_frame: bytes) -> None:

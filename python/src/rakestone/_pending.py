@@ -2,6 +2,8 @@
 
 from collections import deque
 
+from ._wire import HEADER, TYPE_SHIFT, MessageType
+
 
 class PendingRequests:
     """Each request has a serial number, because a retry repeats a client order ID."""
@@ -37,6 +39,20 @@ class PendingRequests:
             del self._frames[serials.pop(0)]
             if not serials:
                 del self._serials_by_id[client_order_id]
+
+    def discard_unsent_orders(self) -> list[int]:
+        """Remove the new orders and replaces that have never been sent, and return their IDs."""
+        discarded_ids = []
+        for client_order_id, serials in list(self._serials_by_id.items()):
+            for serial in [serial for serial in serials if serial > self._highest_sent_serial]:
+                message_type = HEADER.unpack_from(self._frames[serial])[0] >> TYPE_SHIFT
+                if message_type in (MessageType.NEW_ORDER, MessageType.REPLACE_ORDER):
+                    del self._frames[serial]
+                    serials.remove(serial)
+                    discarded_ids.append(client_order_id)
+            if not serials:
+                del self._serials_by_id[client_order_id]
+        return discarded_ids
 
     def mark_all_unsent(self) -> None:
         self._unsent_serials = deque(self._frames)

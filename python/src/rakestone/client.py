@@ -12,13 +12,20 @@ from struct import Struct
 from typing import Self
 
 from . import _wire
+from ._clock import CLOCK
 from ._day_end import DayEnd
 from ._session import GroupSession
 from ._signals import call_uninterrupted
 from ._wire import MessageType, encode_frame, encode_name
 from .configuration import ClientConfiguration, Route
-from .errors import BackPressureError, ClientTerminatedError, UnansweredRequestsWarning
-from .messages import Event, Side, StateImage, TerminationReason, TimeInForce
+from .errors import (
+    BackPressureError,
+    ClientTerminatedError,
+    DeniedRequestsWarning,
+    DiscardedOrdersWarning,
+    UnansweredRequestsWarning,
+)
+from .messages import Event, EventType, Side, StateImage, TerminationReason, TimeInForce
 from .options import ClientOptions, ResumePoint, require_integer
 
 _TIMER_INTERVAL_S = 0.02
@@ -73,8 +80,12 @@ class GatewayClient:
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, *exception_info: object) -> None:
+    def __exit__(self, exception_type: type[BaseException] | None, *_: object) -> None:
+        """After an exception the unsent new orders and replaces are discarded, and the cancels are still sent."""
+        discarded_ids = self.discard_unsent_orders() if exception_type and self._termination is None else []
         self.close()
+        if discarded_ids:
+            warnings.warn(DiscardedOrdersWarning(discarded_ids), stacklevel=2)
 
     @property
     def is_ready(self) -> bool:
@@ -114,7 +125,7 @@ class GatewayClient:
         creation_time_ns: int | None = None,
         client_order_id: int | None = None,
     ) -> int:
-        """Queue a new order. `price` is in units of 0.0001; `send_deadline_ns` is Unix time, or 0 for none.
+        """Queue a new order. `price` is in units of 0.0001; `send_deadline_ns` is Unix time, or 0 for the default.
 
         The gateway measures the order's age from `creation_time_ns`, a value of `time.monotonic_ns()`; by default now.
         """
@@ -176,6 +187,12 @@ class GatewayClient:
         """Queue a cancel of all the strategy's orders. Each group answers it."""
         return self._queue_request(self._sessions.values(), MessageType.CANCEL_ALL, _wire.CANCEL_ALL, client_order_id)
 
+    def discard_unsent_orders(self) -> list[int]:
+        """Remove the queued new orders and replaces that have never been sent, and return their IDs. Cancels stay."""
+        return call_uninterrupted(
+            lambda: [key for session in self._sessions.values() for key in session.pending.discard_unsent_orders()]
+        )
+
     def flush(self) -> None:
         """Send the queued requests that the sockets accept without blocking."""
         for session in self._sessions.values():
@@ -204,7 +221,8 @@ class GatewayClient:
         """Wait up to `timeout_s` for the answers to pending requests, then close the connections. Orders stay working.
 
         Returns the IDs of the requests whose outcome is unknown. Unless the client had already terminated, it also
-        reports them with an UnansweredRequestsWarning. `poll` still returns the events that arrived meanwhile.
+        reports them with an UnansweredRequestsWarning. `poll` still returns the events that arrived meanwhile; a
+        DeniedRequestsWarning reports the denials among them.
         """
         was_open = self._termination is None
         deadline_s = time.monotonic() + timeout_s
@@ -217,6 +235,11 @@ class GatewayClient:
             request_ids = sorted({key for session in self._sessions.values() for key in session.pending.request_ids})
             if request_ids and was_open:
                 warnings.warn(UnansweredRequestsWarning(request_ids), stacklevel=2)
+        denials = [
+            event for event in self._undelivered_events if event.type in (EventType.DENIED, EventType.ID_CONFLICT)
+        ]
+        if denials and was_open:
+            warnings.warn(DeniedRequestsWarning(denials), stacklevel=2)
         return request_ids
 
     def _run_io(self, timeout_s: float) -> None:
@@ -326,8 +349,8 @@ if hasattr(os, "register_at_fork"):
 
 
 def _resolve_creation_time(creation_time_ns: int | None) -> int:
-    now_ns = time.monotonic_ns()
     if creation_time_ns is None:
-        return now_ns
+        return CLOCK.read_time_ns()
+    now_ns = time.monotonic_ns()
     require_integer("creation_time_ns (a value of time.monotonic_ns())", creation_time_ns, -(2**63), now_ns)
-    return creation_time_ns
+    return CLOCK.convert_earlier_time(creation_time_ns)

@@ -1,6 +1,8 @@
 """Exceptions. A failover raises none of them, and a denial is an event."""
 
-from .messages import TerminationReason
+from .messages import Event, TerminationReason
+
+_MAX_LISTED_ID_COUNT = 10
 
 
 class ConfigurationError(ValueError):
@@ -22,12 +24,31 @@ class ClientTerminatedError(Exception):
 class UnansweredRequestsWarning(RuntimeWarning):
     """The client closed with pending requests. Their outcome is unknown until a new instance retries them."""
 
-    _MAX_LISTED_ID_COUNT = 10
-
     def __init__(self, client_order_ids: list[int]) -> None:
         super().__init__(
             f"the client closed with {len(client_order_ids)} unanswered requests, whose outcome is unknown; "
-            f"the first client order IDs are {client_order_ids[: self._MAX_LISTED_ID_COUNT]}"
+            f"the first client order IDs are {client_order_ids[:_MAX_LISTED_ID_COUNT]}"
+        )
+
+
+class DeniedRequestsWarning(RuntimeWarning):
+    """The client closed with DENIED or ID_CONFLICT events that `poll` had not returned."""
+
+    def __init__(self, denials: list[Event]) -> None:
+        first = denials[0]
+        super().__init__(
+            f"the client closed with {len(denials)} undelivered denials; the first is {first.type.name} "
+            f"for client order ID {first.client_order_id}, with reason {first.reason!r}"
+        )
+
+
+class DiscardedOrdersWarning(RuntimeWarning):
+    """An exception ended a `with` block, so its unsent new orders and replaces were discarded."""
+
+    def __init__(self, client_order_ids: list[int]) -> None:
+        super().__init__(
+            f"an exception discarded {len(client_order_ids)} unsent new orders and replaces; "
+            f"the first client order IDs are {client_order_ids[:_MAX_LISTED_ID_COUNT]}"
         )
 
 

@@ -2,14 +2,18 @@ package com.rakestone.client;
 
 import static com.rakestone.protocol.LittleEndian.putLong;
 
+import com.rakestone.protocol.Event;
 import com.rakestone.protocol.sbe.CancelAllEncoder;
 import com.rakestone.protocol.sbe.CancelOrderEncoder;
+import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.NewOrderEncoder;
 import com.rakestone.protocol.sbe.ReplaceOrderEncoder;
 import com.rakestone.transport.TransportContext;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
@@ -36,7 +40,9 @@ public final class GatewayClient implements AutoCloseable {
     private final GroupSession[] sessions;
     private final DayEnd dayEnd;
     private final ClientListener listener;
+    private final ContinuousClock clock;
     private final TransportContext context;
+    private final List<Event> undeliveredDenials = new ArrayList<>();
     private final boolean isObserver;
     private boolean ownsPoller;
     private boolean isClosed;
@@ -44,9 +50,14 @@ public final class GatewayClient implements AutoCloseable {
 
     /** Creates a client on the caller's network. Clients can share a context; the caller polls and closes its poller. */
     public GatewayClient(ClientOptions options, ClientListener listener, TransportContext context) {
+        this(options, listener, context, ContinuousClock.of(context.clock()));
+    }
+
+    GatewayClient(ClientOptions options, ClientListener listener, TransportContext transport, ContinuousClock clock) {
         JvmRequirements.requireUnsafeAccess();
         this.listener = listener;
-        this.context = context;
+        this.clock = clock;
+        context = new TransportContext(transport.network(), transport.poller(), clock, transport.random());
         isObserver = options.isObserver();
         sessions = new GroupSession[options.routes().size()];
         dayEnd = new DayEnd(sessions);
@@ -164,6 +175,16 @@ public final class GatewayClient implements AutoCloseable {
         return highestClientOrderId;
     }
 
+    /**
+     * Removes the queued new orders and replaces that have never been sent, and returns their IDs. They get no event.
+     * Cancels stay queued. Call it before {@link #close()} when the strategy fails, or that would send them.
+     */
+    public List<Long> discardUnsentOrders() {
+        return Arrays.stream(sessions)
+                .flatMap(session -> session.getPendingRequests().discardUnsentOrders().stream())
+                .toList();
+    }
+
     /** Sends queued requests at once, with at most one write per connection. Returns the number of writes. */
     public int flush() {
         long nowNs = context.clock().nanoTime();
@@ -179,7 +200,7 @@ public final class GatewayClient implements AutoCloseable {
      * coalesces the requests of up to 10 ms into one write. Returns 0 if there was nothing to do.
      */
     public int poll() {
-        return pollAt(context.clock().nanoTime());
+        return pollSessions(clock.nanoTime(), ownsPoller);
     }
 
     /** As {@link #poll()}, but blocks while there is nothing to do, for at most {@code timeout}. */
@@ -194,7 +215,7 @@ public final class GatewayClient implements AutoCloseable {
 
     /** As {@link #poll()}, for a caller that polls many clients with one reading of the context's clock. */
     public int pollAt(long nowNs) {
-        return pollSessions(nowNs, ownsPoller);
+        return pollSessions(clock.convertCurrentTime(nowNs), ownsPoller);
     }
 
     private int pollSessions(long nowNs, boolean updatesReadiness) {
@@ -285,17 +306,14 @@ public final class GatewayClient implements AutoCloseable {
         if (!ownsPoller) {
             close(Duration.ZERO);
         } else if (!isClosed && !close(CLOSE_TIMEOUT)) {
-            System.getLogger(GatewayClient.class.getName())
-                    .log(
-                            System.Logger.Level.WARNING,
-                            "The client closed with " + getPendingRequestCount()
-                                    + " unanswered requests, whose outcome is unknown");
+            logWarning("The client closed with " + getPendingRequestCount()
+                    + " unanswered requests, whose outcome is unknown");
         }
     }
 
     /**
      * Sends the pending requests, waits up to {@code timeout} for their answers, also on an interrupted thread, and closes
-     * the connections. The listener is not called again. Returns whether every request was answered; the outcome of the
+     * the connections. The listener is not called again; see {@link #getUndeliveredDenials}. Returns whether every request was answered; the outcome of the
      * others is unknown until a new instance retries them.
      */
     public boolean close(Duration timeout) {
@@ -309,12 +327,31 @@ public final class GatewayClient implements AutoCloseable {
                     context.poller().close();
                 }
             }
+            if (!undeliveredDenials.isEmpty()) {
+                logWarning(undeliveredDenials.size() + " requests were denied while the client closed; the first is "
+                        + undeliveredDenials.get(0));
+            }
         }
         return getPendingRequestCount() == 0;
     }
 
+    /** Returns the DENIED and ID_CONFLICT events that arrived during the close, which also logs a warning for them. */
+    public List<Event> getUndeliveredDenials() {
+        return List.copyOf(undeliveredDenials);
+    }
+
+    private void recordDenial(int groupId, Event event) {
+        if (event.type == EventType.DENIED || event.type == EventType.ID_CONFLICT) {
+            undeliveredDenials.add(event.copy());
+        }
+    }
+
+    private static void logWarning(String message) {
+        System.getLogger(GatewayClient.class.getName()).log(System.Logger.Level.WARNING, message);
+    }
+
     private void drainRequests(long deadlineNs) {
-        Arrays.stream(sessions).forEach(GroupSession::stopDelivery);
+        Arrays.stream(sessions).forEach(session -> session.stopDelivery(this::recordDenial));
         flush();
         boolean wasInterrupted = false;
         while (Arrays.stream(sessions).anyMatch(GroupSession::isAwaitingAnswer)
@@ -383,10 +420,10 @@ public final class GatewayClient implements AutoCloseable {
 
     private long resolveCreationTime(long creationTimeNs) {
         long nowNs = context.clock().nanoTime();
-        long ageNs = creationTimeNs == 0 ? 0 : nowNs - creationTimeNs;
+        long ageNs = creationTimeNs == 0 ? 0 : nowNs - clock.convertEarlierTime(creationTimeNs);
         if (ageNs < -MAX_CREATION_TIME_LEAD_NS) {
             throw new IllegalArgumentException("creationTimeNs " + creationTimeNs
-                    + " is in the future; expected a value of System.nanoTime(), which is now " + nowNs);
+                    + " is in the future; expected a value of System.nanoTime(), which was " + -ageNs + " ns lower");
         }
         return nowNs - Math.max(0, ageNs);
     }

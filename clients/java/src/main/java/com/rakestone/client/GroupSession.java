@@ -91,10 +91,10 @@ final class GroupSession implements AutoCloseable {
                 : flush(nowNs);
     }
 
-    /** Later events only complete pending requests. They reach no listener, so they do not advance the resume point. */
-    void stopDelivery() {
+    /** Later events reach {@code closeListener} instead of the strategy, so they do not advance the resume point. */
+    void stopDelivery(ClientListener closeListener) {
         finalResumePoint = getResumePoint();
-        listener = (groupId, event) -> {};
+        listener = closeListener;
         // The caller may be the listener, whose event is part of the current frame.
         frame = new InboundFrame();
     }

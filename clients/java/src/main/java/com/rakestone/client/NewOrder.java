@@ -64,7 +64,7 @@ public final class NewOrder {
     }
 
     /**
-     * Sets a Unix time in nanoseconds; 0, the default, for none. An order that a failover or a venue outage delays past
+     * Sets a Unix time in nanoseconds; 0, the default, for the strategy's deadline, and {@link Long#MAX_VALUE} for none. An order that a failover or a venue outage delays past
      * it ends with CANCELED instead of being sent late.
      */
     public NewOrder setSendDeadlineNs(long sendDeadlineNs) {

@@ -3,8 +3,11 @@ package com.rakestone.client;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.LittleEndian;
 import com.rakestone.protocol.sbe.NewOrderEncoder;
+import com.rakestone.protocol.sbe.ReplaceOrderEncoder;
 import com.rakestone.transport.Connection;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.agrona.BitUtil;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -91,6 +94,29 @@ final class PendingRequests {
             size--;
             oldestPosition = skipAnswered(oldestPosition);
         }
+    }
+
+    /** Removes the new orders and replaces that have never been sent, and returns their IDs. */
+    List<Long> discardUnsentOrders() {
+        List<Long> discardedIds = new ArrayList<>();
+        long keptEndPosition = firstNeverSentPosition;
+        for (long position = firstNeverSentPosition; position < endPosition; position++) {
+            int frameOffset = getSlot(position) * SLOT_LENGTH;
+            int type = Frame.getType(frames, frameOffset);
+            if (type == NewOrderEncoder.TEMPLATE_ID || type == ReplaceOrderEncoder.TEMPLATE_ID) {
+                discardedIds.add(LittleEndian.getLong(getFrameBytes(), frameOffset + Frame.HEADER_LENGTH));
+            } else {
+                System.arraycopy(
+                        getFrameBytes(),
+                        frameOffset,
+                        getFrameBytes(),
+                        getSlot(keptEndPosition++) * SLOT_LENGTH,
+                        SLOT_LENGTH);
+            }
+        }
+        endPosition = keptEndPosition;
+        size -= discardedIds.size();
+        return discardedIds;
     }
 
     /** Makes every pending request unsent, for a new logon. */

@@ -35,6 +35,9 @@ final class ClientFixture implements ClientListener {
     ClientListener listener = this;
     GatewayClient client;
 
+    /** How far the wall clock is ahead of the monotonic one. */
+    long suspensionNs;
+
     /** Runs whenever the client blocks. */
     Runnable onClientWait = () -> {};
 
@@ -75,7 +78,8 @@ final class ClientFixture implements ClientListener {
         client = new GatewayClient(
                 settings.apply(ClientOptions.builder(STRATEGY_KEY, routes)).build(),
                 listener,
-                new TransportContext(context.network(), new ReplicaPoller(), clock, random));
+                new TransportContext(context.network(), new ReplicaPoller(), clock, random),
+                new ContinuousClock(clock, () -> clock.nanoTime() + suspensionNs));
         exchangeFrames();
         return client;
     }
@@ -88,6 +92,10 @@ final class ClientFixture implements ClientListener {
         primary.acceptLogon(primary.getLastLogon().epoch(), lastSequence);
         exchangeFrames();
         return primary;
+    }
+
+    long getMonotonicTimeNs() {
+        return clock.nanoTime();
     }
 
     void exchangeFrames() {

@@ -60,6 +60,23 @@ class CloseTest {
         assertThat(fixture.client.getResumePoint(1).lastSequence()).isOne();
     }
 
+    @Test
+    void closeKeepsADenialThatNoListenerReceives() {
+        FakeReplica primary = startPrimary();
+        fixture.onClientWait = () -> {
+            if (!primary.takeRequests().isEmpty()) {
+                primary.sendEvent(1, EventType.DENIED, 7);
+            }
+        };
+        fixture.client.cancelOrder("ALPHA", 7, 99);
+
+        fixture.client.close(TIMEOUT);
+
+        assertThat(fixture.client.getUndeliveredDenials())
+                .extracting(event -> event.clientOrderId)
+                .containsExactly(7L);
+    }
+
     private FakeReplica startPrimary() {
         fixture.startClient(ClientOptions.Builder::replayFromStartOfDay);
         return fixture.electPrimary(0, 3, 0);

@@ -33,6 +33,8 @@ final class FakeReplica {
 
     final InetSocketAddress address;
     final List<LogonDecoder> logons = new ArrayList<>();
+    final List<Long> creationTimesNs = new ArrayList<>();
+    long heartbeatTimeNs;
     int heartbeatCount;
     int connectionCount;
     ClusterSecret secret;
@@ -104,8 +106,16 @@ final class FakeReplica {
     private boolean recordFrame(int type, DirectBuffer buffer, int offset, int length) {
         UnsafeBuffer body = new UnsafeBuffer(new byte[length]);
         body.putBytes(0, buffer, offset, length);
+        if (type == ReplaceOrderDecoder.TEMPLATE_ID) {
+            creationTimesNs.add(
+                    new ReplaceOrderDecoder().wrap(body, 0, length, 0).creationTimeNs());
+        }
         switch (type) {
-            case StrategyHeartbeatDecoder.TEMPLATE_ID -> heartbeatCount++;
+            case StrategyHeartbeatDecoder.TEMPLATE_ID -> {
+                heartbeatCount++;
+                heartbeatTimeNs =
+                        new StrategyHeartbeatDecoder().wrap(body, 0, length, 0).sendTimeNs();
+            }
             case LogonDecoder.TEMPLATE_ID -> logons.add(new LogonDecoder().wrap(body, 0, length, 0));
             default -> requests.add(renderRequest(type, body));
         }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
+import java.time.Duration;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -37,6 +38,45 @@ class RequestTest {
                 .containsExactly(
                         "NEW 1 venue=12 FUND ABC SELL 10@500 IOC deadline=77", "REPLACE 2 of 1 20@600", "CANCEL_ALL 4");
         assertThat(fixture.events).containsExactly("group 1 #1 ACKED 4", "group 2 #1 ACKED 4");
+    }
+
+    @Test
+    void discardKeepsCancelsAndSentRequests() {
+        FakeReplica primary = fixture.electPrimary(3, 3, 0);
+        client.replaceOrder("BRAVO", 5, 99, 20, 600);
+        client.flush();
+        client.submitOrder(createOrder());
+        client.cancelOrder("BRAVO", 6, 99);
+
+        assertThat(client.discardUnsentOrders()).containsExactly(1L);
+        client.replaceOrder("BRAVO", 7, 99, 20, 600);
+        assertThat(client.discardUnsentOrders()).containsExactly(7L);
+        fixture.exchangeFrames();
+
+        assertThat(primary.takeRequests()).containsExactly("REPLACE 5 of 99 20@600", "CANCEL 6 of 99");
+        primary.sendEvent(1, EventType.ACKED, 6);
+        primary.sendEvent(2, EventType.ACKED, 5);
+        fixture.exchangeFrames();
+        assertThat(client.getPendingRequestCount()).isZero();
+    }
+
+    @Test
+    void suspensionOfTheHostAgesOnlyEarlierRequests() {
+        FakeReplica primary = fixture.electPrimary(3, 3, 0);
+        fixture.advanceTime(1, Duration.ofMillis(1));
+        long earlierTimeNs = fixture.getMonotonicTimeNs();
+        client.replaceOrder("BRAVO", 1, 99, 20, 600);
+        fixture.suspensionNs = Duration.ofMinutes(1).toNanos();
+        fixture.advanceTime(1, Duration.ofMillis(1));
+        client.replaceOrder("BRAVO", 2, 99, 20, 600, earlierTimeNs);
+        client.replaceOrder("BRAVO", 3, 99, 20, 600);
+        primary.announceEpoch(3);
+        fixture.exchangeFrames();
+
+        assertThat(primary.creationTimesNs)
+                .extracting(timeNs ->
+                        Duration.ofNanos(primary.heartbeatTimeNs - timeNs).toMillis())
+                .containsExactly(60_001L, 60_001L, 0L);
     }
 
     @Test
