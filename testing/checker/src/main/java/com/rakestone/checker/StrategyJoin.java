@@ -49,15 +49,16 @@ final class StrategyJoin {
         ledgersByVenue.values().forEach(ledger -> ledger.completeJoin(output));
         eventsByGroup.forEach((groupId, events) ->
                 events.forEachStream((account, stream) -> output.addJournalStream(account, groupId, stream)));
-        WaitCheck waits = new WaitCheck(context);
-        for (Request request : requests) {
+        WaitCheck waits = new WaitCheck(context, requests);
+        for (int index = 0; index < requests.size(); index++) {
+            Request request = requests.get(index);
             if (context.run().hasLedgers && !request.isRetry) {
                 ArrivalCheck.checkDelivery(context, request);
             }
             if (request.action == Action.NEW && request.order != null) {
                 output.addOrder(request.order);
             }
-            output.counter.countRequest(request, waits.checkWait(request));
+            output.counter.countRequest(request, waits.checkWait(index));
         }
         context.timingListener().onComplete();
         return output;

@@ -1,5 +1,8 @@
 package com.rakestone.checker;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.List;
 import static com.rakestone.checker.result.RequestTiming.NO_TIME;
 
 import com.rakestone.checker.history.Action;
@@ -17,13 +20,21 @@ final class WaitCheck {
     private final RunContext run;
     private final RequestTiming timing = new RequestTiming();
 
-    WaitCheck(StrategyContext context) {
+    private final List<Request> requests;
+
+    /** For each group, the result of the last search for an acked order. Searches only move forward. */
+    private final Map<Integer, Integer> ackedOrderIndexByGroup = new HashMap<>();
+
+    /** {@code requests} are in the order of the trace. */
+    WaitCheck(StrategyContext context, List<Request> requests) {
+        this.requests = requests;
         this.context = context;
         run = context.run();
     }
 
-    /** Returns the wait in nanoseconds. Call it after every event and ledger row. */
-    long checkWait(Request request) {
+    /** Returns the wait in nanoseconds. Call it after every event and ledger row, with ascending indexes. */
+    long checkWait(int index) {
+        Request request = requests.get(index);
         timing.groupId = request.groupId;
         timing.clientOrderId = request.clientOrderId;
         timing.isNewOrder = request.action == Action.NEW;
@@ -31,7 +42,8 @@ final class WaitCheck {
         timing.intendedTimeNs = request.intendedTimeNs;
         timing.arrivalTimeNs = run.hasArrivalTimes ? request.deliveryTimeNs : NO_TIME;
         timing.outcomeTimeNs = request.outcomeTimeNs;
-        timing.waitEndTimeNs = getWaitEndTimeNs(request);
+        timing.waitEndTimeNs = !request.isRetry && request.reason == Reason.ORDER_TOO_OLD
+ ? Math.max(request.outcomeTimeNs, findServiceResumptionTimeNs(index)) : getWaitEndTimeNs(request);
         context.timingListener().onRequest(timing);
         if (!request.hasOutcome()) {
             addViolation(Check.UNANSWERED, request, "has no answer");
@@ -42,6 +54,21 @@ final class WaitCheck {
                     "waited " + timing.getWaitNs() / 1e6 + " ms; its outcome is " + request.describeOutcome());
         }
         return timing.getWaitNs();
+    }
+
+    /** Returns when the wait of the next new order that the same group acked ends, or the end of the run. */
+    private long findServiceResumptionTimeNs(int deniedIndex) {
+        int groupId = requests.get(deniedIndex).groupId;
+        int index = Math.max(deniedIndex, ackedOrderIndexByGroup.getOrDefault(groupId, 0));
+        while (index < requests.size() && !isAckedOrder(requests.get(index), groupId)) {
+            index++;
+        }
+        ackedOrderIndexByGroup.put(groupId, index);
+        return index < requests.size() ? getWaitEndTimeNs(requests.get(index)) : run.endTimeNs;
+    }
+
+    private static boolean isAckedOrder(Request request, int groupId) {
+        return request.groupId == groupId && request.action == Action.NEW && !request.isRetry && request.isAcked();
     }
 
     private long getWaitEndTimeNs(Request request) {

@@ -35,7 +35,7 @@ class WaitTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"SESSION_DOWN,1", "CAPACITY,1", "RATE_LIMIT,0"})
+    @CsvSource({"SESSION_DOWN,1", "CAPACITY,1", "ORDER_TOO_OLD,1", "RATE_LIMIT,0"})
     void refusedRequestWaitsUntilTheEndOfTheRun(Reason reason, long violationCount) {
         history.receiveDenial(history.sendNew(1), reason);
         history.metadata.endTimeNs(toTimeNs(60_000));
@@ -59,6 +59,23 @@ class WaitTest {
         history.completeRequest(order);
         history.metadata.exemptions(List.of(new Exemption(toTimeNs(startMs), toTimeNs(endMs), venue, "KILL_ALL")));
         assertThat(history.checkHistory().isPassed()).isEqualTo(isPassed);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"900,0", "1100,1"})
+    void orderThatIsTooOldWaitsUntilTheNextAckedOrderArrives(long arrivalDelayMs, long violationCount) {
+        TraceRow earlierOrder = history.sendNew(1);
+        history.completeRequest(earlierOrder);
+        history.receiveDenial(history.sendNew(2), Reason.ORDER_TOO_OLD);
+        history.receiveRetryAnswer(history.sendRetry(earlierOrder), EventType.ACKED);
+        history.receiveDenial(history.sendNew(3), Reason.RATE_LIMIT);
+        history.advanceTimeMs(500);
+        TraceRow nextOrder = history.receiveAck(history.sendNew(4));
+        history.advanceTimeMs(arrivalDelayMs - 500);
+        history.recordArrival(nextOrder);
+        history.metadata.endTimeNs(toTimeNs(60_000));
+
+        assertThat(history.checkHistory().countViolations(5)).isEqualTo(violationCount);
     }
 
     @Test
