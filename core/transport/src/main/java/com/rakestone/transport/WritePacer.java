@@ -38,10 +38,6 @@ public final class WritePacer {
         nextWriteTimeNs = clock.nanoTime();
     }
 
-    public int getInFlightCount() {
-        return inFlightCount;
-    }
-
     public long getLastLatencyNs() {
         return lastLatencyNs;
     }

@@ -1,5 +1,6 @@
 package com.rakestone.gateway;
 
+import com.rakestone.gateway.strategy.AdmissionOptions;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.ReplicaConfiguration;
 import com.rakestone.engine.Engine;
@@ -279,8 +280,8 @@ public final class Gateway implements AutoCloseable {
                     StrategyContext.of(pipeline),
                     pipeline.strategyChannels.get(index),
                     environment.threads().getTransport(Stage.STRATEGY, index),
-                    options.maxInFlightRequests(),
-                    Duration.ofMillis(identity.configuration().gateway().maxOrderAgeMs()));
+                    new AdmissionOptions(options.strategyStageCount(), options.maxInFlightRequests(),
+                    Duration.ofMillis(identity.configuration().gateway().maxOrderAgeMs())));
             agents.add(new StageAgent(Stage.STRATEGY, index, addResource(agent)));
         }
         InetSocketAddress address = identity.getBindAddress(ReplicaConfiguration::strategyAddress);

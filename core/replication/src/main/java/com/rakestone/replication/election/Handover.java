@@ -110,7 +110,7 @@ public final class Handover {
     private @Nullable String findReason(Peer standby) {
         if (standby.reachability.isStrictlyMoreThan(health.reachability)) {
             if (health.reachability.isImpaired()) {
-                return "disk space is low, or the event file or admin thread is stalled";
+                return "disk space is low, ID lookups are slow, or the event file or admin thread is stalled";
             }
             return standby.reachability.getVenueCount() > health.reachability.getVenueCount()
                     ? "the standby reaches more venues"

@@ -28,8 +28,6 @@ public final class MemoryLookups {
     private final Queue<Lookup> unpublishedLookups = new ArrayDeque<>();
 
     private final QueuedPipe<Lookup> handoffQueue = new OneToOneConcurrentArrayQueue<>(HANDOFF_CAPACITY);
-    private final AtomicBoolean hasProgress = new AtomicBoolean();
-    private volatile boolean hasBacklog;
 
     public MemoryLookups(Runnable agentWakeup, Runnable stageWakeup) {
         this.agentWakeup = agentWakeup;
@@ -64,11 +62,6 @@ public final class MemoryLookups {
         agentWakeup.run();
     }
 
-    /** Returns whether a lookup is pending and none has completed since the last call. Any thread may call it. */
-    public boolean pollStall() {
-        return !hasProgress.getAndSet(false) && (hasBacklog || !handoffQueue.isEmpty());
-    }
-
     private final class SearchAgent implements Agent {
         private final LookupExecutor executor;
         private final DiskLookups diskLookups;
@@ -87,7 +80,6 @@ public final class MemoryLookups {
                 executor.refreshStore();
                 return 0;
             }
-            hasBacklog = true;
             int lookupCount = 0;
             for (Lookup lookup; lookupCount < BATCH_LIMIT && (lookup = queue.poll()) != null; lookupCount++) {
                 if (!executor.tryExecute(lookup)) {
@@ -95,8 +87,6 @@ public final class MemoryLookups {
                 }
             }
             stageWakeup.run();
-            hasProgress.set(true);
-            hasBacklog = !queue.isEmpty();
             return lookupCount;
         }
 

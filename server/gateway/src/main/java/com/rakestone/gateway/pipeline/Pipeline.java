@@ -1,5 +1,6 @@
 package com.rakestone.gateway.pipeline;
 
+import java.util.concurrent.TimeUnit;
 import com.rakestone.engine.api.CommandResult;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.eventstore.EventStore;
@@ -28,6 +29,8 @@ public final class Pipeline {
 
     /** Eight of the longest batches, or of the longest entries with their headers, must fit a queue. */
     private static final int BATCHES_PER_QUEUE = 8;
+
+    private static final long MAX_LOOKUP_WAIT_MS = 250;
 
     public final List<StrategyChannel> strategyChannels;
 
@@ -110,9 +113,9 @@ public final class Pipeline {
         historyTasks = new TaskQueue(wakeups.getWakeup(Stage.HISTORY, 0));
     }
 
-    /** Returns whether a lookup stage has work and has completed none since the last call. */
-    public boolean pollLookupStall() {
-        return diskLookups.pollStall() || hasChannel(channel -> channel.lookups.pollStall());
+    /** Returns whether a request has been waiting for its ID lookup for over {@value #MAX_LOOKUP_WAIT_MS} ms. */
+    public boolean hasSlowLookup() {
+        return hasChannel(channel -> channel.lookupWaitNs > TimeUnit.MILLISECONDS.toNanos(MAX_LOOKUP_WAIT_MS));
     }
 
     public boolean hasResponsiveStrategy() {

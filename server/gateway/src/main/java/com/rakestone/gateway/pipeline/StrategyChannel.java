@@ -38,6 +38,9 @@ public final class StrategyChannel {
     /** Whether a strategy was heard in the last 50 to 75 ms. */
     public volatile boolean hasRecentFrame;
 
+    /** The longest current wait of a request for its ID lookup. */
+    public volatile long lookupWaitNs;
+
     private final Queue<RoleChange> roleChanges = new ConcurrentLinkedQueue<>();
 
     StrategyChannel(

@@ -18,6 +18,9 @@ final class HealthMonitor {
     /** The admin stage reads a new group's files in one duty cycle. A command's default timeout is twice as long. */
     private static final long ADMIN_STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
+    /** Otherwise retries that no disk keeps up with would pass the primary role around without end. */
+    private static final long SLOW_LOOKUP_HOLD_DOWN_NS = TimeUnit.SECONDS.toNanos(30);
+
     private final Replica replica;
     private final Pipeline pipeline;
     private final Storage storage;
@@ -29,12 +32,14 @@ final class HealthMonitor {
     private final long adminStallTickCount;
     private final StallDetector historyStall;
     private long adminIdleTickCount;
+    private long holdDownEndTimeNs;
 
     HealthMonitor(Replica replica, ReplicaOptions options, Pipeline pipeline, Storage storage, NanoClock clock) {
         this.storage = storage;
         this.replica = replica;
         this.pipeline = pipeline;
         this.clock = clock;
+        holdDownEndTimeNs = clock.nanoTime();
         timer = new IntervalTimer(options.heartbeatIntervalNs(), clock.nanoTime());
         progressFlags = Stream.concat(
                         Stream.of(pipeline.engineProgress, pipeline.venueProgress, pipeline.eventProgress),
@@ -58,8 +63,18 @@ final class HealthMonitor {
             historyStall.pollProgress(pipeline.historyProgress, nowNs);
             adminIdleTickCount = pipeline.adminProgress.consumeProgress() ? 0 : adminIdleTickCount + 1;
             replica.setImpaired(
-                    historyStall.isStalled() || adminIdleTickCount > adminStallTickCount || storage.isDiskSpaceLow());
+                    updateLookupHealth(nowNs) || historyStall.isStalled() || adminIdleTickCount > adminStallTickCount || storage.isDiskSpaceLow());
         }
+    }
+
+    /** Returns whether lookups are slow on this primary, or were slow recently on this standby. */
+    private boolean updateLookupHealth(long nowNs) {
+        if (pipeline.hasSlowLookup()) {
+            holdDownEndTimeNs = nowNs + SLOW_LOOKUP_HOLD_DOWN_NS;
+            return true;
+        }
+        holdDownEndTimeNs = replica.isPrimary() ? nowNs : holdDownEndTimeNs;
+        return nowNs - holdDownEndTimeNs < 0;
     }
 
     /** Returns the highest count. */

@@ -14,10 +14,7 @@ public final class HistoryAgent implements Agent {
 
     @Override
     public int doWork() {
-        // Stalled lookups impair the replica as a stall of this stage does.
-        if (!pipeline.pollLookupStall()) {
-            pipeline.historyProgress.recordProgress();
-        }
+        pipeline.historyProgress.recordProgress();
         int workCount = pipeline.historyTasks.runNextTask();
         EventStore eventStore = pipeline.eventStore;
         return eventStore == null

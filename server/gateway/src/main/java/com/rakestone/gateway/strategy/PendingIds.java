@@ -1,5 +1,6 @@
 package com.rakestone.gateway.strategy;
 
+import org.agrona.collections.LongArrayQueue;
 import java.util.Objects;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongHashSet;
@@ -7,12 +8,22 @@ import org.jspecify.annotations.Nullable;
 
 /** The IDs of one logon's unanswered requests. One request holds an ID at a time; duplicates wait in FIFO order. */
 final class PendingIds {
+    /** Most IDs are unused by construction and answered in order. They enter {@link #heldIds} only for a search. */
+    private final LongArrayQueue unindexedIds = new LongArrayQueue();
+
     private final LongHashSet heldIds = new LongHashSet();
 
     /** Each value is the tail of a circular list: its {@code nextDuplicate} is the oldest duplicate. */
     private final Long2ObjectHashMap<QueuedRequest> newestDuplicatesById = new Long2ObjectHashMap<>();
 
-    boolean tryAcquireId(long clientOrderId) {
+    /** {@code isUnused} states that no earlier request had this ID. */
+    boolean tryAcquireId(long clientOrderId, boolean isUnused) {
+        if (isUnused) {
+            return unindexedIds.offerLong(clientOrderId);
+        }
+        while (!unindexedIds.isEmpty()) {
+            heldIds.add(unindexedIds.pollLong());
+        }
         return heldIds.add(clientOrderId);
     }
 
@@ -30,7 +41,7 @@ final class PendingIds {
     QueuedRequest releaseId(long clientOrderId) {
         QueuedRequest newest = newestDuplicatesById.isEmpty() ? null : newestDuplicatesById.get(clientOrderId);
         if (newest == null) {
-            heldIds.remove(clientOrderId);
+            removeId(clientOrderId);
             return null;
         }
         QueuedRequest oldest = Objects.requireNonNull(newest.nextDuplicate);
@@ -39,5 +50,18 @@ final class PendingIds {
             newestDuplicatesById.remove(clientOrderId);
         }
         return oldest;
+    }
+
+    private void removeId(long clientOrderId) {
+        if (!heldIds.isEmpty() && heldIds.remove(clientOrderId)) {
+            return;
+        }
+        while (!unindexedIds.isEmpty()) {
+            long oldestId = unindexedIds.pollLong();
+            if (oldestId == clientOrderId) {
+                return;
+            }
+            heldIds.add(oldestId);
+        }
     }
 }

@@ -11,6 +11,8 @@ final class QueuedRequest extends Request {
     /** False if the ID was known to be unused without {@link #lookup}. */
     boolean hasLookup;
 
+    long lookupStartTimeNs;
+
     /** The next request with the same ID, while this one waits for the answer to an earlier one. */
     @Nullable
     QueuedRequest nextDuplicate;

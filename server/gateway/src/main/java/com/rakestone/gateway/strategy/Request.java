@@ -19,6 +19,15 @@ class Request {
     /** On the gateway's clock. */
     long creationTimeNs;
 
+    /** When the stage read it from the socket. */
+    long readTimeNs;
+
+    /** Whether its ID was above every earlier one of the strategy when it was read. Such an ID is unused. */
+    boolean hasHighestId;
+
+    /** See {@link DeferredRequests}. */
+    boolean isOvertaken;
+
     /** Returns whether a frame is a request with all of its required fields. */
     static boolean isRequest(int type, int bodyLength) {
         return switch (type) {
@@ -38,7 +47,27 @@ class Request {
     final void copyFrom(Request source) {
         type = source.type;
         creationTimeNs = source.creationTimeNs;
+        readTimeNs = source.readTimeNs;
+        isOvertaken = false;
         System.arraycopy(source.bytes, 0, bytes, 0, NewOrderDecoder.BLOCK_LENGTH);
+    }
+
+    /** Returns a length that covers the fields of its type. */
+    final int getLength() {
+        return canExpire() ? bytes.length : CancelOrderDecoder.BLOCK_LENGTH;
+    }
+
+    final boolean isCancel() {
+        return type == CancelOrderDecoder.TEMPLATE_ID;
+    }
+
+    final boolean hasTarget() {
+        return isCancel() || type == ReplaceOrderDecoder.TEMPLATE_ID;
+    }
+
+    /** A cancel and a replace have their target at the same offset. */
+    final long getTargetId() {
+        return getLong(CancelOrderDecoder.origClientOrderIdEncodingOffset());
     }
 
     /** A cancel is valid at any age. */

@@ -8,15 +8,16 @@ import java.util.Objects;
 import java.util.Queue;
 
 /**
- * Separates one logon's new requests, which it journals in their order of arrival, from those with a used ID, which it
- * answers. The state machine relies on this: it does not search the event history. See journal/retries.md.
+ * Separates one logon's new requests, which it journals, from those with a used ID, which it answers. The state machine
+ * relies on this: it does not search the event history. New requests keep their order, except for {@link
+ * DeferredRequests}. See journal/retries.md.
  *
  * <p>The state machine ignores every request of an earlier logon once it has accepted this one. So an ID is used exactly
  * if it is in the history or in {@link #pendingIds}, and it leaves the latter only when its outcome is in the history.
  * After this logon has ended, a found outcome is still right, and a journaled request is ignored.
  */
 final class RetryFilter {
-    /** A busy logon's queue grows from this to the maximum in-flight limit. Further requests wait in the socket. */
+    /** A busy logon's queue grows beyond this while its stage has spare capacity. */
     static final int RESERVED_QUEUE_CAPACITY = 512;
 
     /** Receives the requests whose ID is unused. */
@@ -40,17 +41,15 @@ final class RetryFilter {
     /** Retries that wait until their original outcome is sent. They delay no new request. */
     private final Queue<QueuedRequest> unansweredRetries = new ArrayDeque<>();
 
+    private final DeferredRequests deferredRequests;
     private final Deque<QueuedRequest> freeRequests = new ArrayDeque<>();
     private int queuedCount;
     private int queueCapacity = RESERVED_QUEUE_CAPACITY;
 
-    /** A local high-water mark. Reading the event store's own would take its cache line from the engine thread. */
-    private long highestId;
-
-    RetryFilter(StageState stage, LogonScope scope, long highestId, Journal journal, RetryResponder responder) {
+    RetryFilter(StageState stage, LogonScope scope, Journal journal, RetryResponder responder) {
         this.stage = stage;
         this.scope = scope;
-        this.highestId = highestId;
+        deferredRequests = new DeferredRequests(stage.maxOrderAgeNs);
         this.journal = journal;
         this.responder = responder;
         lookups = stage.channel.lookups;
@@ -58,27 +57,32 @@ final class RetryFilter {
     }
 
     boolean isFull() {
-        return queuedCount == queueCapacity;
+        return queuedCount == queueCapacity || orderedRequests.size() >= Math.max(RESERVED_QUEUE_CAPACITY, stage.inFlightLimit.getMaxLimit());
     }
 
     /** Returns whether a request that may be new is not journaled yet. */
     boolean hasUnjournaledRequest() {
-        return !orderedRequests.isEmpty();
+        return !orderedRequests.isEmpty() || !deferredRequests.isEmpty();
     }
 
-    /** Returns false if the request must wait in the socket. */
+    /** Returns for how long the oldest request that is not journaled or answered has waited for its lookup. */
+    long getLookupWaitNs() {
+        QueuedRequest oldest = deferredRequests.isEmpty() ? orderedRequests.peek() : deferredRequests.getOldest();
+        return oldest != null && oldest.isLookupPending() ? stage.cycleTimeNs - oldest.lookupStartTimeNs : 0;
+    }
+
+    /** Returns false if the request must wait. */
     boolean offerRequest(Request request) {
         if (isFull() || !journal.hasCapacity(request)) {
             return false;
         }
         long clientOrderId = request.getClientOrderId();
-        if (!pendingIds.tryAcquireId(clientOrderId)) {
+        if (!pendingIds.tryAcquireId(clientOrderId, request.hasHighestId)) {
             pendingIds.addDuplicate(copyRequest(request));
             return true;
         }
-        boolean needsLookup = clientOrderId <= highestId && outcomes.mayBeUsed(scope.strategyId(), clientOrderId);
-        highestId = Math.max(highestId, clientOrderId);
-        if (!needsLookup && orderedRequests.isEmpty()) {
+        boolean needsLookup = !request.hasHighestId && outcomes.mayBeUsed(scope.strategyId(), clientOrderId);
+        if (!needsLookup && orderedRequests.isEmpty() && deferredRequests.tryOvertake(request, stage.cycleTimeNs)) {
             journal.appendRequest(request);
         } else {
             enqueueRequest(copyRequest(request), needsLookup);
@@ -93,7 +97,12 @@ final class RetryFilter {
 
     private int pollQueues() {
         int initialCount = queuedCount;
-        while (!orderedRequests.isEmpty() && tryDispatchRequest(orderedRequests.element())) {
+        while (!deferredRequests.isEmpty() && isDispatchable(deferredRequests.getOldest())) {
+            QueuedRequest request = deferredRequests.getOldest();
+            deferredRequests.removeOldest();
+            dispatchRequest(request);
+        }
+        while (!orderedRequests.isEmpty() && tryDispatchOrDefer(orderedRequests.element())) {
             orderedRequests.remove();
         }
         while (!unansweredRetries.isEmpty() && responder.isOutcomeSent(unansweredRetries.element().lookup)) {
@@ -114,22 +123,31 @@ final class RetryFilter {
     void close() {
         stage.spareQueueCapacity += queueCapacity - RESERVED_QUEUE_CAPACITY;
         orderedRequests.forEach(request -> request.lookup.cancel());
+        deferredRequests.cancelLookups();
     }
 
-    private boolean tryDispatchRequest(QueuedRequest request) {
+    private boolean tryDispatchOrDefer(QueuedRequest request) {
         if (request.isLookupPending()) {
+            return deferredRequests.tryDeferRequest(request, stage.cycleTimeNs);
+        }
+        if (!isDispatchable(request) || (!request.isIdUsed() && !deferredRequests.tryOvertake(request, stage.cycleTimeNs))) {
             return false;
         }
+        dispatchRequest(request);
+        return true;
+    }
+
+    private boolean isDispatchable(QueuedRequest request) {
+        return !request.isLookupPending() && (request.isIdUsed() || journal.hasCapacity(request));
+    }
+
+    private void dispatchRequest(QueuedRequest request) {
         if (request.isIdUsed()) {
             unansweredRetries.add(request);
-            return true;
+        } else {
+            journal.appendRequest(request);
+            freeRequest(request);
         }
-        if (!journal.hasCapacity(request)) {
-            return false;
-        }
-        journal.appendRequest(request);
-        freeRequest(request);
-        return true;
     }
 
     /** One lookup answers {@code first} and each duplicate that waits for its ID. */
@@ -144,6 +162,7 @@ final class RetryFilter {
     private void enqueueRequest(QueuedRequest request, boolean needsLookup) {
         request.hasLookup = needsLookup;
         if (needsLookup) {
+            request.lookupStartTimeNs = stage.cycleTimeNs;
             lookups.submitLookup(request.lookup, request.getClientOrderId());
         }
         orderedRequests.add(request);
@@ -151,7 +170,7 @@ final class RetryFilter {
 
     private QueuedRequest copyRequest(Request source) {
         queuedCount++;
-        if (isFull() && queueCapacity < stage.inFlightLimit.getMaxLimit() && stage.spareQueueCapacity > 0) {
+        if (queuedCount == queueCapacity && stage.spareQueueCapacity > 0) {
             stage.spareQueueCapacity--;
             queueCapacity++;
         }
@@ -164,6 +183,11 @@ final class RetryFilter {
 
     private void freeRequest(QueuedRequest request) {
         queuedCount--;
-        freeRequests.push(request);
+        if (queueCapacity > RESERVED_QUEUE_CAPACITY && queuedCount < queueCapacity / 2) {
+            queueCapacity--;
+            stage.spareQueueCapacity++;
+        } else {
+            freeRequests.push(request);
+        }
     }
 }

@@ -15,6 +15,7 @@ final class StageState {
     final RequestJournal journal;
     final NanoClock clock;
     final InFlightLimit inFlightLimit;
+    final BlockPool backlogPool;
     final long maxOrderAgeNs;
     final RoleAnnouncementEncoder announcementEncoder = new RoleAnnouncementEncoder();
 
@@ -34,7 +35,10 @@ final class StageState {
     HistoryAccess history;
 
     /** How many more requests the logons together may allocate beyond {@link RetryFilter#RESERVED_QUEUE_CAPACITY}. */
-    int spareQueueCapacity = 8192;
+    int spareQueueCapacity;
+
+    /** How many more denials may be in the pipeline. See {@link AdmissionWindow}. */
+    int spareDenialCount;
 
     private int logonSerial;
 
@@ -42,14 +46,20 @@ final class StageState {
             StrategyContext context,
             StrategyChannel channel,
             NanoClock clock,
-            InFlightLimit inFlightLimit,
-            Duration maxOrderAge) {
+AdmissionOptions options) {
         this.clock = clock;
         this.context = context;
         this.channel = channel;
-        this.inFlightLimit = inFlightLimit;
-        maxOrderAgeNs = maxOrderAge.isZero() ? Long.MAX_VALUE : maxOrderAge.toNanos();
+        inFlightLimit = new InFlightLimit(options.maxInFlightRequests(), clock.nanoTime());
+        backlogPool = new BlockPool(options.getBacklogBytes());
+        spareQueueCapacity = options.getMaxQueuedLookups();
+        spareDenialCount = options.getMaxInFlightDenials();
+        maxOrderAgeNs = options.maxOrderAge().isZero() ? Long.MAX_VALUE : options.maxOrderAge().toNanos();
         journal = new RequestJournal(context.referenceData(), channel.entries);
+    }
+
+    boolean hasMaxOrderAge() {
+        return maxOrderAgeNs != Long.MAX_VALUE;
     }
 
     void applyRoleChange(RoleChange change) {

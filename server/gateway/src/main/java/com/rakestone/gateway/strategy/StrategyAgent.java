@@ -52,16 +52,11 @@ public final class StrategyAgent implements Agent, AutoCloseable {
     private long lastSendTimeNs;
     private long uncheckedNotificationBytes;
 
-    /**
-     * @param maxInFlightRequests bounds each strategy's unanswered requests, so that a flood cannot fill the pipeline
-     * @param maxOrderAge an older new order or replace is denied; zero for no limit
-     */
     public StrategyAgent(
             StrategyContext context,
             StrategyChannel channel,
             TransportContext transport,
-            int maxInFlightRequests,
-            Duration maxOrderAge) {
+AdmissionOptions options) {
         this.channel = channel;
         this.transport = transport;
         lastSendTimeNs = transport.clock().nanoTime();
@@ -69,8 +64,7 @@ public final class StrategyAgent implements Agent, AutoCloseable {
                 context,
                 channel,
                 transport.clock(),
-                new InFlightLimit(maxInFlightRequests, lastSendTimeNs),
-                maxOrderAge);
+options);
         timer = new IntervalTimer(TICK_INTERVAL_NS, transport.clock().nanoTime());
     }
 
@@ -156,9 +150,10 @@ public final class StrategyAgent implements Agent, AutoCloseable {
         uncheckedNotificationBytes = 0;
     }
 
-    /** Resumes where the previous pass met a full queue, so that no session starves under overload. */
+    /** Starts one session after the point where the previous pass ended, so that none starves under overload. */
     private int receiveRequests() {
         int workCount = 0;
+        nextReceiveIndex = nextReceiveIndex < sessions.size() ? nextReceiveIndex + 1 : 1;
         for (int remainingCount = sessions.size();
                 remainingCount > 0 && channel.entries.hasCapacity();
                 remainingCount--) {
@@ -219,13 +214,16 @@ public final class StrategyAgent implements Agent, AutoCloseable {
     private void onTick() {
         boolean hasResponsiveStrategy = false;
         boolean hasRecentFrame = false;
+        long lookupWaitNs = 0;
         for (int index = 0; index < sessions.size(); index++) {
             sessions.get(index).onTick();
             hasResponsiveStrategy |= sessions.get(index).isResponsive();
             hasRecentFrame |= sessions.get(index).hasRecentFrame();
+            lookupWaitNs = Math.max(lookupWaitNs, sessions.get(index).getLookupWaitNs());
         }
         channel.hasResponsiveStrategy = hasResponsiveStrategy;
         channel.hasRecentFrame = hasRecentFrame;
+        channel.lookupWaitNs = lookupWaitNs;
         removeClosedSessions();
     }
 

@@ -1,5 +1,6 @@
 package com.rakestone.gateway.strategy;
 
+import java.util.function.Predicate;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.EventFieldsDecoder;
@@ -21,10 +22,14 @@ final class StrategyLogon implements RetryFilter.Journal {
     private final RetryFilter retryFilter;
     private final EventFieldsDecoder eventFields = new EventFieldsDecoder();
     private final WritePacer writePacer;
+    private final AdmissionWindow window;
+    private final RequestBacklog backlog;
+    private final Predicate<Request> backlogConsumer;
     private long tickCount;
+    private long backlogStartTimeNs;
 
-    /** The last new order or replace had expired, and requests are still in flight. */
-    private boolean isSheddingLoad;
+    /** A local high-water mark. Reading the event store's own would take its cache line from the event stage. */
+    private long highestId;
 
     /** Events are sent from {@code resumeSequence + 1}. Those up to {@code accepted.lastSequence()} are in the history. */
     StrategyLogon(
@@ -40,7 +45,11 @@ final class StrategyLogon implements RetryFilter.Journal {
         HistoryAccess history = Objects.requireNonNull(stage.history);
         events = new EventStream(history, scope, outbox, resumeSequence, accepted.lastSequence());
         retryResponder = new RetryResponder(stage.journal, scope, outbox, events);
-        retryFilter = new RetryFilter(stage, scope, accepted.highestClientOrderId(), this, retryResponder);
+        retryFilter = new RetryFilter(stage, scope, this, retryResponder);
+        highestId = accepted.highestClientOrderId();
+        window = new AdmissionWindow(stage, scope);
+        backlog = new RequestBacklog(stage.backlogPool);
+        backlogConsumer = retryFilter::offerRequest;
     }
 
     boolean isObserver() {
@@ -66,16 +75,36 @@ final class StrategyLogon implements RetryFilter.Journal {
 
     /** Returns false if this strategy must wait. Its later requests stay in the socket, in order. */
     boolean offerRequest(Request request) {
-        return retryFilter.offerRequest(request);
+        request.hasHighestId = request.getClientOrderId() > highestId;
+        if (backlog.isEmpty()) {
+            backlogStartTimeNs = stage.cycleTimeNs;
+        }
+        if (!(backlog.isEmpty() && retryFilter.offerRequest(request)) && !backlog.tryAppendRequest(request)) {
+            if (!backlog.isEmpty()) {window.onBacklogFull();}
+            return false;
+        }
+        highestId = Math.max(highestId, request.getClientOrderId());
+        return true;
     }
 
     /** Returns the number of queued requests that it journaled or answered. */
     int pollRequests() {
-        return hasDayEnded() ? 0 : retryFilter.pollRequests();
+        if (hasDayEnded()) {
+            return 0;
+        }
+        int requestCount = retryFilter.pollRequests();
+        // The answers to retries would enlarge the outbox without a bound.
+        return backlog.isEmpty() || outbox.hasBacklog()
+                ? requestCount
+                : requestCount + backlog.pollRequests(backlogConsumer, stage.cycleTimeNs);
+    }
+
+    long getLookupWaitNs() {
+        return hasDayEnded() ? 0 : retryFilter.getLookupWaitNs();
     }
 
     boolean hasUnjournaledRequest() {
-        return !hasDayEnded() && retryFilter.hasUnjournaledRequest();
+        return !hasDayEnded() && (retryFilter.hasUnjournaledRequest() || (!backlog.isEmpty() && !isBlockedByUnreadEvents() && !outbox.hasBacklog()));
     }
 
     /** Returns whether the next request may have to wait until the strategy has read more events. */
@@ -83,36 +112,27 @@ final class StrategyLogon implements RetryFilter.Journal {
         return retryFilter.isFull() && events.isBehind();
     }
 
-    /** An expired backlog, with the cancels in it, ignores a reduced limit. Otherwise it could grow without bound. */
     @Override
     public boolean hasCapacity(Request request) {
-        int inFlightCount = writePacer.getInFlightCount();
-        return inFlightCount < stage.inFlightLimit.getLimit()
-                || (inFlightCount < stage.inFlightLimit.getMaxLimit()
-                        && (request.canExpire() ? isExpired(request) : isSheddingLoad));
+        return window.hasCapacity(request);
     }
 
     @Override
     public void appendRequest(Request request) {
-        if (request.canExpire()) {
-            isSheddingLoad = isExpired(request);
-        }
-        if (request.canExpire() && isSheddingLoad) {
-            stage.journal.appendExpiredRequest(
-                    scope, request, stage.cycleTimeNs - request.creationTimeNs, stage.maxOrderAgeNs);
-        } else {
-            stage.journal.appendRequest(scope, request);
-        }
+        window.appendRequest(request);
         writePacer.onRequests(1);
     }
 
     void onTick() {
+        window.checkOverload(backlog.isEmpty() ? 0 : stage.cycleTimeNs - backlogStartTimeNs);
         if (++tickCount % TICKS_PER_RETRY_COUNTS_ENTRY == 0) {
             retryResponder.journalCounts();
         }
     }
 
     void close() {
+        backlog.clear();
+        window.close();
         retryFilter.close();
         retryResponder.journalCounts();
     }
@@ -133,7 +153,7 @@ final class StrategyLogon implements RetryFilter.Journal {
         if (sequence == 0 || Event.isOutcome(eventFields.type())) {
             retryFilter.onAnswer(eventFields.clientOrderId());
             writePacer.onAnswer();
-            isSheddingLoad &= writePacer.getInFlightCount() > 0;
+            window.onAnswer();
             stage.inFlightLimit.onAnswer(writePacer.getLastLatencyNs(), writePacer.getExcessLatencyNs());
         }
     }
@@ -156,9 +176,5 @@ final class StrategyLogon implements RetryFilter.Journal {
         if (!isObserver() && !hasDayEnded()) {
             stage.journal.appendDisconnect(scope);
         }
-    }
-
-    private boolean isExpired(Request request) {
-        return stage.cycleTimeNs - request.creationTimeNs > stage.maxOrderAgeNs;
     }
 }

@@ -76,6 +76,10 @@ final class StrategySession implements FrameHandler, AutoCloseable {
         return outbox.getBacklogBytes();
     }
 
+    long getLookupWaitNs() {
+        return logon == null ? 0 : logon.getLookupWaitNs();
+    }
+
     void disconnectClient(String reason) {
         outbox.discardBacklog();
         connection.close(reason);
@@ -235,6 +239,7 @@ final class StrategySession implements FrameHandler, AutoCloseable {
         Request request = stage.request;
         request.copyFrom(type, buffer, offset, length);
         request.creationTimeNs = creationTimes.computeLocalTime(request.decodeClientTime(length), stage.cycleTimeNs);
+        request.readTimeNs = stage.cycleTimeNs;
         return logon.offerRequest(request);
     }
 

@@ -1,5 +1,7 @@
 package com.rakestone.gateway.strategy;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.strategy.Fingerprints;
@@ -35,7 +37,7 @@ class RetryFilterTest {
 
     @Test
     void usedIdsAreAnsweredWithoutARequestEntry() {
-        sendCancel(1);
+        fixture.sendCancel(1, 1);
         fixture.sendCancelAlls(1, LAST_USED_ID);
         fixture.runCycles(10);
 
@@ -46,7 +48,7 @@ class RetryFilterTest {
     @Test
     void duplicatesInFlightFollowTheOutcomeInOrderAndDelayNoOtherRequest() {
         fixture.sendCancelAlls(5_000, 5_000);
-        sendCancel(5_000);
+        fixture.sendCancel(5_000, 1);
         fixture.sendCancelAlls(5_000, 5_001);
         fixture.runCycles(10);
         assertThat(fixture.listJournaledIds()).containsExactly(5_000L, 5_001L);
@@ -78,6 +80,57 @@ class RetryFilterTest {
 
         assertThat(fixture.listJournaledIds()).containsExactly(7_000L, 3_500L, 8_000L);
         assertThat(fixture.countEntries(DisconnectEntryDecoder.TEMPLATE_ID)).isEqualTo(1);
+    }
+
+    @Test
+    void newRequestsOvertakeMoreSlowRetriesThanTheReservedQueueHolds() {
+        fixture.areDiskLookupsStalled = true;
+        for (int id = 1; id <= RetryFilter.RESERVED_QUEUE_CAPACITY + 50; id++) {
+            fixture.sendOrder(id);
+            fixture.runCycles(1);
+        }
+        fixture.sendOrder(5_000);
+        fixture.sendCancel(5_001, 5_000);
+        fixture.runCycles(5);
+
+        assertThat(fixture.listJournaledIds()).containsExactly(5_000L, 5_001L);
+        assertThat(fixture.channel.lookupWaitNs).isGreaterThan(500_000_000);
+
+        fixture.areDiskLookupsStalled = false;
+        fixture.runCycles(1_000);
+        assertThat(fixture.receivedEvents).hasSize(RetryFilter.RESERVED_QUEUE_CAPACITY + 50);
+        assertThat(fixture.channel.lookupWaitNs).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"CANCEL,50", "CANCEL,150", "REPLACE,50", "REPLACE,150", "CANCEL_ALL,50", "CANCEL_ALL,150"})
+    void requestWaitsForTheOneThatItMayActOnOrCausesItsDenial(String action, int lookupDurationMs) {
+        stallLookupsOfUnusedIds();
+        fixture.sendReplace(3_500, 4_000);
+        switch (action) {
+            case "CANCEL" -> fixture.sendCancel(8_000, 3_500);
+            case "REPLACE" -> fixture.sendReplace(8_000, 4_000);
+            default -> fixture.sendCancelAlls(8_000);
+        }
+        fixture.runCycles(lookupDurationMs);
+        fixture.areDiskLookupsStalled = false;
+        fixture.runCycles(10);
+
+        boolean isOvertaken = lookupDurationMs > 100;
+        assertThat(fixture.listJournaledIds()).isEqualTo(isOvertaken ? List.of(7_000L, 8_000L) : List.of(7_000L, 3_500L, 8_000L));
+        assertThat(fixture.listExpiredIds()).isEqualTo(isOvertaken ? List.of(3_500L) : List.of());
+    }
+
+    @Test
+    void newOrderWithASlowLookupTradesAfterUnrelatedRequests() {
+        stallLookupsOfUnusedIds();
+        fixture.sendOrder(3_500);
+        fixture.sendReplace(8_000, 4_000);
+        fixture.runCycles(300);
+        fixture.areDiskLookupsStalled = false;
+        fixture.runCycles(10);
+
+        assertThat(fixture.listJournaledIds()).containsExactly(7_000L, 8_000L, 3_500L);
     }
 
     @Test
@@ -164,11 +217,12 @@ class RetryFilterTest {
         fixture.runCycles(50);
     }
 
-    private void sendCancel(long clientOrderId) {
-        fixture.client
-                .claimMessage(new CancelOrderEncoder())
-                .clientOrderId(clientOrderId)
-                .origClientOrderId(1);
+    /** Leaves the unused IDs from 3,001 to 3,999 to a disk read that does not complete. */
+    private void stallLookupsOfUnusedIds() {
+        LongStream.range(4_000, 7_000).forEach(id -> fixture.publishOutcome(id, Fingerprints.CANCEL_ALL));
+        fixture.runCycles(500);
+        fixture.areDiskLookupsStalled = true;
+        fixture.sendCancel(7_000, 1);
     }
 
     private List<String> listAnswers() {

@@ -1,5 +1,11 @@
 package com.rakestone.gateway.strategy;
 
+import com.rakestone.protocol.sbe.ExpiredReplaceEntryDecoder;
+import com.rakestone.protocol.sbe.ExpiredOrderEntryDecoder;
+import com.rakestone.protocol.sbe.ReplaceOrderEncoder;
+import com.rakestone.protocol.sbe.CancelOrderEncoder;
+import com.rakestone.protocol.sbe.NewOrderEncoder;
+import java.util.function.IntPredicate;
 import static com.rakestone.gateway.pipeline.PipelineFixture.ADDRESS;
 import static com.rakestone.gateway.pipeline.PipelineFixture.BUFFER_SIZES;
 import static com.rakestone.gateway.pipeline.PipelineFixture.SECRET;
@@ -55,6 +61,7 @@ final class StrategyFixture {
 
     private static final int STRATEGY_ID = 1;
     private static final int TRADING_DAY = 2027_01_08;
+    private static final String NAME = "KNOWN";
     private static final long EPOCH = 3;
 
     private final PipelineFixture environment = new PipelineFixture();
@@ -85,8 +92,7 @@ final class StrategyFixture {
             StrategyContext.of(pipeline),
             channel,
             environment.transport,
-            MAX_IN_FLIGHT_REQUESTS,
-            Duration.ofSeconds(1));
+            new AdmissionOptions(1, MAX_IN_FLIGHT_REQUESTS, Duration.ofSeconds(1)));
     private final StrategyAcceptor acceptor =
             new StrategyAcceptor(environment.transport, ADDRESS, SECRET, BUFFER_SIZES, pipeline);
     private long lastSequence;
@@ -104,8 +110,10 @@ final class StrategyFixture {
     void publishAccess(List<Integer> strategyIds, int minKeyGeneration) {
         List<Command.RevokeKeys> revocations =
                 List.of(new Command.RevokeKeys(Role.STRATEGY, STRATEGY_ID, minKeyGeneration));
+        NameTable names = new NameTable();
+        names.intern(NAME);
         pipeline.referenceData = new ReferenceSnapshot(
-                TRADING_DAY, new NameTable(), new NameTable(), List.of(), strategyIds, revocations, List.of());
+                TRADING_DAY, names, names, List.of(), strategyIds, revocations, List.of());
     }
 
     void becomeStandby() {
@@ -191,11 +199,35 @@ final class StrategyFixture {
         client.flush();
     }
 
-    /** Returns the client order IDs of the journaled requests. */
+    void sendOrder(long clientOrderId) {
+        client.claimMessage(new NewOrderEncoder()).clientOrderId(clientOrderId).sendDeadlineNs(0).creationTimeNs(0).account(NAME).symbol(NAME);
+        client.flush();
+    }
+
+    void sendCancel(long clientOrderId, long targetId) {
+        client.claimMessage(new CancelOrderEncoder()).clientOrderId(clientOrderId).origClientOrderId(targetId);
+        client.flush();
+    }
+
+    void sendReplace(long clientOrderId, long targetId) {
+        client.claimMessage(new ReplaceOrderEncoder()).clientOrderId(clientOrderId).origClientOrderId(targetId).creationTimeNs(0);
+        client.flush();
+    }
+
+    /** Returns the client order IDs of the requests that were journaled as too old. */
+    List<Long> listExpiredIds() {
+        return listIds(type -> type == ExpiredOrderEntryDecoder.TEMPLATE_ID || type == ExpiredReplaceEntryDecoder.TEMPLATE_ID);
+    }
+
+    /** Returns the client order IDs of the other journaled requests. */
     List<Long> listJournaledIds() {
+        return listIds(type -> type <= CancelAllEntryDecoder.TEMPLATE_ID && type != ExpiredOrderEntryDecoder.TEMPLATE_ID);
+    }
+
+    private List<Long> listIds(IntPredicate typeFilter) {
         return entries.stream()
-                .filter(entry -> entry.type() <= CancelAllEntryDecoder.TEMPLATE_ID)
-                .map(entry -> entry.decodeWith(new CancelAllEntryDecoder()).clientOrderId())
+                .filter(entry -> typeFilter.test(entry.type()))
+                .map(entry -> entry.body().getLong(CancelAllEntryDecoder.clientOrderIdEncodingOffset()))
                 .toList();
     }
 

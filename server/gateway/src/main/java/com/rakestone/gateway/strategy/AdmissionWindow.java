@@ -1,0 +1,107 @@
+package com.rakestone.gateway.strategy;
+
+import org.agrona.collections.IntArrayQueue;
+
+/**
+ * Gives one logon an equal share of the pipeline, and denies what exceeds it. Requests that may trade count against the
+ * {@link InFlightLimit}. Denials cost a fraction of that, and count against one limit for the whole stage, so they
+ * neither take a strategy's share nor enlarge it. See journal/overload.md.
+ */
+final class AdmissionWindow {
+    /** An overloaded logon's orders wait for at most this fraction of the maximum age: 20 ms by default. */
+    static final int OVERLOAD_WAIT_DIVISOR = 50;
+
+    private static final int TRADE = 0;
+    private static final int DENIAL = 1;
+
+    private final StageState stage;
+    private final LogonScope scope;
+
+    /** The kind of each unanswered request. An answer removes the oldest, which keeps both counts bounded. */
+    private final IntArrayQueue inFlightKinds = new IntArrayQueue();
+
+    private int tradeCount;
+
+    /** Set from the denial of an order until none has been denied for the maximum age. */
+    private boolean isDenying;
+
+    /** Set once a denial shows that the backlog does not drain. It ends with {@link #isDenying}. */
+    private boolean isOverloaded;
+
+    private long lastDenialTimeNs;
+
+    AdmissionWindow(StageState stage, LogonScope scope) {
+        this.stage = stage;
+        this.scope = scope;
+    }
+
+    boolean hasCapacity(Request request) {
+        return isDenial(request) ? stage.spareDenialCount > 0 : tradeCount < stage.inFlightLimit.getLimit();
+    }
+
+    void appendRequest(Request request) {
+        boolean isDenial = isDenial(request);
+        if (isDenial && request.canExpire()) {
+            appendExpiredRequest(request);
+        } else {
+            stage.journal.appendRequest(scope, request);
+        }
+        inFlightKinds.addInt(isDenial ? DENIAL : TRADE);
+        tradeCount += isDenial ? 0 : 1;
+        stage.spareDenialCount -= isDenial ? 1 : 0;
+    }
+
+    void onAnswer() {
+        int kind = inFlightKinds.pollInt();
+        tradeCount -= kind == TRADE ? 1 : 0;
+        stage.spareDenialCount += kind == DENIAL ? 1 : 0;
+    }
+
+    /**
+     * A backlog that has lasted for the maximum age and loses orders will not drain. Keeping it would make every admitted
+     * order as old as the limit allows.
+     */
+    void checkOverload(long backlogDurationNs) {
+        isDenying &= stage.cycleTimeNs - lastDenialTimeNs <= stage.maxOrderAgeNs;
+        isOverloaded = isDenying && (isOverloaded || backlogDurationNs > stage.maxOrderAgeNs);
+    }
+
+    /** The stage then holds more requests than it can journal within the maximum age. */
+    void onBacklogFull() {
+        if (stage.hasMaxOrderAge()) {
+            isDenying = true;
+            isOverloaded = true;
+            lastDenialTimeNs = stage.cycleTimeNs;
+        }
+    }
+
+    void close() {
+        stage.spareDenialCount += inFlightKinds.size() - tradeCount;
+        inFlightKinds.clear();
+        tradeCount = 0;
+    }
+
+    /** While orders are denied, most cancels name a denied order. No cancel is refused here. */
+    private boolean isDenial(Request request) {
+        return request.canExpire() ? isTooOld(request) || hasWaitedTooLong(request) : isDenying && request.isCancel();
+    }
+
+    private boolean isTooOld(Request request) {
+        return stage.cycleTimeNs - request.creationTimeNs > stage.maxOrderAgeNs;
+    }
+
+    private boolean hasWaitedTooLong(Request request) {
+        return request.isOvertaken
+                || (isOverloaded
+                        && stage.cycleTimeNs - request.readTimeNs > stage.maxOrderAgeNs / OVERLOAD_WAIT_DIVISOR);
+    }
+
+    private void appendExpiredRequest(Request request) {
+        int divisor = request.isOvertaken ? DeferredRequests.TIMEOUT_DIVISOR : OVERLOAD_WAIT_DIVISOR;
+        long maxAgeNs = isTooOld(request) ? stage.maxOrderAgeNs : stage.maxOrderAgeNs / divisor;
+        long ageNs = stage.cycleTimeNs - Math.min(request.creationTimeNs, request.readTimeNs);
+        stage.journal.appendExpiredRequest(scope, request, ageNs, maxAgeNs);
+        isDenying = true;
+        lastDenialTimeNs = stage.cycleTimeNs;
+    }
+}

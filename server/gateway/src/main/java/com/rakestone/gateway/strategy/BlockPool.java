@@ -1,0 +1,36 @@
+package com.rakestone.gateway.strategy;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** The memory of one stage's {@link RequestBacklog}s. It is off the heap, so that no collection copies a backlog. */
+final class BlockPool {
+    private static final int MIN_BLOCK_LENGTH = 256;
+    private static final int MAX_BLOCK_COUNT = 4096;
+
+    private final Deque<UnsafeBuffer> freeBlocks = new ArrayDeque<>();
+    private final int blockLength;
+    private int unallocatedCount;
+
+    /** Blocks are allocated when they are first needed. */
+    BlockPool(int capacityBytes) {
+        blockLength = Math.max(MIN_BLOCK_LENGTH, capacityBytes / MAX_BLOCK_COUNT);
+        unallocatedCount = capacityBytes / blockLength;
+    }
+
+    @Nullable
+    UnsafeBuffer tryAcquireBlock() {
+        if (freeBlocks.isEmpty() && unallocatedCount > 0) {
+            unallocatedCount--;
+            return new UnsafeBuffer(ByteBuffer.allocateDirect(blockLength));
+        }
+        return freeBlocks.pollFirst();
+    }
+
+    void releaseBlock(UnsafeBuffer block) {
+        freeBlocks.addFirst(block);
+    }
+}

@@ -1,0 +1,105 @@
+package com.rakestone.gateway.strategy;
+
+import static com.rakestone.gateway.strategy.StrategyFixture.MAX_IN_FLIGHT_REQUESTS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The strategy's window is full, with the requests 1 to 8. */
+class OverloadTest {
+    private final StrategyFixture fixture = new StrategyFixture();
+    private long lastId = MAX_IN_FLIGHT_REQUESTS;
+    private int answeredTradeCount;
+    private int answeredDenialCount;
+
+    @BeforeEach
+    void fillWindow() {
+        fixture.logOn(0);
+        LongStream.rangeClosed(1, lastId).forEach(this::sendOrder);
+    }
+
+    @Test
+    void cancelOvertakesQueuedOrdersUnlessOneHasItsTargetsIdOrItsOwn() {
+        LongStream.of(20, 15, 21, 30).forEach(this::sendOrder);
+        fixture.sendCancel(31, 21);
+        fixture.sendCancel(32, 15);
+        fixture.sendCancel(30, 2);
+        fixture.sendCancel(33, 1);
+        fixture.sendCancel(16, 3);
+        fixture.runCycles(50);
+
+        fixture.publishOutcomes(MAX_IN_FLIGHT_REQUESTS);
+        fixture.runCycles(5);
+
+        assertThat(listAdmittedIds()).containsExactly(33L, 16L, 20L, 15L, 21L, 30L, 31L, 32L);
+    }
+
+    @Test
+    void shortBacklogKeepsItsOrder() {
+        sendOrder(20);
+        fixture.sendCancel(21, 1);
+        fixture.runCycles(30);
+
+        fixture.publishOutcomes(MAX_IN_FLIGHT_REQUESTS);
+        fixture.runCycles(5);
+
+        assertThat(listAdmittedIds()).containsExactly(20L, 21L);
+    }
+
+    @Test
+    void burstThatDrainsWithinTheMaximumAgeLosesNoOrder() {
+        runLoad(200, 2);
+        runLoad(1_000, 0);
+
+        assertThat(fixture.listExpiredIds()).isEmpty();
+        assertThat(fixture.listJournaledIds()).isEqualTo(LongStream.rangeClosed(1, lastId).boxed().toList());
+    }
+
+    @Test
+    void sustainedOverloadKeepsTradingFreshOrdersAndEndsAtOnce() {
+        runLoad(2_000, 3);
+        int tradeCount = fixture.listJournaledIds().size();
+        runLoad(200, 3);
+
+        List<Long> tradedIds = fixture.listJournaledIds();
+        assertThat(tradedIds.size() - tradeCount).isGreaterThanOrEqualTo(160);
+        assertThat(lastId - tradedIds.get(tradedIds.size() - 1)).isLessThan(3 * 25);
+
+        runLoad(30, 0);
+        assertThat(fixture.listJournaledIds().size() + fixture.listExpiredIds().size()).isEqualTo(lastId);
+
+        runLoad(1_100, 0);
+        int denialCount = fixture.listExpiredIds().size();
+        runLoad(200, 2);
+        assertThat(fixture.listExpiredIds()).hasSize(denialCount);
+    }
+
+    /** Answers every denial at once, and one other request in each millisecond. */
+    private void runLoad(int durationMs, int ordersPerMs) {
+        for (int timeMs = 0; timeMs < durationMs; timeMs++) {
+            for (int count = 0; count < ordersPerMs; count++) {
+                fixture.sendOrder(++lastId);
+            }
+            fixture.runCycles(1);
+            List<Long> deniedIds = fixture.listExpiredIds();
+            deniedIds.subList(answeredDenialCount, deniedIds.size()).forEach(id -> fixture.publishOutcome(id, 1));
+            answeredDenialCount = deniedIds.size();
+            List<Long> tradedIds = fixture.listJournaledIds();
+            if (answeredTradeCount < tradedIds.size()) {
+                fixture.publishOutcome(tradedIds.get(answeredTradeCount++), 1);
+            }
+        }
+    }
+
+    private void sendOrder(long clientOrderId) {
+        fixture.sendOrder(clientOrderId);
+        fixture.runCycles(1);
+    }
+
+    private List<Long> listAdmittedIds() {
+        return fixture.listJournaledIds().stream().skip(MAX_IN_FLIGHT_REQUESTS).toList();
+    }
+}
