@@ -50,3 +50,36 @@ One run of 4 s at 2,000,000 requests/s on an idle 32-vCPU machine, with 181 ms/s
 1,175,000 requests in the first second. The latest new order reached its venue after 1,022 ms, and the latest request of any kind after
 1,044 ms. Fills ran at 68 to 76% of the first second's rate, below the target of 80%. Denials, and the cancels of denied orders, also use
 the engine thread, and have no fast path. A cancel waits behind its strategy's backlog, for up to the same second.
+
+# Sharing capacity under overload
+
+## Problem
+
+Beside a flood of three times the capacity, a strategy that sent 5,000 requests/s had all its orders denied. Expired requests could have 4,096
+in flight for each strategy, and fresh ones 128, so twenty flooding strategies put 82,000 denials ahead of every fresh order.
+
+## What the gateway does
+
+- Requests that may trade have the per-strategy `InFlightLimit`. Denials, and the cancels among them, share one window of 16,384 for each stage.
+- A backlog is read into 64 MiB outside the heap. Once its head has waited 50 ms, a cancel overtakes it unless a queued request has the target's ID.
+  Overtaking at once was rejected: every overtaken ID is then out of order, and takes the event store's secondary index, also after each failover.
+- A burst that drains within the maximum age loses no order. A backlog that lasts that long and loses orders, or fills the memory, marks its
+  logon as overloaded, and orders then wait at most 40 ms. This is CoDel's rule. A queue that stayed at one second would make every admitted order
+  a second old, and would need more than a second to drain.
+
+## Measurements, and a wrong guess
+
+**Wrong guess: a denial in the gateway can be made cheap enough.** The hash set of pending IDs took 15% of a single order-path thread, and
+became a queue for increasing IDs. The profile was then flat: socket writes 20%, reads 11%, the state machine 15%, the event stage 8%. On a
+contended host that thread carried 950,000 requests/s, of which about 120,000 traded, against 450,000 without a flood. Reads of 1,024 frames and cycles of 8,192
+entries, with denial at once instead of after 40 ms, lengthened the duty cycle until a quiet strategy waited 400 ms; they were reverted.
+
+Three alternating runs on 32 cores, pipelined, 60 strategies with Zipf rates. Four of the six had over 3,000 ms/s of steal.
+
+| | Before | The first version of the above |
+|---|---|---|
+| Acked at 1,800,000/s, thousands a second | 930-1,240; 1,010-1,140; 1,570-1,800 | 980-1,470; 1,100-1,330; 980-1,440 |
+| Acked at 3,600,000/s | 660-1,240; 670-1,340; 710-1,360 | 680-970; 600-1,160; 660-940 |
+| Longest wait of a strategy at 5,000/s, ms | 166, 238, 40 | 101, 97, 80 |
+
+A socket is a FIFO queue. When denials cannot keep up with arrivals, every request behind them expires, so only the client can shed a larger flood.

@@ -88,3 +88,21 @@ table; an order with an unknown name is journaled with both names. A fingerprint
 
 A retry or a conflict has no entry, so the trail has only counts, per logon and 100 ms. A crash loses the last counts. Journaling
 each conflict would keep its fields, but would let a flood of conflicts reach the standbys again.
+
+## Slow lookups
+
+With 20,000 old retries a second on a cold, throttled disk, orders waited 15 to 25 s behind their own strategy's lookups. No handover followed,
+because any completed lookup reset a stall counter.
+
+| Option | Assessment |
+|---|---|
+| New IDs always overtake | A filter's false positive is a new order. Its cancel would overtake it and leave it working. |
+| Deny an overtaken request if it proves new | Safe, but with random IDs a disk stall of 2 ms would deny healthy orders. |
+| **Overtake after 2 ms; a request that may act on the earlier one waits 100 ms, and only then causes its denial** | Built, in `DeferredRequests`. |
+
+The stall counters are gone. A primary is impaired once a request has waited 250 ms for its lookup, as it is when an entry waits that long for its
+sync, or 500 ms for the state machine.
+
+**Wrong guess: the impairment can end with the wait.** A client moves its logon to a relay after 300 ms without an answer. That restarted the wait
+before the handover's delay of 200 ms had passed, without end. The impairment now lasts 30 s, which also stops a cold cache on each new primary from
+passing the role around.

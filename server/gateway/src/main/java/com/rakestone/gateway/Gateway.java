@@ -1,6 +1,5 @@
 package com.rakestone.gateway;
 
-import com.rakestone.gateway.strategy.AdmissionOptions;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.ReplicaConfiguration;
 import com.rakestone.engine.Engine;
@@ -25,6 +24,7 @@ import com.rakestone.gateway.state.EngineAgent;
 import com.rakestone.gateway.state.HeapBudget;
 import com.rakestone.gateway.state.HistoryAgent;
 import com.rakestone.gateway.state.StateContext;
+import com.rakestone.gateway.strategy.AdmissionOptions;
 import com.rakestone.gateway.strategy.StrategyAcceptor;
 import com.rakestone.gateway.strategy.StrategyAgent;
 import com.rakestone.gateway.strategy.StrategyContext;
@@ -280,8 +280,10 @@ public final class Gateway implements AutoCloseable {
                     StrategyContext.of(pipeline),
                     pipeline.strategyChannels.get(index),
                     environment.threads().getTransport(Stage.STRATEGY, index),
-                    new AdmissionOptions(options.strategyStageCount(), options.maxInFlightRequests(),
-                    Duration.ofMillis(identity.configuration().gateway().maxOrderAgeMs())));
+                    new AdmissionOptions(
+                            options.strategyStageCount(),
+                            options.maxInFlightRequests(),
+                            Duration.ofMillis(identity.configuration().gateway().maxOrderAgeMs())));
             agents.add(new StageAgent(Stage.STRATEGY, index, addResource(agent)));
         }
         InetSocketAddress address = identity.getBindAddress(ReplicaConfiguration::strategyAddress);

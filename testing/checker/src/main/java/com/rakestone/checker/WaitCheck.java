@@ -1,8 +1,5 @@
 package com.rakestone.checker;
 
-import java.util.HashMap;
-import java.util.Map;
-import java.util.List;
 import static com.rakestone.checker.result.RequestTiming.NO_TIME;
 
 import com.rakestone.checker.history.Action;
@@ -10,6 +7,9 @@ import com.rakestone.checker.history.Exemption;
 import com.rakestone.checker.result.Check;
 import com.rakestone.checker.result.RequestTiming;
 import com.rakestone.protocol.sbe.Reason;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /** Computes the wait of each request of one strategy, checks it, and passes it to the {@link TimingListener}. */
@@ -43,7 +43,8 @@ final class WaitCheck {
         timing.arrivalTimeNs = run.hasArrivalTimes ? request.deliveryTimeNs : NO_TIME;
         timing.outcomeTimeNs = request.outcomeTimeNs;
         timing.waitEndTimeNs = !request.isRetry && request.reason == Reason.ORDER_TOO_OLD
- ? Math.max(request.outcomeTimeNs, findServiceResumptionTimeNs(index)) : getWaitEndTimeNs(request);
+                ? Math.max(request.outcomeTimeNs, findServiceResumptionTimeNs(index))
+                : getWaitEndTimeNs(request);
         context.timingListener().onRequest(timing);
         if (!request.hasOutcome()) {
             addViolation(Check.UNANSWERED, request, "has no answer");

@@ -61,8 +61,8 @@ public final class StrategyStageBenchmark {
     private final TransportContext transport = TransportContext.createTcp();
     private final Pipeline pipeline = new Pipeline(1, 1 << 19, 4096, (stageKind, instanceIndex) -> () -> {});
     private final StrategyChannel channel = pipeline.getChannel(1);
-    private final StrategyAgent stage =
-            new StrategyAgent(StrategyContext.of(pipeline), channel, transport, new AdmissionOptions(1, 4096, Duration.ofSeconds(1)));
+    private final StrategyAgent stage = new StrategyAgent(
+            StrategyContext.of(pipeline), channel, transport, new AdmissionOptions(1, 4096, Duration.ofSeconds(1)));
     private final ChunkQueue.Handler stateMachine = this::answerEntries;
     private final Event event = new Event();
     private final NewOrder order =

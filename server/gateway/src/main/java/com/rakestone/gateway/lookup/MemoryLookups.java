@@ -3,7 +3,6 @@ package com.rakestone.gateway.lookup;
 import com.rakestone.eventstore.EventStore;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.agrona.concurrent.Agent;

@@ -1,6 +1,5 @@
 package com.rakestone.gateway.pipeline;
 
-import java.util.concurrent.TimeUnit;
 import com.rakestone.engine.api.CommandResult;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.eventstore.EventStore;
@@ -9,6 +8,7 @@ import com.rakestone.transport.FrameQueue;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.agrona.BitUtil;

@@ -18,7 +18,8 @@ final class HealthMonitor {
     /** The admin stage reads a new group's files in one duty cycle. A command's default timeout is twice as long. */
     private static final long ADMIN_STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
-    /** Otherwise retries that no disk keeps up with would pass the primary role around without end. */
+    /** A slow lookup impairs the replica for this long. Otherwise a client's new logon would end the wait before a
+     * handover, and retries that no disk keeps up with would pass the primary role around without end. */
     private static final long SLOW_LOOKUP_HOLD_DOWN_NS = TimeUnit.SECONDS.toNanos(30);
 
     private final Replica replica;
@@ -62,18 +63,18 @@ final class HealthMonitor {
             }
             historyStall.pollProgress(pipeline.historyProgress, nowNs);
             adminIdleTickCount = pipeline.adminProgress.consumeProgress() ? 0 : adminIdleTickCount + 1;
-            replica.setImpaired(
-                    updateLookupHealth(nowNs) || historyStall.isStalled() || adminIdleTickCount > adminStallTickCount || storage.isDiskSpaceLow());
+            replica.setImpaired(updateLookupHealth(nowNs)
+                    || historyStall.isStalled()
+                    || adminIdleTickCount > adminStallTickCount
+                    || storage.isDiskSpaceLow());
         }
     }
 
-    /** Returns whether lookups are slow on this primary, or were slow recently on this standby. */
+    /** Returns whether a lookup was slow recently. */
     private boolean updateLookupHealth(long nowNs) {
         if (pipeline.hasSlowLookup()) {
             holdDownEndTimeNs = nowNs + SLOW_LOOKUP_HOLD_DOWN_NS;
-            return true;
         }
-        holdDownEndTimeNs = replica.isPrimary() ? nowNs : holdDownEndTimeNs;
         return nowNs - holdDownEndTimeNs < 0;
     }
 

@@ -19,8 +19,8 @@ public record AdmissionOptions(int stageCount, int maxInFlightRequests, Duration
         return 16 * maxInFlightRequests / stageCount;
     }
 
-    /** 65,536, which delay the requests behind them by about 10 ms. */
+    /** 16,384 for each thread that writes them, which delay the requests behind them by a few milliseconds. */
     int getMaxInFlightDenials() {
-        return 16 * maxInFlightRequests / stageCount;
+        return 4 * maxInFlightRequests;
     }
 }

@@ -8,8 +8,11 @@ import org.agrona.collections.IntArrayQueue;
  * neither take a strategy's share nor enlarge it. See journal/overload.md.
  */
 final class AdmissionWindow {
-    /** An overloaded logon's orders wait for at most this fraction of the maximum age: 20 ms by default. */
-    static final int OVERLOAD_WAIT_DIVISOR = 50;
+    /** A logon whose backlog is younger than this fraction of the maximum age has not filled the stage's memory. */
+    private static final int FULL_BACKLOG_AGE_DIVISOR = 5;
+
+    /** An overloaded logon's orders wait for at most this fraction of the maximum age: 40 ms by default. */
+    private static final int OVERLOAD_WAIT_DIVISOR = 25;
 
     private static final int TRADE = 0;
     private static final int DENIAL = 1;
@@ -25,7 +28,7 @@ final class AdmissionWindow {
     /** Set from the denial of an order until none has been denied for the maximum age. */
     private boolean isDenying;
 
-    /** Set once a denial shows that the backlog does not drain. It ends with {@link #isDenying}. */
+    /** Set once the backlog is known not to drain. It ends with {@link #isDenying}. */
     private boolean isOverloaded;
 
     private long lastDenialTimeNs;
@@ -67,8 +70,8 @@ final class AdmissionWindow {
     }
 
     /** The stage then holds more requests than it can journal within the maximum age. */
-    void onBacklogFull() {
-        if (stage.hasMaxOrderAge()) {
+    void onBacklogFull(long backlogDurationNs) {
+        if (backlogDurationNs > stage.maxOrderAgeNs / FULL_BACKLOG_AGE_DIVISOR) {
             isDenying = true;
             isOverloaded = true;
             lastDenialTimeNs = stage.cycleTimeNs;
@@ -83,22 +86,22 @@ final class AdmissionWindow {
 
     /** While orders are denied, most cancels name a denied order. No cancel is refused here. */
     private boolean isDenial(Request request) {
-        return request.canExpire() ? isTooOld(request) || hasWaitedTooLong(request) : isDenying && request.isCancel();
+        return request.canExpire()
+                ? isTooOld(request)
+                        || request.isOvertaken
+                        || (isOverloaded
+                                && stage.cycleTimeNs - request.readTimeNs > stage.maxOrderAgeNs / OVERLOAD_WAIT_DIVISOR)
+                : isDenying && request.isCancel();
     }
 
     private boolean isTooOld(Request request) {
         return stage.cycleTimeNs - request.creationTimeNs > stage.maxOrderAgeNs;
     }
 
-    private boolean hasWaitedTooLong(Request request) {
-        return request.isOvertaken
-                || (isOverloaded
-                        && stage.cycleTimeNs - request.readTimeNs > stage.maxOrderAgeNs / OVERLOAD_WAIT_DIVISOR);
-    }
-
     private void appendExpiredRequest(Request request) {
-        int divisor = request.isOvertaken ? DeferredRequests.TIMEOUT_DIVISOR : OVERLOAD_WAIT_DIVISOR;
-        long maxAgeNs = isTooOld(request) ? stage.maxOrderAgeNs : stage.maxOrderAgeNs / divisor;
+        long waitLimitNs =
+                stage.maxOrderAgeNs / (request.isOvertaken ? DeferredRequests.TIMEOUT_DIVISOR : OVERLOAD_WAIT_DIVISOR);
+        long maxAgeNs = isTooOld(request) ? stage.maxOrderAgeNs : waitLimitNs;
         long ageNs = stage.cycleTimeNs - Math.min(request.creationTimeNs, request.readTimeNs);
         stage.journal.appendExpiredRequest(scope, request, ageNs, maxAgeNs);
         isDenying = true;

@@ -1,8 +1,8 @@
 package com.rakestone.gateway.strategy;
 
-import org.agrona.collections.LongArrayQueue;
 import java.util.Objects;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongArrayQueue;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 

@@ -15,10 +15,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class RequestBacklog {
     /** A shorter wait keeps the order, because an overtaken ID takes the event store's slower index. */
-    static final long CANCEL_OVERTAKE_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(40);
+    static final long CANCEL_OVERTAKE_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
     /** Bounds how long one strategy delays the others in a duty cycle. */
-    private static final int MAX_RECORDS_PER_POLL = 1024;
+    private static final int MAX_RECORDS_PER_POLL = 512;
 
     // A record is a header, then the request's body.
     private static final int TYPE = 0;
@@ -138,7 +138,8 @@ final class RequestBacklog {
 
     private boolean mayOvertake(UnsafeBuffer block, int offset) {
         return block.getShort(offset + TYPE) == CancelOrderDecoder.TEMPLATE_ID
-                && countMatches(block.getLong(offset + BODY + CancelOrderDecoder.origClientOrderIdEncodingOffset())) == 0
+                && countMatches(block.getLong(offset + BODY + CancelOrderDecoder.origClientOrderIdEncodingOffset()))
+                        == 0
                 && (block.getInt(offset + FLAGS) == HAS_HIGHEST_ID || countMatches(block.getLong(offset + BODY)) == 1);
     }
 

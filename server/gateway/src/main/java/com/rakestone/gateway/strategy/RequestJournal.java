@@ -33,7 +33,7 @@ import java.util.function.Supplier;
  * Field values are not checked here: the state machine denies invalid ones, which gives them a durable outcome.
  */
 final class RequestJournal {
-    private static final long NOT_EXPIRED = 0;
+    private static final long NOT_EXPIRED = -1;
 
     private final Supplier<ReferenceSnapshot> referenceData;
     private final ChunkQueue entries;

@@ -57,7 +57,8 @@ final class RetryFilter {
     }
 
     boolean isFull() {
-        return queuedCount == queueCapacity || orderedRequests.size() >= Math.max(RESERVED_QUEUE_CAPACITY, stage.inFlightLimit.getMaxLimit());
+        return queuedCount == queueCapacity
+                || orderedRequests.size() >= Math.max(RESERVED_QUEUE_CAPACITY, stage.inFlightLimit.getMaxLimit());
     }
 
     /** Returns whether a request that may be new is not journaled yet. */
@@ -130,7 +131,8 @@ final class RetryFilter {
         if (request.isLookupPending()) {
             return deferredRequests.tryDeferRequest(request, stage.cycleTimeNs);
         }
-        if (!isDispatchable(request) || (!request.isIdUsed() && !deferredRequests.tryOvertake(request, stage.cycleTimeNs))) {
+        if (!isDispatchable(request)
+                || (!request.isIdUsed() && !deferredRequests.tryOvertake(request, stage.cycleTimeNs))) {
             return false;
         }
         dispatchRequest(request);

@@ -4,7 +4,6 @@ import com.rakestone.gateway.pipeline.Notification;
 import com.rakestone.gateway.pipeline.RoleChange;
 import com.rakestone.gateway.pipeline.StrategyChannel;
 import com.rakestone.protocol.sbe.RoleAnnouncementEncoder;
-import java.time.Duration;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 
@@ -42,11 +41,7 @@ final class StageState {
 
     private int logonSerial;
 
-    StageState(
-            StrategyContext context,
-            StrategyChannel channel,
-            NanoClock clock,
-AdmissionOptions options) {
+    StageState(StrategyContext context, StrategyChannel channel, NanoClock clock, AdmissionOptions options) {
         this.clock = clock;
         this.context = context;
         this.channel = channel;
@@ -54,12 +49,10 @@ AdmissionOptions options) {
         backlogPool = new BlockPool(options.getBacklogBytes());
         spareQueueCapacity = options.getMaxQueuedLookups();
         spareDenialCount = options.getMaxInFlightDenials();
-        maxOrderAgeNs = options.maxOrderAge().isZero() ? Long.MAX_VALUE : options.maxOrderAge().toNanos();
+        maxOrderAgeNs = options.maxOrderAge().isZero()
+                ? Long.MAX_VALUE
+                : options.maxOrderAge().toNanos();
         journal = new RequestJournal(context.referenceData(), channel.entries);
-    }
-
-    boolean hasMaxOrderAge() {
-        return maxOrderAgeNs != Long.MAX_VALUE;
     }
 
     void applyRoleChange(RoleChange change) {

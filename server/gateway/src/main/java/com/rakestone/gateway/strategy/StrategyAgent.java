@@ -9,7 +9,6 @@ import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.RefusalReason;
 import com.rakestone.transport.IntervalTimer;
 import com.rakestone.transport.TransportContext;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -53,18 +52,11 @@ public final class StrategyAgent implements Agent, AutoCloseable {
     private long uncheckedNotificationBytes;
 
     public StrategyAgent(
-            StrategyContext context,
-            StrategyChannel channel,
-            TransportContext transport,
-AdmissionOptions options) {
+            StrategyContext context, StrategyChannel channel, TransportContext transport, AdmissionOptions options) {
         this.channel = channel;
         this.transport = transport;
         lastSendTimeNs = transport.clock().nanoTime();
-        stage = new StageState(
-                context,
-                channel,
-                transport.clock(),
-options);
+        stage = new StageState(context, channel, transport.clock(), options);
         timer = new IntervalTimer(TICK_INTERVAL_NS, transport.clock().nanoTime());
     }
 

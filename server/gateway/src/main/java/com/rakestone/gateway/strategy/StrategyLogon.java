@@ -1,12 +1,12 @@
 package com.rakestone.gateway.strategy;
 
-import java.util.function.Predicate;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.EventFieldsDecoder;
 import com.rakestone.protocol.sbe.LogonAcceptedDecoder;
 import com.rakestone.transport.WritePacer;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
 
 /** One accepted logon: admits its requests to the journal and delivers its events. */
@@ -80,7 +80,7 @@ final class StrategyLogon implements RetryFilter.Journal {
             backlogStartTimeNs = stage.cycleTimeNs;
         }
         if (!(backlog.isEmpty() && retryFilter.offerRequest(request)) && !backlog.tryAppendRequest(request)) {
-            if (!backlog.isEmpty()) {window.onBacklogFull();}
+            window.onBacklogFull(stage.cycleTimeNs - backlogStartTimeNs);
             return false;
         }
         highestId = Math.max(highestId, request.getClientOrderId());
@@ -104,7 +104,9 @@ final class StrategyLogon implements RetryFilter.Journal {
     }
 
     boolean hasUnjournaledRequest() {
-        return !hasDayEnded() && (retryFilter.hasUnjournaledRequest() || (!backlog.isEmpty() && !isBlockedByUnreadEvents() && !outbox.hasBacklog()));
+        return !hasDayEnded()
+                && (retryFilter.hasUnjournaledRequest()
+                        || (!backlog.isEmpty() && !isBlockedByUnreadEvents() && !outbox.hasBacklog()));
     }
 
     /** Returns whether the next request may have to wait until the strategy has read more events. */

@@ -29,7 +29,7 @@ class OverloadTest {
         fixture.sendCancel(30, 2);
         fixture.sendCancel(33, 1);
         fixture.sendCancel(16, 3);
-        fixture.runCycles(50);
+        fixture.runCycles(60);
 
         fixture.publishOutcomes(MAX_IN_FLIGHT_REQUESTS);
         fixture.runCycles(5);
@@ -55,7 +55,8 @@ class OverloadTest {
         runLoad(1_000, 0);
 
         assertThat(fixture.listExpiredIds()).isEmpty();
-        assertThat(fixture.listJournaledIds()).isEqualTo(LongStream.rangeClosed(1, lastId).boxed().toList());
+        assertThat(fixture.listJournaledIds())
+                .isEqualTo(LongStream.rangeClosed(1, lastId).boxed().toList());
     }
 
     @Test
@@ -66,10 +67,11 @@ class OverloadTest {
 
         List<Long> tradedIds = fixture.listJournaledIds();
         assertThat(tradedIds.size() - tradeCount).isGreaterThanOrEqualTo(160);
-        assertThat(lastId - tradedIds.get(tradedIds.size() - 1)).isLessThan(3 * 25);
+        assertThat(lastId - tradedIds.get(tradedIds.size() - 1)).isLessThan(3 * 45);
 
-        runLoad(30, 0);
-        assertThat(fixture.listJournaledIds().size() + fixture.listExpiredIds().size()).isEqualTo(lastId);
+        runLoad(50, 0);
+        assertThat(fixture.listJournaledIds().size() + fixture.listExpiredIds().size())
+                .isEqualTo(lastId);
 
         runLoad(1_100, 0);
         int denialCount = fixture.listExpiredIds().size();

@@ -1,13 +1,10 @@
 package com.rakestone.gateway.strategy;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.strategy.Fingerprints;
 import com.rakestone.protocol.NameTable;
 import com.rakestone.protocol.Names;
-import com.rakestone.protocol.sbe.CancelOrderEncoder;
 import com.rakestone.protocol.sbe.DisconnectEntryDecoder;
 import com.rakestone.protocol.sbe.NewOrderEncoder;
 import com.rakestone.protocol.sbe.Side;
@@ -17,6 +14,8 @@ import java.util.stream.LongStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** An earlier logon has used the IDs 1 to 3,000 for cancel-alls. The first outcomes are on the disk only. */
 class RetryFilterTest {
@@ -117,7 +116,8 @@ class RetryFilterTest {
         fixture.runCycles(10);
 
         boolean isOvertaken = lookupDurationMs > 100;
-        assertThat(fixture.listJournaledIds()).isEqualTo(isOvertaken ? List.of(7_000L, 8_000L) : List.of(7_000L, 3_500L, 8_000L));
+        assertThat(fixture.listJournaledIds())
+                .isEqualTo(isOvertaken ? List.of(7_000L, 8_000L) : List.of(7_000L, 3_500L, 8_000L));
         assertThat(fixture.listExpiredIds()).isEqualTo(isOvertaken ? List.of(3_500L) : List.of());
     }
 

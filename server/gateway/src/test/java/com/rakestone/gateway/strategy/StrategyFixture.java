@@ -1,11 +1,5 @@
 package com.rakestone.gateway.strategy;
 
-import com.rakestone.protocol.sbe.ExpiredReplaceEntryDecoder;
-import com.rakestone.protocol.sbe.ExpiredOrderEntryDecoder;
-import com.rakestone.protocol.sbe.ReplaceOrderEncoder;
-import com.rakestone.protocol.sbe.CancelOrderEncoder;
-import com.rakestone.protocol.sbe.NewOrderEncoder;
-import java.util.function.IntPredicate;
 import static com.rakestone.gateway.pipeline.PipelineFixture.ADDRESS;
 import static com.rakestone.gateway.pipeline.PipelineFixture.BUFFER_SIZES;
 import static com.rakestone.gateway.pipeline.PipelineFixture.SECRET;
@@ -33,13 +27,18 @@ import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.NameTable;
 import com.rakestone.protocol.sbe.CancelAllEncoder;
 import com.rakestone.protocol.sbe.CancelAllEntryDecoder;
+import com.rakestone.protocol.sbe.CancelOrderEncoder;
 import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.ExpiredOrderEntryDecoder;
+import com.rakestone.protocol.sbe.ExpiredReplaceEntryDecoder;
 import com.rakestone.protocol.sbe.ImageEndEncoder;
 import com.rakestone.protocol.sbe.LogonAcceptedEncoder;
 import com.rakestone.protocol.sbe.LogonEncoder;
 import com.rakestone.protocol.sbe.LogonEntryDecoder;
 import com.rakestone.protocol.sbe.LogoutDecoder;
 import com.rakestone.protocol.sbe.LogoutReason;
+import com.rakestone.protocol.sbe.NewOrderEncoder;
+import com.rakestone.protocol.sbe.ReplaceOrderEncoder;
 import com.rakestone.protocol.sbe.Role;
 import com.rakestone.protocol.sbe.StrategyHeartbeatEncoder;
 import com.rakestone.storage.memory.MemoryDisk;
@@ -50,6 +49,7 @@ import com.rakestone.transport.Principal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -112,8 +112,8 @@ final class StrategyFixture {
                 List.of(new Command.RevokeKeys(Role.STRATEGY, STRATEGY_ID, minKeyGeneration));
         NameTable names = new NameTable();
         names.intern(NAME);
-        pipeline.referenceData = new ReferenceSnapshot(
-                TRADING_DAY, names, names, List.of(), strategyIds, revocations, List.of());
+        pipeline.referenceData =
+                new ReferenceSnapshot(TRADING_DAY, names, names, List.of(), strategyIds, revocations, List.of());
     }
 
     void becomeStandby() {
@@ -200,28 +200,40 @@ final class StrategyFixture {
     }
 
     void sendOrder(long clientOrderId) {
-        client.claimMessage(new NewOrderEncoder()).clientOrderId(clientOrderId).sendDeadlineNs(0).creationTimeNs(0).account(NAME).symbol(NAME);
+        client.claimMessage(new NewOrderEncoder())
+                .clientOrderId(clientOrderId)
+                .sendDeadlineNs(0)
+                .creationTimeNs(0)
+                .account(NAME)
+                .symbol(NAME);
         client.flush();
     }
 
     void sendCancel(long clientOrderId, long targetId) {
-        client.claimMessage(new CancelOrderEncoder()).clientOrderId(clientOrderId).origClientOrderId(targetId);
+        client.claimMessage(new CancelOrderEncoder())
+                .clientOrderId(clientOrderId)
+                .origClientOrderId(targetId);
         client.flush();
     }
 
     void sendReplace(long clientOrderId, long targetId) {
-        client.claimMessage(new ReplaceOrderEncoder()).clientOrderId(clientOrderId).origClientOrderId(targetId).creationTimeNs(0);
+        client.claimMessage(new ReplaceOrderEncoder())
+                .clientOrderId(clientOrderId)
+                .origClientOrderId(targetId)
+                .creationTimeNs(0);
         client.flush();
     }
 
     /** Returns the client order IDs of the requests that were journaled as too old. */
     List<Long> listExpiredIds() {
-        return listIds(type -> type == ExpiredOrderEntryDecoder.TEMPLATE_ID || type == ExpiredReplaceEntryDecoder.TEMPLATE_ID);
+        return listIds(
+                type -> type == ExpiredOrderEntryDecoder.TEMPLATE_ID || type == ExpiredReplaceEntryDecoder.TEMPLATE_ID);
     }
 
     /** Returns the client order IDs of the other journaled requests. */
     List<Long> listJournaledIds() {
-        return listIds(type -> type <= CancelAllEntryDecoder.TEMPLATE_ID && type != ExpiredOrderEntryDecoder.TEMPLATE_ID);
+        return listIds(
+                type -> type <= CancelAllEntryDecoder.TEMPLATE_ID && type != ExpiredOrderEntryDecoder.TEMPLATE_ID);
     }
 
     private List<Long> listIds(IntPredicate typeFilter) {
