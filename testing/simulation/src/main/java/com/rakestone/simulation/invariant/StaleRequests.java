@@ -16,10 +16,13 @@ import com.rakestone.simulation.cluster.GatewayNode;
 import com.rakestone.simulation.cluster.SimulatedCluster;
 import com.rakestone.simulation.cluster.WireFrame;
 import com.rakestone.storage.journal.Batch;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
 
 /**
@@ -40,9 +43,15 @@ final class StaleRequests implements Invariant {
         }
     }
 
+    private record EpochId(int groupId, long epoch) {}
+
     private final SimulatedCluster cluster;
     private final HaltCheck halts;
-    private final Map<RequestId, Long> deadlinesById = new HashMap<>();
+    private final Map<RequestId, List<LongSupplier>> deadlinesById = new HashMap<>();
+
+    /** The highest wall-clock time minus journal time. A clock can jump while a request waits for its admission. */
+    private final Map<EpochId, Long> clockOffsetsByEpoch = new HashMap<>();
+
     private final Map<RequestId, Set<Version>> sentVersionsByOrderId = new HashMap<>();
     private final Batch sentBatch = new Batch();
 
@@ -91,7 +100,11 @@ final class StaleRequests implements Invariant {
                 || sentVersions.stream().anyMatch(earlier -> earlier.isReducedBy(version))) {
             return;
         }
-        long delayNs = gateway.getWallClockTimeNs() - deadlinesById.getOrDefault(id, Long.MAX_VALUE);
+        long delayNs = gateway.getWallClockTimeNs()
+                - deadlinesById.getOrDefault(id, List.of()).stream()
+                        .mapToLong(LongSupplier::getAsLong)
+                        .max()
+                        .orElse(Long.MAX_VALUE);
         if (delayNs > TOLERANCE_NS) {
             throw new AssertionError(
                     "STALE_REQUEST: " + gateway + " sent " + id + " " + delayNs / 1e6 + " ms after its deadline");
@@ -101,6 +114,9 @@ final class StaleRequests implements Invariant {
 
     /** A resent request is journaled again if its first entry is lost, so its latest deadline counts. */
     private void recordDeadlines(GatewayNode gateway, Batch batch) {
+        EpochId epoch = new EpochId(gateway.getGroupId(), batch.getEpoch());
+        long journalTimeNs = batch.getJournalTimeNs();
+        clockOffsetsByEpoch.merge(epoch, batch.getWallClockTimeNs() - journalTimeNs, Math::max);
         DirectBuffer buffer = batch.getBuffer();
         for (int offset = batch.getEntriesOffset();
                 offset < batch.getEndOffset();
@@ -113,12 +129,16 @@ final class StaleRequests implements Invariant {
                 // Each of these entries starts with the same IDs.
                 DeadlineOrderEntryDecoder entry =
                         new DeadlineOrderEntryDecoder().wrap(buffer, offset + Frame.HEADER_LENGTH, 0, 0);
-                deadlinesById.merge(
-                        new RequestId(gateway.getGroupId(), entry.strategyId(), entry.clientOrderId()),
-                        type == DeadlineOrderEntryDecoder.TEMPLATE_ID
-                                ? entry.sendDeadlineNs()
-                                : computeDeadline(entry.strategyId(), batch.getWallClockTimeNs()),
-                        Math::max);
+                int strategyId = entry.strategyId();
+                long ownDeadlineNs = type == DeadlineOrderEntryDecoder.TEMPLATE_ID ? entry.sendDeadlineNs() : 0;
+                deadlinesById
+                        .computeIfAbsent(
+                                new RequestId(gateway.getGroupId(), strategyId, entry.clientOrderId()),
+                                key -> new ArrayList<>())
+                        .add(() -> ownDeadlineNs != 0
+                                ? ownDeadlineNs
+                                : computeDeadline(
+                                        strategyId, journalTimeNs + clockOffsetsByEpoch.getOrDefault(epoch, 0L)));
             }
         }
     }
