@@ -58,7 +58,8 @@ class GroupSession:
         undelivered_count = sum(
             1 for event in self._undelivered_events if event.sequence and event.group_id == self.group_id
         )
-        return ResumePoint(self.stream.trading_day, self.stream.last_sequence - undelivered_count)
+        sequence = self.stream.last_sequence - undelivered_count
+        return ResumePoint(self.stream.trading_day, sequence, self.stream.journal_generation)
 
     def describe_status(self) -> str:
         replicas = (f"{direct}, primary epoch {self._epochs[direct]}" for direct in self._direct_connections)
@@ -122,6 +123,8 @@ class GroupSession:
                 self._is_logon_accepted = True
                 self.pending.mark_all_unsent()
                 self._paths.handle_answer()
+            elif message_type == MessageType.JOURNAL_GENERATION:
+                self.stream.record_generation(body)
         elif message_type in _wire.EVENT_LAYOUTS:
             event = self.stream.decode_event(message_type, body)
             if event.is_answer:

@@ -9,7 +9,10 @@ from .options import ClientOptions, ResumePoint
 
 class EventStream:
     def __init__(self, group_id: int, instance_id: int, options: ClientOptions) -> None:
-        self.trading_day, self.last_sequence = (options.resume_points or {}).get(group_id, ResumePoint())
+        resume_point = (options.resume_points or {}).get(group_id, ResumePoint())
+        self.trading_day, self.last_sequence = resume_point
+        self.journal_generation = resume_point.journal_generation
+        self._announced_generation = 0
         self.state_image: StateImage | None = None
         self.highest_client_order_id = 0
         self._group_id = group_id
@@ -48,7 +51,16 @@ class EventStream:
             grace_period_ms or 0,
             flags,
         )
-        return _wire.encode_frame(MessageType.LOGON, body)
+        self._announced_generation = 0
+        logon_frame = _wire.encode_frame(MessageType.LOGON, body)
+        if not self.journal_generation:
+            return logon_frame
+        generation_body = _wire.JOURNAL_GENERATION.pack(self.journal_generation)
+        return _wire.encode_frame(MessageType.JOURNAL_GENERATION, generation_body) + logon_frame
+
+    def record_generation(self, body: bytes) -> None:
+        """Apply the `JournalGeneration` that precedes a `LogonAccepted`."""
+        (self._announced_generation,) = _wire.JOURNAL_GENERATION.unpack(body)
 
     def accept_logon(self, expected_epoch: int, body: bytes) -> bool:
         """Apply a `LogonAccepted`, or return False if it answers an earlier logon."""
@@ -56,6 +68,7 @@ class EventStream:
         if epoch != expected_epoch:
             return False
         self._instance_number, self._logon_sequence, self.highest_client_order_id, self.trading_day = fields
+        self.journal_generation = self._announced_generation
         self._partial_image = StateImage()
         return True
 

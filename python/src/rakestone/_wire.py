@@ -32,6 +32,7 @@ class MessageType(IntEnum):
     IMAGE_POSITION = 27
     IMAGE_END = 28
     REPLACE_EVENT = 29
+    JOURNAL_GENERATION = 40
     HELLO = 240
     CHALLENGE = 241
     CHALLENGE_RESPONSE = 242
@@ -57,6 +58,7 @@ REPLACE_ORDER = Struct("<qqqqq")
 CANCEL_ALL = Struct("<q")
 STRATEGY_HEARTBEAT = Struct("<q")
 ROLE_ANNOUNCEMENT = Struct("<q")
+JOURNAL_GENERATION = Struct("<q")
 LOGON_ACCEPTED = Struct("<qqqqi")
 LOGOUT = Struct("<qBH")
 IMAGE_ORDER = Struct("<qqqqq24s24sHBB")

@@ -8,11 +8,24 @@ PREVIOUS_DAY = -1
 """The `trading_day` that selects the last day with a request or an execution before the current one."""
 
 
-class ResumePoint(NamedTuple):
-    """The last processed event of one group. The default is the start of the current trading day."""
+class _EventPosition(NamedTuple):
+    trading_day: int
+    sequence: int
 
-    trading_day: int = 0
-    sequence: int = 0
+
+class ResumePoint(_EventPosition):
+    """The last processed event of one group. The default is the start of the current trading day.
+
+    It unpacks and compares as `(trading_day, sequence)`. Store `journal_generation` too: it changes when the group is
+    restored from a backup, and on that trading day the group refuses a later sequence than 0 without it.
+    """
+
+    journal_generation: int = 0
+
+    def __new__(cls, trading_day: int = 0, sequence: int = 0, journal_generation: int = 0) -> "ResumePoint":
+        resume_point = super().__new__(cls, trading_day, sequence)
+        resume_point.journal_generation = journal_generation
+        return resume_point
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -35,6 +48,7 @@ class ClientOptions:
         for resume_point in (self.resume_points or {}).values():
             require_integer("trading_day", resume_point.trading_day, PREVIOUS_DAY, 9999_12_31)
             require_integer("sequence", resume_point.sequence, 0)
+            require_integer("journal_generation", resume_point.journal_generation, 0)
 
 
 def require_integer(name: str, value: object, minimum: int = -(2**63), maximum: int = 2**63 - 1) -> None:

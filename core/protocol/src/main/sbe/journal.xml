@@ -34,6 +34,7 @@
       <validValue name="CLEAR_BREAKS">13</validValue>
       <validValue name="TAKE_SNAPSHOT">14</validValue>
       <validValue name="ACCEPT_JOURNAL">60</validValue>
+            <validValue name="CONFIRM_RESTORE">61</validValue>
       <validValue name="QUERY_LIMIT_CHANGES">15</validValue>
       <validValue name="QUERY_EXPOSURE">16</validValue>
       <validValue name="QUERY_POSITIONS">17</validValue>
@@ -77,6 +78,9 @@
       <validValue name="RECALL_HALF">11</validValue>
       <validValue name="FREEZE">12</validValue>
       <validValue name="UNFREEZE">13</validValue>
+            <validValue name="HELD" description="After a restore: the member holds amount">14</validValue>
+            <validValue name="HELD_FROZEN" description="After a restore: the member is frozen">15</validValue>
+            <validValue name="BALANCES_END" description="After a restore: the sender has repeated every balance">16</validValue>
     </enum>
   </types>
 
@@ -445,7 +449,25 @@
     <field name="groupId" id="2" type="uint16" description="The sender"/>
   </sbe:message>
 
-  <!-- Activates a version, unless it or a later one is active. -->
+  <!-- Another group was restored, so both number their messages anew. Also a wire message. -->
+    <sbe:message name="PeerGenerationEntry" id="78">
+        <field name="journalGeneration" id="1" type="int64"/>
+        <field name="groupId" id="2" type="uint16" description="The sender"/>
+    </sbe:message>
+
+    <!-- A ColdStartEntry whose journal continues a backup. It activates version 3, and starts a journal generation. -->
+    <sbe:message name="RestoreEntry" id="76">
+    </sbe:message>
+
+    <!-- The highest client order ID that a venue has received from a strategy on tradingDay. -->
+    <sbe:message name="UsedIdEntry" id="77">
+        <field name="clientOrderId" id="1" type="int64"/>
+        <field name="tradingDay" id="2" type="int32"/>
+        <field name="strategyId" id="3" type="uint16"/>
+        <field name="sessionId" id="4" type="uint16"/>
+    </sbe:message>
+
+    <!-- Activates a version, unless it or a later one is active. -->
   <sbe:message name="VersionEntry" id="60">
     <field name="version" id="1" type="uint16"/>
   </sbe:message>

@@ -67,7 +67,12 @@
     <field name="sendTimeNs" id="1" type="int64" description="The strategy's monotonic clock, with any origin; absent or 0 if unknown"/>
   </sbe:message>
 
-  <!-- Replica to strategy: after the handshake, at each role change, and after 100 ms without another frame. A change of primaryEpoch ends the logon on this connection. -->
+  <!-- Only after a restore. It precedes a Logon, for its lastSequence, and a LogonAccepted, where earlier clients ignore it. -->
+    <sbe:message name="JournalGeneration" id="40">
+        <field name="journalGeneration" id="1" type="int64"/>
+    </sbe:message>
+
+    <!-- Replica to strategy: after the handshake, at each role change, and after 100 ms without another frame. A change of primaryEpoch ends the logon on this connection. -->
   <sbe:message name="RoleAnnouncement" id="20">
     <field name="primaryEpoch" id="1" type="int64" description="The epoch in which this replica accepts logons; 0 if it is not the primary"/>
   </sbe:message>

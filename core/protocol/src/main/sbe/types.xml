@@ -102,5 +102,6 @@
     <choice name="stateImage" description="Starts from a state image instead of lastSequence">1</choice>
     <choice name="cancelOnDisconnect">2</choice>
     <choice name="manual" description="An operator's logon, which neither sets nor stops cancel-on-disconnect">3</choice>
+        <choice name="sameGeneration" description="Journal only: the client has stated the current journal generation">7</choice>
   </set>
 </types>

@@ -140,7 +140,19 @@
     <field name="lastRequestNumber" id="2" type="int64"/>
   </sbe:message>
 
-  <!-- Venue to operator. -->
+  <!-- Gateway to venue, after a logon, from protocol version 3. -->
+    <sbe:message name="VenueUsedIdQuery" id="172">
+        <field name="previousStrategyId" id="1" type="uint16"/>
+    </sbe:message>
+
+    <!-- Venue to gateway. Describes the next strategy with a request on the session's latest trading day. -->
+    <sbe:message name="VenueUsedIdReply" id="173">
+        <field name="clientOrderId" id="1" type="int64" description="The highest of any request"/>
+        <field name="tradingDay" id="2" type="int32"/>
+        <field name="strategyId" id="3" type="uint16" description="0 if there is none"/>
+    </sbe:message>
+
+    <!-- Venue to operator. -->
   <sbe:message name="VenueDirectCancelReply" id="25">
     <field name="canceledCount" id="1" type="int64"/>
   </sbe:message>

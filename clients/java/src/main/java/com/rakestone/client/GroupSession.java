@@ -214,6 +214,8 @@ final class GroupSession implements AutoCloseable {
         if (state == State.LOGGING_ON) {
             if (frame.getKind() == InboundFrame.Kind.LOGON_ACCEPTED && frame.logonAccepted.epoch() == logonEpoch) {
                 onLogonAccepted(frame.logonAccepted);
+            } else if (frame.getKind() == InboundFrame.Kind.JOURNAL_GENERATION) {
+                identity.onJournalGeneration(frame.generation.journalGeneration());
             }
         } else if (imageBuilder != null) {
             onImageFrame(imageBuilder);

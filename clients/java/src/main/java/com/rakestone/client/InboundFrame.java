@@ -5,6 +5,7 @@ import com.rakestone.protocol.EventCodec;
 import com.rakestone.protocol.sbe.ImageEndDecoder;
 import com.rakestone.protocol.sbe.ImageOrderDecoder;
 import com.rakestone.protocol.sbe.ImagePositionDecoder;
+import com.rakestone.protocol.sbe.JournalGenerationDecoder;
 import com.rakestone.protocol.sbe.LogonAcceptedDecoder;
 import com.rakestone.protocol.sbe.LogoutDecoder;
 import com.rakestone.protocol.sbe.RoleAnnouncementDecoder;
@@ -21,6 +22,7 @@ import org.agrona.sbe.MessageDecoderFlyweight;
 final class InboundFrame implements FrameHandler {
     enum Kind {
         ROLE_ANNOUNCEMENT,
+        JOURNAL_GENERATION,
         LOGON_ACCEPTED,
         LOGOUT,
         IMAGE_ORDER,
@@ -32,6 +34,7 @@ final class InboundFrame implements FrameHandler {
 
     final RoleAnnouncementDecoder announcement = new RoleAnnouncementDecoder();
     final LogonAcceptedDecoder logonAccepted = new LogonAcceptedDecoder();
+    final JournalGenerationDecoder generation = new JournalGenerationDecoder();
     final LogoutDecoder logout = new LogoutDecoder();
     final ImageOrderDecoder imageOrder = new ImageOrderDecoder();
     final ImagePositionDecoder imagePosition = new ImagePositionDecoder();
@@ -53,6 +56,7 @@ final class InboundFrame implements FrameHandler {
         kind = switch (type) {
             case RoleAnnouncementDecoder.TEMPLATE_ID -> wrapBody(announcement, buffer, offset, Kind.ROLE_ANNOUNCEMENT);
             case LogonAcceptedDecoder.TEMPLATE_ID -> wrapBody(logonAccepted, buffer, offset, Kind.LOGON_ACCEPTED);
+            case JournalGenerationDecoder.TEMPLATE_ID -> wrapBody(generation, buffer, offset, Kind.JOURNAL_GENERATION);
             case LogoutDecoder.TEMPLATE_ID -> wrapLogout(buffer, offset);
             case ImageOrderDecoder.TEMPLATE_ID -> wrapBody(imageOrder, buffer, offset, Kind.IMAGE_ORDER);
             case ImagePositionDecoder.TEMPLATE_ID -> wrapBody(imagePosition, buffer, offset, Kind.IMAGE_POSITION);

@@ -1,5 +1,7 @@
 package com.rakestone.client;
 
+import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.sbe.JournalGenerationEncoder;
 import com.rakestone.protocol.sbe.LogonAcceptedDecoder;
 import com.rakestone.protocol.sbe.LogonEncoder;
 import com.rakestone.transport.Connection;
@@ -14,6 +16,10 @@ final class SessionIdentity {
     private long instanceNumber;
     private int tradingDay;
     private long lastSequence;
+    private long journalGeneration;
+    /** From the frame that precedes a LogonAccepted. */
+    private long announcedGeneration;
+
     private boolean needsStateImage;
 
     SessionIdentity(ClientOptions options, int groupId, long instanceId) {
@@ -23,10 +29,18 @@ final class SessionIdentity {
         ResumePoint resumePoint = options.resumePoints().getOrDefault(groupId, ResumePoint.START_OF_DAY);
         tradingDay = resumePoint.tradingDay();
         lastSequence = resumePoint.lastSequence();
+        journalGeneration = resumePoint.journalGeneration();
     }
 
     /** Appends a Logon to the connection's send buffer. Returns false if it does not fit. */
     boolean offerLogon(Connection connection, long epoch) {
+        announcedGeneration = 0;
+        if (journalGeneration != 0) {
+            if (connection.getSendSpace() < Frame.HEADER_LENGTH + JournalGenerationEncoder.BLOCK_LENGTH) {
+                return false;
+            }
+            connection.claimMessage(new JournalGenerationEncoder()).journalGeneration(journalGeneration);
+        }
         int offset = connection.claim(LogonEncoder.TEMPLATE_ID, LogonEncoder.BLOCK_LENGTH);
         if (offset == Connection.BACK_PRESSURED) {
             return false;
@@ -48,7 +62,12 @@ final class SessionIdentity {
         return true;
     }
 
+    void onJournalGeneration(long generation) {
+        announcedGeneration = generation;
+    }
+
     void onLogonAccepted(LogonAcceptedDecoder reply) {
+        journalGeneration = announcedGeneration;
         instanceNumber = reply.instanceNumber();
         tradingDay = reply.tradingDay();
     }
@@ -68,6 +87,6 @@ final class SessionIdentity {
     }
 
     ResumePoint getResumePoint() {
-        return new ResumePoint(tradingDay, lastSequence);
+        return new ResumePoint(tradingDay, lastSequence, journalGeneration);
     }
 }

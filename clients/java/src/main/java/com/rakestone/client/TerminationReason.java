@@ -7,7 +7,7 @@ import com.rakestone.protocol.sbe.RefusalReason;
 public enum TerminationReason {
     SESSION_SUPERSEDED("a newer instance of this strategy has logged on"),
     WRONG_TRADING_DAY("the client's trading day is not the current one; start a new client"),
-    INVALID_SEQUENCE("the resume point is after the strategy's last event"),
+    INVALID_SEQUENCE("the resume point is after the strategy's last event, or from before a restore"),
     UNKNOWN_STRATEGY("the gateway does not know this strategy"),
     KEY_REVOKED("the key has been revoked; use the strategy's current key file"),
     WRONG_KEY("the gateways do not accept the key"),

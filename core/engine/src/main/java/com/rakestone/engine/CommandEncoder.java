@@ -197,6 +197,8 @@ public final class CommandEncoder {
             return CommandType.TAKE_SNAPSHOT;
         } else if (command instanceof Command.AcceptJournal) {
             return CommandType.ACCEPT_JOURNAL;
+        } else if (command instanceof Command.ConfirmRestore) {
+            return CommandType.CONFIRM_RESTORE;
         } else if (command instanceof Command.RecordReplicaAction action) {
             entry.targetId(action.replicaId());
             return CommandType.valueOf(action.action().name());

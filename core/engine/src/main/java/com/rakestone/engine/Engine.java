@@ -141,9 +141,21 @@ public final class Engine {
         return state.group.get(GroupTable.HISTORY_CHECK_EPOCH) >= coldStartEpoch;
     }
 
+    /** Returns the epoch of the latest ColdStartEntry or RestoreEntry, or 0. */
+    public long getHistoryCheckEpoch() {
+        return state.group.get(GroupTable.HISTORY_CHECK_EPOCH);
+    }
+
+    /** Returns 0 until the first restore. */
+    public long getJournalGeneration() {
+        return state.group.get(GroupTable.JOURNAL_GENERATION);
+    }
+
     /** Returns whether a venue has, or may have, client order IDs that the journal lacks. */
     public boolean isHistoryInDoubt() {
-        return state.group.isSet(GroupTable.IS_AWAITING_VENUES) || state.group.isSet(GroupTable.IS_HISTORY_LOST);
+        return state.group.isSet(GroupTable.IS_AWAITING_VENUES)
+                || state.group.isSet(GroupTable.IS_HISTORY_LOST)
+                || state.group.isSet(GroupTable.IS_RESTORING);
     }
 
     public boolean isDiskLow() {

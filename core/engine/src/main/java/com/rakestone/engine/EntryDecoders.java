@@ -21,8 +21,10 @@ import com.rakestone.protocol.sbe.LogonEntryDecoder;
 import com.rakestone.protocol.sbe.NewOrderEntryDecoder;
 import com.rakestone.protocol.sbe.OrderReportEntryDecoder;
 import com.rakestone.protocol.sbe.OrderWithheldEntryDecoder;
+import com.rakestone.protocol.sbe.PeerGenerationEntryDecoder;
 import com.rakestone.protocol.sbe.ReplaceEntryDecoder;
 import com.rakestone.protocol.sbe.ReportRunEntryDecoder;
+import com.rakestone.protocol.sbe.RestoreEntryDecoder;
 import com.rakestone.protocol.sbe.RetryCountsEntryDecoder;
 import com.rakestone.protocol.sbe.SessionBreakEntryDecoder;
 import com.rakestone.protocol.sbe.SessionDownEntryDecoder;
@@ -44,6 +46,7 @@ import com.rakestone.protocol.sbe.StagedSharingDecoder;
 import com.rakestone.protocol.sbe.StagedSymbolDecoder;
 import com.rakestone.protocol.sbe.TickEntryDecoder;
 import com.rakestone.protocol.sbe.UnknownNameOrderEntryDecoder;
+import com.rakestone.protocol.sbe.UsedIdEntryDecoder;
 import com.rakestone.protocol.sbe.VenueRequestNumberEntryDecoder;
 import com.rakestone.protocol.sbe.VenueRestartEntryDecoder;
 import com.rakestone.protocol.sbe.VersionEntryDecoder;
@@ -79,6 +82,8 @@ final class EntryDecoders {
     final VenueRestartEntryDecoder venueRestart = registerDecoder(new VenueRestartEntryDecoder());
     final SessionResetEntryDecoder sessionReset = registerDecoder(new SessionResetEntryDecoder());
     final OrderWithheldEntryDecoder orderWithheld = registerDecoder(new OrderWithheldEntryDecoder());
+    final UsedIdEntryDecoder usedId = registerDecoder(new UsedIdEntryDecoder());
+    final PeerGenerationEntryDecoder peerGeneration = registerDecoder(new PeerGenerationEntryDecoder());
     final DiskSpaceEntryDecoder diskSpace = registerDecoder(new DiskSpaceEntryDecoder());
     final VersionEntryDecoder version = registerDecoder(new VersionEntryDecoder());
 
@@ -103,6 +108,7 @@ final class EntryDecoders {
                         new ReportRunEntryDecoder(),
                         new TickEntryDecoder(),
                         new ColdStartEntryDecoder(),
+                        new RestoreEntryDecoder(),
                         new CommandEntryDecoder(),
                         new AuthenticatedCommandEntryDecoder(),
                         new StagedSettingsDecoder(),

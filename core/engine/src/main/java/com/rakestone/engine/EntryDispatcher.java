@@ -15,13 +15,14 @@ import com.rakestone.engine.strategy.HeldRequests;
 import com.rakestone.engine.strategy.LogonHandler;
 import com.rakestone.engine.strategy.RequestEntry;
 import com.rakestone.engine.strategy.RequestHandler;
-import com.rakestone.engine.venue.ColdStartCheck;
+import com.rakestone.engine.venue.JournalRestore;
 import com.rakestone.engine.venue.ReportEntries;
 import com.rakestone.engine.venue.SessionHandler;
 import com.rakestone.engine.venue.SessionResets;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.VenueReport;
+import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.AllocationConfirmationEntryDecoder;
 import com.rakestone.protocol.sbe.AllocationEntryDecoder;
 import com.rakestone.protocol.sbe.AuthenticatedCommandEntryDecoder;
@@ -39,8 +40,10 @@ import com.rakestone.protocol.sbe.LogonEntryDecoder;
 import com.rakestone.protocol.sbe.NewOrderEntryDecoder;
 import com.rakestone.protocol.sbe.OrderReportEntryDecoder;
 import com.rakestone.protocol.sbe.OrderWithheldEntryDecoder;
+import com.rakestone.protocol.sbe.PeerGenerationEntryDecoder;
 import com.rakestone.protocol.sbe.ReplaceEntryDecoder;
 import com.rakestone.protocol.sbe.ReportRunEntryDecoder;
+import com.rakestone.protocol.sbe.RestoreEntryDecoder;
 import com.rakestone.protocol.sbe.RetryCountsEntryDecoder;
 import com.rakestone.protocol.sbe.SessionBreakEntryDecoder;
 import com.rakestone.protocol.sbe.SessionDownEntryDecoder;
@@ -50,6 +53,7 @@ import com.rakestone.protocol.sbe.StageBeginEntryDecoder;
 import com.rakestone.protocol.sbe.StagePrepareEntryDecoder;
 import com.rakestone.protocol.sbe.TickEntryDecoder;
 import com.rakestone.protocol.sbe.UnknownNameOrderEntryDecoder;
+import com.rakestone.protocol.sbe.UsedIdEntryDecoder;
 import com.rakestone.protocol.sbe.VenueRequestNumberEntryDecoder;
 import com.rakestone.protocol.sbe.VenueRestartEntryDecoder;
 import com.rakestone.protocol.sbe.VersionEntryDecoder;
@@ -73,7 +77,7 @@ final class EntryDispatcher implements RequestProcessor {
     private final LogonHandler logons;
     private final SessionHandler sessions;
     private final SessionResets sessionResets;
-    private final ColdStartCheck coldStartCheck;
+    private final JournalRestore restore;
     private final ReportEntries reports;
     private final CommandHandler commands;
     private final VersionActivation versions;
@@ -91,14 +95,9 @@ final class EntryDispatcher implements RequestProcessor {
         logons = new LogonHandler(services, timers);
         sessions = new SessionHandler(services);
         sessionResets = new SessionResets(services);
-        coldStartCheck = new ColdStartCheck(
-                services.state().group,
-                services.state().sessions,
-                services.state().shared,
-                services.context(),
-                services.alarms());
-        reports = new ReportEntries(services, sessions);
         commands = new CommandHandler(services, logons);
+        restore = new JournalRestore(services, logons, commands::startLostDay);
+        reports = new ReportEntries(services, sessions, restore);
         staging = commands.getStaging();
         versions = new VersionActivation(services);
         group = services.state().group;
@@ -244,19 +243,25 @@ final class EntryDispatcher implements RequestProcessor {
                 requests.applyNewOrder(request.decodeUnknownNameOrder(body), false);
             case RetryCountsEntryDecoder.TEMPLATE_ID -> requests.applyRetryCounts(decoders.retryCounts);
             case SessionReconciledEntryDecoder.TEMPLATE_ID -> {
-                coldStartCheck.checkSession(decoders.reconciled.sessionId(), decoders.reconciled.lastRequestNumber());
+                restore.checkSession(decoders.reconciled.sessionId(), decoders.reconciled.lastRequestNumber());
                 sessions.applyReconciled(decoders.reconciled);
             }
-            case ColdStartEntryDecoder.TEMPLATE_ID -> coldStartCheck.applyColdStart();
+            case ColdStartEntryDecoder.TEMPLATE_ID -> restore.applyColdStart();
+            case RestoreEntryDecoder.TEMPLATE_ID -> {
+                versions.activateVersion(Versions.V3);
+                restore.applyRestore();
+            }
+            case UsedIdEntryDecoder.TEMPLATE_ID -> restore.applyUsedId(decoders.usedId);
+            case PeerGenerationEntryDecoder.TEMPLATE_ID -> allocations.applyPeerGeneration(decoders.peerGeneration);
             case SessionDownEntryDecoder.TEMPLATE_ID -> sessions.applyDown(decoders.sessionDown.sessionId());
             case SessionBreakEntryDecoder.TEMPLATE_ID -> sessions.applyBreak(decoders.sessionBreak);
             case VenueRequestNumberEntryDecoder.TEMPLATE_ID ->
-                coldStartCheck.checkSession(decoders.venueNumber.sessionId(), decoders.venueNumber.lastRequestNumber());
+                restore.checkSession(decoders.venueNumber.sessionId(), decoders.venueNumber.lastRequestNumber());
             case VenueRestartEntryDecoder.TEMPLATE_ID -> sessions.applyVenueRestart(decoders.venueRestart);
             case SessionResetEntryDecoder.TEMPLATE_ID -> {
-                coldStartCheck.checkSession(
-                        decoders.sessionReset.sessionId(), decoders.sessionReset.lastRequestNumber());
+                restore.checkSession(decoders.sessionReset.sessionId(), decoders.sessionReset.lastRequestNumber());
                 sessionResets.applyReset(decoders.sessionReset);
+                restore.finishIfReplayed();
             }
             case OrderWithheldEntryDecoder.TEMPLATE_ID -> sessions.applyOrderWithheld(decoders.orderWithheld);
             case TickEntryDecoder.TEMPLATE_ID -> {
@@ -270,8 +275,11 @@ final class EntryDispatcher implements RequestProcessor {
                         CommandFrames.decodeCommand(buffer, frameOffset), CommandFrames.decodeKey(buffer, frameOffset));
             case AllocationEntryDecoder.TEMPLATE_ID -> allocations.applyMessage(decoders.allocation);
             case AllocationConfirmationEntryDecoder.TEMPLATE_ID -> {
-                coldStartCheck.checkConfirmation(
-                        decoders.allocationConfirmation.groupId(), decoders.allocationConfirmation.number());
+                int groupId = decoders.allocationConfirmation.groupId();
+                restore.checkConfirmation(
+                        groupId,
+                        decoders.allocationConfirmation.number()
+                                - allocations.getOutbox().getNumberBase(groupId));
                 allocations.applyConfirmation(decoders.allocationConfirmation);
             }
             case StageBeginEntryDecoder.TEMPLATE_ID -> staging.beginCommand(decoders.stageBegin.commandId());

@@ -83,6 +83,8 @@ public enum Rule {
     UNSENT_REPLACE_REJECTION(Versions.V3),
     /** A replace that only lowers the quantity is exempt from the age check. */
     REDUCING_REPLACE_AT_ANY_AGE(Versions.V3),
+    /** A loss of history that a venue or a group proves starts a journal generation, as a restore does. */
+    RESTORE_AFTER_LOST_HISTORY(Versions.V3),
     ;
 
     private final int version;

@@ -9,7 +9,7 @@ import java.util.Locale;
  */
 public enum WireProtocol {
     STRATEGY(1, 2),
-    VENUE(2, 2),
+    VENUE(2, 3),
     REPLICATION(2, 2),
     GROUP(2, 2),
     ADMIN(1, 3);

@@ -6,6 +6,7 @@ import com.rakestone.cli.admin.ActivateVersionCommand;
 import com.rakestone.cli.admin.BackupCommand;
 import com.rakestone.cli.admin.ClearBreaksCommand;
 import com.rakestone.cli.admin.ConfigCommand;
+import com.rakestone.cli.admin.ConfirmRestoreCommand;
 import com.rakestone.cli.admin.DayCommand;
 import com.rakestone.cli.admin.ExposureCommand;
 import com.rakestone.cli.admin.ForceJoinCommand;
@@ -81,6 +82,7 @@ public final class Rakestone {
             MoveReplicaCommand.class,
             ForceJoinCommand.class,
             AcceptJournalCommand.class,
+            ConfirmRestoreCommand.class,
             ReconcileCommand.class,
             AuditCommand.class,
             JournalCommand.class,

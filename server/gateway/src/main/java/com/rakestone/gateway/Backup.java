@@ -3,41 +3,61 @@ package com.rakestone.gateway;
 import com.rakestone.admin.AdminJson;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.InvalidInputException;
-import com.rakestone.config.Layout;
 import com.rakestone.config.TextFiles;
 import com.rakestone.eventstore.EventStoreCorruptedException;
 import com.rakestone.eventstore.EventStoreOptions;
 import com.rakestone.eventstore.EventStoreVerifier;
 import com.rakestone.replication.RestoredMetadata;
+import com.rakestone.storage.ReplicaIdentity;
 import com.rakestone.storage.Storage;
+import com.rakestone.storage.StorageOptions;
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.disk.DiskOutputStream;
 import com.rakestone.storage.disk.FileSystemDisk;
 import com.rakestone.storage.disk.IoCalls;
-import com.rakestone.storage.metadata.SyncMarker;
+import com.rakestone.storage.journal.JournalBackup;
 import com.rakestone.storage.snapshot.Snapshot;
 import com.rakestone.storage.snapshot.SnapshotFiles;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.Optional;
 import tools.jackson.core.JacksonException;
 
 /**
- * A directory with one snapshot of a group, its event files, and a descriptor that is written last. A snapshot holds only
- * committed state that a second replica has confirmed. See journal/backup.md.
+ * A directory with one snapshot of a group, its event files, the journal that precedes it and may not be archived yet, and a
+ * descriptor that is written last. A snapshot holds only committed state that a second replica has confirmed. See
+ * journal/backup.md.
  */
 public final class Backup {
     private static final String DESCRIPTOR_NAME = "backup.json";
 
     private record Descriptor(long clusterId, int groupId, long snapshotNumber) {}
 
-    private final Path directory;
+    /** A replica's data directory and archive directory, which may be the same. */
+    public record ReplicaDisks(Disk data, Disk archives) {
+        /** Creates the directories if they are missing. */
+        public static ReplicaDisks create(ClusterConfiguration configuration, int groupId, int replicaId) {
+            Path dataDirectory =
+                    configuration.getGroup(groupId).getReplica(replicaId).dataDirectory();
+            return new ReplicaDisks(
+                    FileSystemDisk.create(dataDirectory),
+                    FileSystemDisk.create(configuration
+                            .gateway()
+                            .findArchiveDirectory(groupId, replicaId)
+                            .orElse(dataDirectory)));
+        }
+    }
+
+    private final Disk disk;
     private final SnapshotFiles files;
     private final Snapshot snapshot;
 
-    private Backup(Path directory, long snapshotNumber) {
-        this.directory = directory;
-        files = new SnapshotFiles(new FileSystemDisk(directory));
+    private Backup(Disk disk, long snapshotNumber) {
+        this.disk = disk;
+        files = new SnapshotFiles(disk);
         try {
             snapshot = files.readManifest(snapshotNumber);
             files.verify(snapshot);
@@ -46,25 +66,28 @@ public final class Backup {
                             new EventStoreVerifier(files.getDerivedDisk(snapshot), EventStoreOptions.defaults())
                                     ::verifyFile);
         } catch (IOException | EventStoreCorruptedException damage) {
-            throw new InvalidInputException("the backup in " + directory + " is damaged: " + damage.getMessage());
+            throw new InvalidInputException("the backup in " + disk + " is damaged: " + damage.getMessage());
         }
     }
 
-    /** A restored group would hold allocations that it has since returned, so the firm could exceed its limits. */
-    public static void requireRestorableLayout(ClusterConfiguration configuration) {
-        if (configuration.deriveLayout() == Layout.PER_VENUE) {
-            throw new InvalidInputException(
-                    "groups of the per-venue layout share limits, so one cannot be restored from a backup; see docs/operating/maintenance.md");
-        }
+    /** Returns the replica's latest snapshot if it includes {@code minimumIndex}. */
+    public static Optional<Snapshot> findSnapshot(Disk dataDisk, long minimumIndex) {
+        SnapshotFiles files = new SnapshotFiles(dataDisk);
+        return files.listNumbers().stream()
+                .max(Comparator.naturalOrder())
+                .map(number -> IoCalls.call("read snapshot", number, () -> files.readManifest(number)))
+                .filter(snapshot -> snapshot.position().index() >= minimumIndex);
     }
 
-    /** Copies {@code snapshot} from a data directory, whose replica may be running, and verifies the copy. */
-    public static void writeBackup(
-            Path directory, SnapshotFiles source, Snapshot snapshot, long clusterId, int groupId) {
-        Disk target = FileSystemDisk.create(directory);
-        IoCalls.run("copy a snapshot to", directory, () -> source.copySnapshot(snapshot, target));
-        Backup backup = new Backup(directory, snapshot.number());
-        IoCalls.run("write the descriptor in", directory, () -> backup.writeDescriptor(target, clusterId, groupId));
+    /** Copies {@code snapshot} from a replica, which may be running, and verifies the copy. */
+    public static Backup writeBackup(Disk target, ReplicaDisks source, Snapshot snapshot, long clusterId, int groupId) {
+        IoCalls.run(
+                "copy a snapshot to", target, () -> new SnapshotFiles(source.data()).copySnapshot(snapshot, target));
+        JournalBackup.archiveSegments(
+                source.data(), source.archives(), snapshot.position().index(), target);
+        Backup backup = new Backup(target, snapshot.number());
+        IoCalls.run("write the descriptor in", target, () -> backup.writeDescriptor(clusterId, groupId));
+        return backup;
     }
 
     /** Verifies that {@code directory} holds a complete and intact backup of the group. */
@@ -75,23 +98,33 @@ public final class Backup {
                     "%s is a backup of cluster %016x, group %d; expected cluster %016x, group %d"
                             .formatted(directory, descriptor.clusterId(), descriptor.groupId(), clusterId, groupId));
         }
-        return new Backup(directory, descriptor.snapshotNumber());
+        return new Backup(new FileSystemDisk(directory), descriptor.snapshotNumber());
     }
 
     public Snapshot getSnapshot() {
         return snapshot;
     }
 
-    /** Creates a replica's data directory from this backup, and deletes the sync marker of the lost one. */
-    public void restoreReplica(GatewayIdentity identity) {
-        Disk target = FileSystemDisk.create(identity.getReplica().dataDirectory());
+    /** Creates a replica's data from this backup. The caller deletes the sync marker of the lost replica. */
+    public void restoreReplica(
+            ReplicaDisks target, ReplicaIdentity identity, StorageOptions options, Instant restoreTime) {
         Storage.createData(
-                target,
-                identity.toReplicaIdentity(),
-                GatewayOptions.create(identity).storage(),
-                RestoredMetadata.createMetadata(identity.replicaId(), snapshot.position()),
-                () -> IoCalls.run("copy the backup in", directory, () -> files.copySnapshot(snapshot, target)));
-        SyncMarker.deleteFile(identity.configuration().gateway().witnessDirectory(), identity.toReplicaIdentity());
+                target.data(),
+                identity,
+                options,
+                RestoredMetadata.createMetadata(identity.replicaId(), snapshot.position(), restoreTime),
+                () -> IoCalls.run("copy the backup in", disk, () -> copyFiles(target)));
+    }
+
+    private void copyFiles(ReplicaDisks target) throws IOException {
+        for (String name : JournalBackup.listArchiveNames(disk)) {
+            if (!target.archives().exists(name)) {
+                files.copyFile(name, target.archives(), name);
+            }
+        }
+        files.copyAuditBase(snapshot, target.archives());
+        target.archives().syncDirectory();
+        files.copySnapshot(snapshot, target.data());
     }
 
     private static Descriptor readDescriptor(Path file) {
@@ -102,11 +135,11 @@ public final class Backup {
         }
     }
 
-    private void writeDescriptor(Disk target, long clusterId, int groupId) throws IOException {
+    private void writeDescriptor(long clusterId, int groupId) throws IOException {
         try (OutputStream output =
-                new DiskOutputStream(target, DESCRIPTOR_NAME, target.allocateBuffer(target.getSectorLength()))) {
+                new DiskOutputStream(disk, DESCRIPTOR_NAME, disk.allocateBuffer(disk.getSectorLength()))) {
             output.write(AdminJson.MAPPER.writeValueAsBytes(new Descriptor(clusterId, groupId, snapshot.number())));
         }
-        target.syncDirectory();
+        disk.syncDirectory();
     }
 }

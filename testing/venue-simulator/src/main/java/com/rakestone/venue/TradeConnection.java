@@ -15,6 +15,7 @@ import com.rakestone.protocol.sbe.VenueReplaceOrderDecoder;
 import com.rakestone.protocol.sbe.VenueSessionQueryDecoder;
 import com.rakestone.protocol.sbe.VenueSessionReplyEncoder;
 import com.rakestone.protocol.sbe.VenueStatusQueryDecoder;
+import com.rakestone.protocol.sbe.VenueUsedIdQueryDecoder;
 import com.rakestone.transport.Connection;
 import com.rakestone.venue.ledger.LedgerField;
 import com.rakestone.venue.ledger.LedgerRow;
@@ -81,6 +82,14 @@ final class TradeConnection extends VenueConnection {
         if (session == null) {
             refuseFrame(type, length);
             return true;
+        }
+        if (type == VenueUsedIdQueryDecoder.TEMPLATE_ID && length >= VenueUsedIdQueryDecoder.BLOCK_LENGTH) {
+            return session.getUsedIds()
+                    .answerQuery(
+                            new VenueUsedIdQueryDecoder()
+                                    .wrap(buffer, offset, length, 0)
+                                    .previousStrategyId(),
+                            connection);
         }
         prefetcher.prefetchBatch(connection, session.getId());
         LedgerRow row = state.beginRow(session.getId(), epoch);

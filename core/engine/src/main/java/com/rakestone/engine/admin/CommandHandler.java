@@ -101,6 +101,15 @@ public final class CommandHandler {
         staging.eraseStaleRows(MAX_ERASED_ROWS_PER_STEP);
     }
 
+    /** Opens a day that the lost history has opened. No session may have an order or a request. */
+    public void startLostDay(int tradingDay) {
+        while (reevaluation.isPending()) {
+            reevaluation.continueReviews();
+        }
+        days.startDay(tradingDay);
+        services.images().abortImages("trading day " + tradingDay + " opened during the state image");
+    }
+
     public void applyCommand(CommandEntryDecoder entry, Optional<KeyIdentity> key) {
         if (entry.type() == CommandType.SBE_UNKNOWN || entry.type() == CommandType.NULL_VAL) {
             throw new UnsupportedJournalException(services.context().index, "unknown command type " + entry.typeRaw());
@@ -196,6 +205,7 @@ public final class CommandHandler {
             case CLEAR_BREAKS -> CommandEffect.ofCount(services.alarms().clearAlarms());
             case ACTIVATE_VERSION -> CommandEffect.ofCount(versions.applyCommand(entry.targetId()));
             case ACCEPT_JOURNAL -> CommandEffect.ofCount(sessions.acceptJournal());
+            case CONFIRM_RESTORE -> CommandEffect.ofCount(sessions.confirmRestore());
             case TAKE_SNAPSHOT -> {
                 services.output().onSnapshotRequested();
                 yield CommandEffect.ofCount(0);

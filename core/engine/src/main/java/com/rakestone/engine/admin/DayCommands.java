@@ -69,6 +69,15 @@ final class DayCommands {
                     throw new CommandRefusal(problem);
                 });
         state.group.setFlag(GroupTable.IS_HISTORY_LOST, false);
+        startDay(tradingDay);
+        return 1;
+    }
+
+    void startDay(int tradingDay) {
+        if (state.group.isSet(GroupTable.IS_NEXT_DAY_RESTORED)) {
+            state.group.setFlag(GroupTable.IS_NEXT_DAY_RESTORED, false);
+            state.group.raiseLastRestoredDay(tradingDay);
+        }
         boolean isCorrection = tradingDay < state.group.getTradingDay();
         if (state.group.isActive(Rule.END_OF_DAY_RECORD)) {
             recordEndOfDay(isCorrection);
@@ -92,7 +101,6 @@ final class DayCommands {
         services.exposure().reviewAllAccounts();
         services.events().getHistory().startDay(tradingDay);
         services.output().onReferenceDataChanged(state.copyReferenceData());
-        return 1;
     }
 
     /** Returns 0 if {@code tradingDay} is already open. */

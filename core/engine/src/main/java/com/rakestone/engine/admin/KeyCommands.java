@@ -3,6 +3,7 @@ package com.rakestone.engine.admin;
 import com.rakestone.engine.api.EngineOutput;
 import com.rakestone.engine.api.KeyIdentity;
 import com.rakestone.engine.order.EngineServices;
+import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.engine.strategy.LogonHandler;
@@ -59,6 +60,7 @@ final class KeyCommands {
                 revokedCount += revokeEarlierGenerations(key);
             }
         }
+        state.group.setFlag(GroupTable.HAS_STALE_KEYS, false);
         output.onReferenceDataChanged(state.copyReferenceData());
         return revokedCount;
     }

@@ -1,15 +1,18 @@
 package com.rakestone.engine.admin;
 
+import com.rakestone.engine.allocation.Allocations;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.GroupTable;
+import com.rakestone.engine.state.RestoreStatus;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.venue.ColdStartCheck;
 import com.rakestone.engine.venue.SessionResets;
 
-/** Resynchronizes or detaches the sessions of one venue, and ends the wait for venues after a cold start. */
+/** Resynchronizes or detaches the sessions of one venue, and ends the waits after a cold start or a restore. */
 final class SessionCommands {
     private final State state;
     private final SessionResets resets;
+    private final Allocations allocations;
     private final ColdStartCheck coldStartCheck;
 
     SessionCommands(EngineServices services) {
@@ -21,6 +24,7 @@ final class SessionCommands {
                 services.alarms());
         state = services.state();
         resets = new SessionResets(services);
+        allocations = services.allocations();
     }
 
     long acceptJournal() {
@@ -28,7 +32,23 @@ final class SessionCommands {
             throw new CommandRefusal(
                     "a venue has proven the journal incomplete; resync, close the day and open a later one");
         }
+        if (state.group.isSet(GroupTable.IS_RESTORING) && state.group.isSet(GroupTable.HAS_SHARED_ACCOUNTS)) {
+            throw new CommandRefusal("the group shares limits, so it needs the fills of every venue");
+        }
         return coldStartCheck.acceptJournal();
+    }
+
+    /** Returns 0 if no restore awaits its confirmation. */
+    long confirmRestore() {
+        if (!state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)) {
+            return 0;
+        }
+        RestoreStatus.findObstacle(state).ifPresent(obstacle -> {
+            throw new CommandRefusal("the restore " + obstacle);
+        });
+        state.group.setFlag(GroupTable.IS_RESTORE_UNCONFIRMED, false);
+        allocations.reviewAllLimits();
+        return 1;
     }
 
     long resyncSessions(int venueId) {

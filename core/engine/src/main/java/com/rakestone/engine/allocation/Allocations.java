@@ -13,6 +13,7 @@ import com.rakestone.engine.state.AllocationTable;
 import com.rakestone.engine.state.AnswerTable;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
+import com.rakestone.engine.state.PeerTable;
 import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.WaitingRequestTable;
@@ -20,6 +21,7 @@ import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.sbe.AllocationConfirmationEntryDecoder;
 import com.rakestone.protocol.sbe.AllocationEntryDecoder;
 import com.rakestone.protocol.sbe.AllocationKind;
+import com.rakestone.protocol.sbe.PeerGenerationEntryDecoder;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
@@ -33,6 +35,7 @@ public final class Allocations {
     private final HomeRole home;
     private final MemberRole member;
     private final AllocationChecks checks;
+    private final BalanceExchange exchange;
     private final IntConsumer answerDiscarder = this::discardAnswer;
 
     public Allocations(State state, EntryContext entry, Exposure exposure, Alarms alarms) {
@@ -48,6 +51,7 @@ public final class Allocations {
         accounts = new SharedAccounts(state);
         home = new HomeRole(context);
         member = new MemberRole(context);
+        exchange = new BalanceExchange(context, member);
         checks = new AllocationChecks(context, this::getRole);
     }
 
@@ -149,7 +153,22 @@ public final class Allocations {
     }
 
     public void applyConfirmation(AllocationConfirmationEntryDecoder entry) {
-        context.mailbox().confirmMessages(entry.groupId(), entry.number());
+        context.mailbox()
+                .confirmMessages(
+                        entry.groupId(), entry.number() - context.mailbox().getNumberBase(entry.groupId()));
+    }
+
+    /** Follows a restore, once the venues' fills are counted. */
+    public void discardBalances() {
+        exchange.discardBalances();
+    }
+
+    public void applyPeerGeneration(PeerGenerationEntryDecoder entry) {
+        exchange.applyPeerGeneration(entry.groupId(), entry.journalGeneration());
+    }
+
+    public void reviewAllLimits() {
+        IntStream.range(0, state.accounts.size()).forEach(accountId -> reviewLimits(accountId, false));
     }
 
     public void applyMessage(AllocationEntryDecoder message) {
@@ -157,10 +176,19 @@ public final class Allocations {
         if (message.groupId() == 0 || message.groupId() == ownGroupId) {
             raiseInvalidMessage(message);
         } else if (context.mailbox().acceptMessage(message)) {
-            int row = accounts.resolveAllocation(message);
-            if (row == NO_ROW || !applyOrRefuse(row, message)) {
-                raiseInvalidMessage(message);
-            }
+            applyAcceptedMessage(message);
+        }
+    }
+
+    private void applyAcceptedMessage(AllocationEntryDecoder message) {
+        if (message.kind() == AllocationKind.BALANCES_END) {
+            state.shared.peers.setFlag(message.groupId(), PeerTable.IS_AWAITING_BALANCES, false);
+            reviewAllLimits();
+            return;
+        }
+        int row = accounts.resolveAllocation(message);
+        if (row == NO_ROW || !applyOrRefuse(row, message)) {
+            raiseInvalidMessage(message);
         }
     }
 

@@ -66,6 +66,15 @@ final class Demands {
         }
     }
 
+    void refuseDemands(int row) {
+        for (int holder = holders.getHome(row); holder != NO_ROW; holder = holders.getNext(holder)) {
+            if (holders.isSet(holder, DEMAND_INDEX)) {
+                removeDemand(holder);
+                sendAnswer(row, holder, AllocationKind.GRANT_REACHABLE, 0);
+            }
+        }
+    }
+
     private void grantOrStartRound(int row, int holder) {
         long shortfall = getShortfall(row, holder);
         if (shortfall > balances.getUnused(row)) {

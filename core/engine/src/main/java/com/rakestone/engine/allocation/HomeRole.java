@@ -7,6 +7,7 @@ import com.rakestone.engine.state.AllocationTable;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.HolderTable;
+import com.rakestone.engine.state.PeerTable;
 import com.rakestone.engine.state.ReviewTable;
 import com.rakestone.engine.table.KeyedTable;
 import com.rakestone.protocol.Rule;
@@ -25,6 +26,7 @@ final class HomeRole implements GroupRole {
     private final AllocationTable allocations;
     private final HolderTable holders;
     private final KeyedTable unsettled;
+    private final PeerTable peers;
     private final EntryContext context;
     private final Balances balances;
     private final Transfers transfers;
@@ -38,6 +40,7 @@ final class HomeRole implements GroupRole {
         allocations = shared.tables().allocations;
         holders = shared.tables().holders;
         unsettled = shared.tables().unsettled;
+        peers = shared.tables().peers;
         context = shared.entry();
         cursor = shared.state().review;
         balances = shared.balances();
@@ -61,6 +64,10 @@ final class HomeRole implements GroupRole {
 
     @Override
     public void reviewAllocation(int row) {
+        if (isWithholding()) {
+            reviewWithheldAllocation(row);
+            return;
+        }
         boolean hasDeficit = deficits.freezeOnDeficit(row);
         boolean hasResumed = !hasDeficit && resumeMembers(row);
         demands.answerDemands(row);
@@ -81,14 +88,15 @@ final class HomeRole implements GroupRole {
         }
         switch (message.kind()) {
             case DEMAND -> demands.addDemand(holder, message.amount());
-            case REFILL -> sendGrant(row, holder, demands.getSurplus(row, 0));
+            case REFILL -> sendGrant(row, holder, isWithholding() ? 0 : demands.getSurplus(row, 0));
             case OVERDRAFT ->
                 sendGrant(
                         row,
                         holder,
                         Math.max(0, Amounts.addSaturated(message.amount(), -transfers.getGranted(holder))));
             case RELEASE -> transfers.applyRelease(holder, message.amount());
-            case RETAIN -> transfers.bookGrant(holder, message.amount());
+            case RETAIN, HELD -> transfers.bookGrant(holder, message.amount());
+            case HELD_FROZEN -> holders.setFlag(holder, HolderTable.IS_FROZEN, true);
             default -> {
                 return false;
             }
@@ -111,8 +119,25 @@ final class HomeRole implements GroupRole {
         if (!areSymbolsReviewed || !isSettledBaseRow(row)) {
             reviewAllocation(row);
         }
-        if (!demands.hasDemand(row) && !demands.isReserved(row)) {
+        if (!demands.hasDemand(row) && !demands.isReserved(row) && !isWithholding()) {
             shares.distributeUnused(row);
+        }
+    }
+
+    /** The limits and positions of an unconfirmed restore may be outdated, so the members keep what they hold and get no more. */
+    private boolean isWithholding() {
+        return group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED);
+    }
+
+    /** Incomplete balances would show deficits that do not exist. */
+    private void reviewWithheldAllocation(int row) {
+        demands.refuseDemands(row);
+        if (!group.isSet(GroupTable.IS_RESTORING)
+                && peers.streamAwaitedIds().findAny().isEmpty()) {
+            if (allocations.isBaseRow(row)) {
+                IntStream.of(balances.findSymbolRowsBelow(row, 0)).forEach(deficits::freezeOnDeficit);
+            }
+            deficits.freezeOnDeficit(row);
         }
     }
 
@@ -126,7 +151,7 @@ final class HomeRole implements GroupRole {
 
     /** {@code requester} is exempt: its order may still wait for another limit, and would lose this grant. */
     private void refillIfLow(int row, int requester) {
-        if (balances.isLow(row) && !demands.hasDemand(row)) {
+        if (balances.isLow(row) && !demands.hasDemand(row) && !isWithholding()) {
             transfers.recallHalf(row, requester);
             balances.resetWatermark(row);
         }
@@ -156,7 +181,8 @@ final class HomeRole implements GroupRole {
     private boolean needsReview(int symbolRow) {
         return !group.isActive(Rule.SELECTIVE_SYMBOL_REVIEW)
                 || allocations.isSet(symbolRow, AllocationTable.CUT_ROUND)
-                || unsettled.findRow(0, symbolRow) != NO_ROW;
+                || unsettled.findRow(0, symbolRow) != NO_ROW
+                || (group.isSet(GroupTable.JOURNAL_GENERATION) && deficits.hasFrozenMember(symbolRow));
     }
 
     /** An overdraft is granted even into a deficit. The freeze then reaches the member before the grant does. */

@@ -15,15 +15,20 @@ import com.rakestone.engine.state.OutboxTable;
 import com.rakestone.engine.state.PeerTable;
 import com.rakestone.engine.state.ReviewTable;
 import com.rakestone.engine.state.SymbolTable;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.AllocationEntryDecoder;
 import com.rakestone.protocol.sbe.AllocationEntryEncoder;
 import com.rakestone.protocol.sbe.AllocationKind;
 import java.util.List;
+import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Numbers the messages to each peer, keeps them until they are confirmed, and accepts each received one once. */
 final class Mailbox implements AllocationOutbox {
+
+    /** Exceeds the number of messages to one peer for each second between two restores. */
+    private static final int MESSAGE_NUMBER_BITS = 30;
 
     private final AccountTable accounts;
     private final SymbolTable symbols;
@@ -77,10 +82,43 @@ final class Mailbox implements AllocationOutbox {
     }
 
     @Override
+    public long getNumberBase(int groupId) {
+        return (getOwnGeneration() + (isPeer(groupId) ? peers.get(groupId, PeerTable.JOURNAL_GENERATION) : 0))
+                << MESSAGE_NUMBER_BITS;
+    }
+
+    @Override
+    public long getOwnGeneration() {
+        return group.get(GroupTable.JOURNAL_GENERATION);
+    }
+
+    @Override
+    public boolean acceptsPeerGeneration() {
+        return group.isActive(Rule.RESTORE_AFTER_LOST_HISTORY);
+    }
+
+    @Override
+    public boolean isSuspended() {
+        return group.isSet(GroupTable.IS_RESTORING);
+    }
+
+    /** Discards the unconfirmed messages to the peer, and numbers those of both directions from 1 again. */
+    void restartNumbering(int groupId) {
+        confirmMessages(groupId, getLastNumber(groupId));
+        Stream.of(LAST_NUMBER, CONFIRMED_NUMBER, RECEIVED_NUMBER, PeerTable.LAST_CUT_NUMBER)
+                .forEach(column -> peers.set(groupId, column, 0));
+    }
+
+    void sendBalancesEnd(int groupId) {
+        clearMessage(AllocationKind.BALANCES_END);
+        sendPreparedMessage(groupId);
+    }
+
+    @Override
     public DirectBuffer getMessage(int groupId, long number) {
         outbox.getBytes(outbox.findRow(groupId, number), OutboxTable.BODY, body.byteArray(), 0);
         // The peer would never accept a message that was queued under a mistyped date.
-        encoder.tradingDay(Math.min(decoder.tradingDay(), getLatestDay()));
+        encoder.tradingDay(Math.min(decoder.tradingDay(), getLatestDay())).number(getNumberBase(groupId) + number);
         return body;
     }
 
@@ -94,18 +132,19 @@ final class Mailbox implements AllocationOutbox {
 
     /** Starts a message about the allocation {@code row}, for {@link #sendPreparedMessage}. */
     AllocationEntryEncoder prepareMessage(int row, AllocationKind kind, long amount) {
-        body.setMemory(0, body.capacity(), (byte) 0);
+        clearMessage(kind);
         accounts.putName(
                 allocations.getAccountId(row), body.byteArray(), AllocationEntryEncoder.accountEncodingOffset());
         if (allocations.getSymbolId(row) != AllocationTable.NO_SYMBOL) {
             symbols.putName(
                     allocations.getSymbolId(row), body.byteArray(), AllocationEntryEncoder.symbolEncodingOffset());
         }
-        return encoder.kind(kind)
-                .amount(amount)
-                .limitType((short) allocations.getType(row).getIndex())
-                .groupId(group.getInt(GroupTable.GROUP_ID))
-                .tradingDay(getLatestDay());
+        return encoder.amount(amount).limitType((short) allocations.getType(row).getIndex());
+    }
+
+    private void clearMessage(AllocationKind kind) {
+        body.setMemory(0, body.capacity(), (byte) 0);
+        encoder.kind(kind).groupId(group.getInt(GroupTable.GROUP_ID)).tradingDay(getLatestDay());
     }
 
     void sendPreparedMessage(int groupId) {
@@ -126,11 +165,12 @@ final class Mailbox implements AllocationOutbox {
         int groupId = message.groupId();
         boolean isEarly = group.getTradingDay() == 0
                 || (message.tradingDay() > group.getTradingDay() && group.isSet(GroupTable.IS_DAY_OPEN));
-        if (isEarly || message.number() != (isPeer(groupId) ? getReceivedNumber(groupId) : 0) + 1) {
+        long number = message.number() - getNumberBase(groupId);
+        if (isEarly || number != (isPeer(groupId) ? getReceivedNumber(groupId) : 0) + 1) {
             return false;
         }
         peers.addId(groupId);
-        peers.set(groupId, RECEIVED_NUMBER, message.number());
+        peers.set(groupId, RECEIVED_NUMBER, number);
         group.set(GroupTable.LATEST_PEER_DAY, Math.max(getLatestDay(), message.tradingDay()));
         return true;
     }
@@ -158,6 +198,8 @@ final class Mailbox implements AllocationOutbox {
                         getLastNumber(groupId) - getConfirmedNumber(groupId),
                         getReceivedNumber(groupId),
                         review.isSet(ReviewTable.IS_PENDING)
+                                || isSuspended()
+                                || peers.isSet(groupId, PeerTable.IS_AWAITING_BALANCES)
                                 || getConfirmedNumber(groupId) < peers.get(groupId, PeerTable.LAST_CUT_NUMBER)))
                 .toList();
     }

@@ -8,6 +8,7 @@ import com.rakestone.engine.state.AccountGroupTable;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.AllocationTable;
 import com.rakestone.engine.state.GroupTable;
+import com.rakestone.engine.state.PeerTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.protocol.Names;
@@ -40,10 +41,20 @@ final class SharedAccounts {
         for (int groupId : groupIds) {
             hasNewGroup |= accountGroups.addGroup(accountId, groupId);
             if (groupId != ownGroupId && (ownGroupId == homeGroupId || groupId == homeGroupId)) {
-                state.shared.peers.addId(groupId);
+                addPeer(groupId);
             }
         }
         return hasNewGroup;
+    }
+
+    /** A group that the backup lacks may hold allocations too. */
+    private void addPeer(int groupId) {
+        PeerTable peers = state.shared.peers;
+        if (!peers.isConfigured(groupId)) {
+            peers.addId(groupId);
+            peers.setFlag(
+                    groupId, PeerTable.IS_AWAITING_BALANCES, state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED));
+        }
     }
 
     /** Returns the allocation that {@code message} is about, or {@code NO_ROW} if its fields are invalid. */
@@ -58,7 +69,10 @@ final class SharedAccounts {
         if (accountId < 0 || (hasSymbol && symbolId < 0)) {
             return NO_ROW;
         }
-        if (!state.accounts.isSet(accountId, AccountTable.IS_SHARED) && !isRequest(message.kind())) {
+        if (message.kind() == AllocationKind.HELD || message.kind() == AllocationKind.HELD_FROZEN) {
+            // The backup may predate the account, or this member of it.
+            addGroups(accountId, List.of(state.group.getInt(GroupTable.GROUP_ID), message.groupId()));
+        } else if (!state.accounts.isSet(accountId, AccountTable.IS_SHARED) && !isRequest(message.kind())) {
             addGroups(accountId, List.of(message.groupId(), state.group.getInt(GroupTable.GROUP_ID)));
         }
         return state.shared.allocations.findOrAddAllocation(accountId, type, symbolId);

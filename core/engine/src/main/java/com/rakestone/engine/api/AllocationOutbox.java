@@ -17,6 +17,18 @@ public interface AllocationOutbox {
     /** Returns the number of the last message from the group that this group has applied. */
     long getReceivedNumber(int groupId);
 
+    /** Returns what is added to each number on the wire. It rises with either group's restore. Accepts any group. */
+    long getNumberBase(int groupId);
+
+    /** Returns the journal generation to announce; 0 for none. */
+    long getOwnGeneration();
+
+    /** Returns false while the group must journal no PeerGenerationEntry. */
+    boolean acceptsPeerGeneration();
+
+    /** Returns whether a restore has not counted the venues' fills yet, so that the peers must hear nothing. */
+    boolean isSuspended();
+
     /** Returns the AllocationEntry body of an unconfirmed message, at offset 0 of a buffer that is reused. */
     DirectBuffer getMessage(int groupId, long number);
 }

@@ -109,6 +109,9 @@ public sealed interface Command {
     /** Serves strategies after a cold start, although some venue has not confirmed that the journal is complete. */
     record AcceptJournal() implements Command {}
 
+    /** Lets a restored group trade. */
+    record ConfirmRestore() implements Command {}
+
     /** Records who requested an action on a replica, and why. It changes no state. */
     record RecordReplicaAction(ReplicaAction action, int replicaId) implements Command {}
 

@@ -9,6 +9,8 @@ import java.util.List;
  *
  * @param tradingDay 0 until the first day opens
  * @param adminKeys empty until a list of keys is journaled
+ * @param journalGeneration 0 until the first restore
+ * @param hasStaleKeys whether the keys are those of a backup
  */
 public record ReferenceSnapshot(
         int tradingDay,
@@ -17,9 +19,23 @@ public record ReferenceSnapshot(
         List<Topology.Session> sessions,
         List<Integer> strategyIds,
         List<Command.RevokeKeys> revocations,
-        List<KeyIdentity> adminKeys) {
+        List<KeyIdentity> adminKeys,
+        long journalGeneration,
+        boolean hasStaleKeys) {
     public static final ReferenceSnapshot EMPTY =
             new ReferenceSnapshot(0, new NameTable(), new NameTable(), List.of(), List.of(), List.of(), List.of());
+
+    /** Describes a group that was never restored. */
+    public ReferenceSnapshot(
+            int tradingDay,
+            NameTable accounts,
+            NameTable symbols,
+            List<Topology.Session> sessions,
+            List<Integer> strategyIds,
+            List<Command.RevokeKeys> revocations,
+            List<KeyIdentity> adminKeys) {
+        this(tradingDay, accounts, symbols, sessions, strategyIds, revocations, adminKeys, 0, false);
+    }
 
     /** Returns the lowest generation of this key that is still valid; 0 if none was revoked. */
     public int getMinKeyGeneration(Role role, int principalId) {

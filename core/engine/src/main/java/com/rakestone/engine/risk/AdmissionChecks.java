@@ -65,8 +65,10 @@ public final class AdmissionChecks {
         if (!group.isSet(GroupTable.IS_DAY_OPEN) || SessionTable.IS_CLOSING.isSet(words, session)) {
             return outcome.deny(Reason.DAY_CLOSED);
         }
-        if (state.halts.size() > 0
-                && state.halts.isOrderHalted(candidate.accountId, candidate.strategyId, candidate.attributes)) {
+        if (group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)
+                || (state.halts.size() > 0
+                        && state.halts.isOrderHalted(
+                                candidate.accountId, candidate.strategyId, candidate.attributes))) {
             return outcome.deny(Reason.HALTED);
         }
         // Only version 1 sets the group's flag.

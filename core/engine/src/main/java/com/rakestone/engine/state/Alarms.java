@@ -126,6 +126,9 @@ public final class Alarms {
     }
 
     private Optional<String> describeHistoryProblem() {
+        if (state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)) {
+            return Optional.of(RestoreStatus.describeRestore(state));
+        }
         if (state.group.isSet(GroupTable.IS_HISTORY_LOST) && state.group.isSet(GroupTable.HAS_SHARED_ACCOUNTS)) {
             return Optional.of("the journal is incomplete and the group shares limits; create the cluster anew");
         }

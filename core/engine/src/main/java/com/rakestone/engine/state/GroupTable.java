@@ -95,6 +95,21 @@ public final class GroupTable extends ScalarTable {
     /** The latest trading day on which the lost history may have used client order IDs. */
     public static final Column LAST_DAY_IN_DOUBT = LAYOUT.addBits("last_day_in_doubt", Integer.SIZE);
 
+    /** 0 until the first restore. */
+    public static final Column JOURNAL_GENERATION = LAYOUT.addLong("journal_generation");
+    /** The index of the entry that started the generation. */
+    public static final Column GENERATION_START_INDEX = LAYOUT.addLong("generation_start_index");
+    /** Some venue has not replayed the reports of the lost history yet. */
+    public static final Column IS_RESTORING = LAYOUT.addFlag("is_restoring");
+    /** No operator has confirmed the restore, so new orders and replaces are denied. */
+    public static final Column IS_RESTORE_UNCONFIRMED = LAYOUT.addFlag("is_restore_unconfirmed");
+    /** No list of keys was applied since the restore. */
+    public static final Column HAS_STALE_KEYS = LAYOUT.addFlag("has_stale_keys");
+    /** The latest trading day whose event sequences the lost history may have used. */
+    public static final Column LAST_RESTORED_DAY = LAYOUT.addBits("last_restored_day", Integer.SIZE);
+    /** The lost history may have opened the next trading day without a trace at any venue. */
+    public static final Column IS_NEXT_DAY_RESTORED = LAYOUT.addFlag("is_next_day_restored");
+
     GroupTable() {
         super(LAYOUT);
     }
@@ -109,6 +124,10 @@ public final class GroupTable extends ScalarTable {
 
     public int getTradingDay() {
         return getInt(TRADING_DAY);
+    }
+
+    public void raiseLastRestoredDay(int tradingDay) {
+        set(LAST_RESTORED_DAY, Math.max(tradingDay, getInt(LAST_RESTORED_DAY)));
     }
 
     public long getMaxAllocationWaitNs() {

@@ -2,6 +2,7 @@ package com.rakestone.engine.state;
 
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.RowLayout;
+import java.util.stream.IntStream;
 
 /** The groups with which this one exchanges allocation messages, by group ID. */
 public final class PeerTable extends TopologyTable {
@@ -22,7 +23,16 @@ public final class PeerTable extends TopologyTable {
     /** The number of the last message from the peer that was applied. */
     public static final Column RECEIVED_NUMBER = LAYOUT.addLong("received_number");
 
+    /** The peer's journal generation. */
+    public static final Column JOURNAL_GENERATION = LAYOUT.addLong("journal_generation");
+    /** This group was restored, and the peer has not repeated all its balances. */
+    public static final Column IS_AWAITING_BALANCES = LAYOUT.addFlag("is_awaiting_balances");
+
     PeerTable() {
         super(LAYOUT, 1);
+    }
+
+    public IntStream streamAwaitedIds() {
+        return streamIds().filter(groupId -> isSet(groupId, IS_AWAITING_BALANCES));
     }
 }

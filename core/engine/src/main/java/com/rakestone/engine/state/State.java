@@ -161,7 +161,9 @@ public final class State {
                 sessions.listSessions(),
                 strategies.streamIds().boxed().toList(),
                 revocations.listRevocations(),
-                keys.listAdminKeys());
+                keys.listAdminKeys(),
+                group.get(GroupTable.JOURNAL_GENERATION),
+                group.isSet(GroupTable.HAS_STALE_KEYS));
     }
 
     private void migrateFormat8Order(int order) {

@@ -72,6 +72,9 @@ public final class StrategyTable extends TopologyTable {
     static final Column OLDEST_EVICTABLE_ALIAS = LAYOUT.addRowNumber("oldest_evictable_alias");
     static final Column NEWEST_EVICTABLE_ALIAS = LAYOUT.addRowNumber("newest_evictable_alias");
 
+    /** The lost history may have used any client order ID of the day up to this one. */
+    public static final Column HIGHEST_LOST_ID = LAYOUT.addLong("highest_lost_id");
+
     /** As in {@code Topology.Strategy}. */
     public static final Column SEND_DEADLINE_MS = LAYOUT.addBits("send_deadline_ms", Integer.SIZE);
 
@@ -104,6 +107,7 @@ public final class StrategyTable extends TopologyTable {
         set(strategyId, LAST_SEQUENCE, 0);
         set(strategyId, ADDED_POSITION_COUNT, 0);
         set(strategyId, HIGHEST_CLIENT_ORDER_ID, 0);
+        set(strategyId, HIGHEST_LOST_ID, 0);
         setFlag(strategyId, HAS_UNINDEXED_ALIAS, false);
     }
 

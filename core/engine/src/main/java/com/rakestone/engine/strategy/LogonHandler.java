@@ -41,7 +41,7 @@ public final class LogonHandler {
     }
 
     public void applyLogon(LogonEntryDecoder entry) {
-        if (!checkAccess(entry) || !checkResumePoint(entry)) {
+        if (!checkAccess(entry) || !checkGeneration(entry) || !checkResumePoint(entry)) {
             return;
         }
         if (isPreviousDayReplay(entry)) {
@@ -125,6 +125,27 @@ public final class LogonHandler {
         return previousDay != 0
                 && !entry.flags().stateImage()
                 && (entry.tradingDay() == previousDay || entry.tradingDay() == TradingDays.PREVIOUS);
+    }
+
+    /** A client that states no generation may continue only as the instance that has logged on since the restore. */
+    private boolean checkGeneration(LogonEntryDecoder entry) {
+        int tradingDay = isPreviousDayReplay(entry)
+                ? state.group.getInt(GroupTable.PREVIOUS_TRADING_DAY)
+                : state.group.getTradingDay();
+        boolean hasHistory = entry.instanceNumber() != 0
+                || (entry.lastSequence() > 0 && !entry.flags().stateImage());
+        return tradingDay > state.group.getInt(GroupTable.LAST_RESTORED_DAY)
+                || !hasHistory
+                || entry.flags().sameGeneration()
+                || (entry.instanceId() != 0
+                        && entry.instanceId() == strategies.get(entry.strategyId(), StrategyTable.INSTANCE_ID))
+                || refuseLogon(
+                        entry,
+                        LogoutReason.INVALID_SEQUENCE,
+                        "the group was restored, and lastSequence " + entry.lastSequence()
+                                + " is not known to be of journal generation "
+                                + state.group.get(GroupTable.JOURNAL_GENERATION)
+                                + "; start from a state image or from sequence 0");
     }
 
     private boolean checkResumePoint(LogonEntryDecoder entry) {

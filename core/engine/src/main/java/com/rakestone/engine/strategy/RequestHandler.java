@@ -127,6 +127,10 @@ public final class RequestHandler {
         if (!state.group.isActive(Rule.PRIMARY_ANSWERS_RETRIES)) {
             return answerFromHistory(strategyId, clientOrderId);
         }
+        if (clientOrderId <= strategies.get(strategyId, StrategyTable.HIGHEST_LOST_ID)) {
+            publishConflict(strategyId, clientOrderId);
+            return true;
+        }
         // Only a faulty primary journals such an ID. It must not become a duplicate key in either table.
         boolean isLive = state.orders.findRow(strategyId, clientOrderId) != NO_ROW
                 || state.replaceChains.findRow(strategyId, clientOrderId) != NO_ROW;

@@ -11,13 +11,14 @@ import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.PeerTable;
 import com.rakestone.engine.state.SessionTable;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.BreakCause;
 import java.util.Optional;
 
 /**
  * Compares the journal with the venues after a cold start, when the group's disks may be old copies. A venue that has
- * processed later requests has seen client order IDs that the journal lacks, so no strategy is served again on that
- * trading day. See journal/backup.md.
+ * processed later requests has seen client order IDs that the journal lacks. {@link JournalRestore} then takes over;
+ * before version 3, no strategy is served again on that trading day. See journal/backup.md.
  */
 public final class ColdStartCheck {
     private final AllocationState shared;
@@ -36,7 +37,7 @@ public final class ColdStartCheck {
     }
 
     /** The limit is fixed now, since a later request, such as a kill's cancel, would take the number of a lost one. */
-    public void applyColdStart() {
+    void applyColdStart() {
         group.set(GroupTable.HISTORY_CHECK_EPOCH, context.epoch);
         sessions.streamIds()
                 .filter(sessionId -> !sessions.isSet(sessionId, FIRST_UNKNOWN_NUMBER))
@@ -47,12 +48,16 @@ public final class ColdStartCheck {
         group.setFlag(IS_AWAITING_VENUES, hasUncheckedSession());
     }
 
-    /** Nothing is sent to a venue before its first answer is journaled, so that answer counts only earlier requests. */
-    public void checkSession(int sessionId, long venueRequestNumber) {
+    /**
+     * Returns whether the venue has requests that the journal lacks. Nothing is sent to a venue before its first answer is
+     * journaled, so that answer counts only earlier requests.
+     */
+    boolean checkSession(int sessionId, long venueRequestNumber) {
         if (!sessions.isConfigured(sessionId) || !sessions.isSet(sessionId, FIRST_UNKNOWN_NUMBER)) {
-            return;
+            return false;
         }
-        if (venueRequestNumber >= sessions.get(sessionId, FIRST_UNKNOWN_NUMBER)) {
+        boolean isVenueAhead = venueRequestNumber >= sessions.get(sessionId, FIRST_UNKNOWN_NUMBER);
+        if (isVenueAhead && !group.isActive(Rule.RESTORE_AFTER_LOST_HISTORY)) {
             alarms.raiseBreak(sessionId, BreakCause.UNKNOWN_REQUEST, venueRequestNumber);
             group.setFlag(IS_HISTORY_LOST, true);
             recordReportedDay(group.getTradingDay());
@@ -61,16 +66,19 @@ public final class ColdStartCheck {
         if (!hasUncheckedSession()) {
             group.setFlag(IS_AWAITING_VENUES, false);
         }
+        return isVenueAhead;
     }
 
     /** A group that confirms an unknown message may have received allocation that this journal still holds. */
-    public void checkConfirmation(int groupId, long messageNumber) {
+    boolean checkConfirmation(int groupId, long messageNumber) {
         PeerTable peers = shared.peers;
-        if (group.isSet(GroupTable.HISTORY_CHECK_EPOCH)
+        boolean isPeerAhead = group.isSet(GroupTable.HISTORY_CHECK_EPOCH)
                 && peers.isConfigured(groupId)
-                && messageNumber > peers.get(groupId, PeerTable.LAST_NUMBER)) {
+                && messageNumber > peers.get(groupId, PeerTable.LAST_NUMBER);
+        if (isPeerAhead && !group.isActive(Rule.RESTORE_AFTER_LOST_HISTORY)) {
             group.setFlag(IS_HISTORY_LOST, true);
         }
+        return isPeerAhead;
     }
 
     /** The lost history may extend over later trading days, which only the venues' reports show. */
@@ -82,12 +90,16 @@ public final class ColdStartCheck {
 
     /** Ends the wait for the venues that have not answered. Each is still checked when it does. Returns their number. */
     public long acceptJournal() {
+        group.setFlag(GroupTable.IS_RESTORING, false);
         group.setFlag(IS_AWAITING_VENUES, false);
         return sessions.streamUncheckedIds().count();
     }
 
     /** Returns why {@code tradingDay} must not open. A resync has replayed every report, and so shown every lost day. */
     public Optional<String> findOpeningProblem(int tradingDay) {
+        if (group.isSet(GroupTable.IS_RESTORING)) {
+            return Optional.of("the restore waits for the venues, which may have traded on tradingDay " + tradingDay);
+        }
         if (!group.isSet(IS_HISTORY_LOST)) {
             return Optional.empty();
         }

@@ -17,12 +17,14 @@ public final class ReportEntries {
     private final ReportRunReader runReader = new ReportRunReader();
     private final State state;
     private final SessionHandler sessionHandler;
+    private final JournalRestore restore;
     private final OrderReportHandler orderReports;
     private final ExecutionHandler executions;
     private @Nullable Consumer<VenueReport> observer;
 
-    public ReportEntries(EngineServices services, SessionHandler sessionHandler) {
+    public ReportEntries(EngineServices services, SessionHandler sessionHandler, JournalRestore restore) {
         this.sessionHandler = sessionHandler;
+        this.restore = restore;
         state = services.state();
         orderReports = new OrderReportHandler(services, sessionHandler);
         executions = new ExecutionHandler(services);
@@ -64,6 +66,7 @@ public final class ReportEntries {
     }
 
     private void applyReport(VenueReport report) {
+        restore.inspectReport(report);
         if (observer != null) {
             observer.accept(report);
         }

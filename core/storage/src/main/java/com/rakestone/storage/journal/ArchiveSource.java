@@ -8,6 +8,7 @@ import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -17,12 +18,19 @@ import net.jpountz.lz4.LZ4FrameInputStream;
 import net.jpountz.xxhash.XXHashFactory;
 import org.agrona.ExpandableArrayBuffer;
 
-/** An archive: consecutive committed batches in one standard LZ4 frame. Its name states the version and the range. */
-record ArchiveSource(Disk disk, String name, long firstIndex, long lastIndex) implements BatchSource {
-    private static final Pattern NAME_PATTERN = Pattern.compile("archive-(\\d{18})-(\\d{18})\\.v(\\d{1,9})\\.lz4");
+/** An archive: consecutive committed batches in one standard LZ4 frame. Its name states the range, the journal generation of its first batch unless that is 0, and the version. */
+record ArchiveSource(Disk disk, String name, long firstIndex, long lastIndex, long generation) implements BatchSource {
+    private static final Pattern NAME_PATTERN =
+            Pattern.compile("archive-(\\d{18})-(\\d{18})(?:-g(\\d{1,18}))?\\.v(\\d{1,9})\\.lz4");
 
-    static String getName(long firstIndex, long lastIndex) {
-        return String.format(Locale.ROOT, "archive-%018d-%018d.v%d.lz4", firstIndex, lastIndex, FormatVersion.CURRENT);
+    static String getName(long firstIndex, long lastIndex, long generation) {
+        return String.format(
+                Locale.ROOT,
+                "archive-%018d-%018d%s.v%d.lz4",
+                firstIndex,
+                lastIndex,
+                generation == 0 ? "" : "-g" + generation,
+                FormatVersion.CURRENT);
     }
 
     static List<ArchiveSource> listArchives(Disk disk) {
@@ -30,9 +38,13 @@ record ArchiveSource(Disk disk, String name, long firstIndex, long lastIndex) im
         for (String name : disk.list("archive-")) {
             Matcher matcher = NAME_PATTERN.matcher(name);
             if (matcher.matches()) {
-                FormatVersion.require(name, Integer.parseInt(matcher.group(3)));
+                FormatVersion.require(name, Integer.parseInt(matcher.group(4)));
                 archives.add(new ArchiveSource(
-                        disk, name, Long.parseLong(matcher.group(1)), Long.parseLong(matcher.group(2))));
+                        disk,
+                        name,
+                        Long.parseLong(matcher.group(1)),
+                        Long.parseLong(matcher.group(2)),
+                        Long.parseLong(Objects.requireNonNullElse(matcher.group(3), "0"))));
             }
         }
         return archives;
@@ -46,6 +58,11 @@ record ArchiveSource(Disk disk, String name, long firstIndex, long lastIndex) im
     @Override
     public long getLastIndex() {
         return lastIndex;
+    }
+
+    @Override
+    public long readGeneration() {
+        return generation;
     }
 
     @Override

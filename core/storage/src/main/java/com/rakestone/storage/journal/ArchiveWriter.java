@@ -1,5 +1,6 @@
 package com.rakestone.storage.journal;
 
+import com.rakestone.protocol.JournalGenerations;
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.disk.DiskOutputStream;
 import com.rakestone.storage.disk.IoCalls;
@@ -80,8 +81,9 @@ final class ArchiveWriter implements AutoCloseable {
     }
 
     /** Durably gives a finished file its final name. */
-    void publishFile(String temporaryName, long firstIndex, long lastIndex) {
-        disk.rename(temporaryName, ArchiveSource.getName(firstIndex, lastIndex));
+    void publishFile(String temporaryName, long firstIndex, long lastIndex, long firstEpoch) {
+        disk.rename(
+                temporaryName, ArchiveSource.getName(firstIndex, lastIndex, JournalGenerations.fromEpoch(firstEpoch)));
         disk.syncDirectory();
     }
 

@@ -10,6 +10,9 @@ interface BatchSource {
     /** Returns {@link Long#MAX_VALUE} if the file is not sealed. */
     long getLastIndex();
 
+    /** Returns the journal generation of the file's batches. */
+    long readGeneration();
+
     /**
      * Passes batches in order to {@code handler} until it returns false, starting at or before {@code fromIndex}.
      *

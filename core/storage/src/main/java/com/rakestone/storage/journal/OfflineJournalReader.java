@@ -10,7 +10,8 @@ import java.util.Set;
 
 /**
  * Reads and verifies the archives and segments of a replica in index order, continuing after damage. It never writes
- * or locks, so the replica may be running. The last entries of the segments may be uncommitted.
+ * or locks, so the replica may be running. The last entries of the segments may be uncommitted. It skips the history
+ * that a restore has lost.
  */
 public final class OfflineJournalReader {
     private final Disk disk;
@@ -68,7 +69,7 @@ public final class OfflineJournalReader {
         List<BatchSource> sources = new ArrayList<>(ArchiveSource.listArchives(archiveDisk));
         SegmentRange.listRanges(listing.started()).forEach(range -> sources.add(new SegmentSource(disk, range)));
         sources.sort(Comparator.comparingLong(BatchSource::getFirstIndex));
-        return sources;
+        return SupersededSource.removeLostHistory(sources);
     }
 
     /** Returns false if a source was pruned, so that they must be listed again. */

@@ -15,6 +15,7 @@ final class SegmentArchiver implements AutoCloseable {
     private final ArchiveWriter writer;
     private long lastIndex;
     private long firstArchivedIndex;
+    private long firstArchivedEpoch;
     private long lastArchivedIndex;
     private boolean isActive;
     private boolean hasGap;
@@ -62,6 +63,7 @@ final class SegmentArchiver implements AutoCloseable {
             if (!writer.isOpen()) {
                 writer.openFile(TEMPORARY_NAME);
                 firstArchivedIndex = batch.getFirstIndex();
+                firstArchivedEpoch = batch.getEpoch();
             }
             writer.append(batch);
             lastArchivedIndex = batch.getLastIndex();
@@ -76,7 +78,7 @@ final class SegmentArchiver implements AutoCloseable {
     private void finishArchive() {
         if (writer.isOpen()) {
             writer.finishFile();
-            writer.publishFile(TEMPORARY_NAME, firstArchivedIndex, lastArchivedIndex);
+            writer.publishFile(TEMPORARY_NAME, firstArchivedIndex, lastArchivedIndex, firstArchivedEpoch);
         }
     }
 

@@ -1,5 +1,6 @@
 package com.rakestone.storage.journal;
 
+import com.rakestone.protocol.JournalGenerations;
 import com.rakestone.storage.disk.Disk;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -32,6 +33,15 @@ record SegmentSource(Disk disk, SegmentRange range) implements BatchSource {
                 }
             }
             return true;
+        }
+    }
+
+    /** A restore starts a new directory, so the first batch tells. A segment without one supersedes nothing. */
+    @Override
+    public long readGeneration() {
+        try (SegmentReader reader = new SegmentReader(disk)) {
+            Batch batch = reader.openAt(range.segment(), getFirstIndex()) ? reader.readBatch() : null;
+            return JournalGenerations.fromEpoch(batch == null ? 0 : batch.getEpoch());
         }
     }
 

@@ -20,7 +20,7 @@ final class StreamingArchiver implements Agent, AutoCloseable {
 
     private record SegmentStart(long number, long ringPosition) {}
 
-    private record PendingArchive(long firstIndex, long lastIndex) {}
+    private record PendingArchive(long firstIndex, long lastIndex, long firstEpoch) {}
 
     private final Disk disk;
     private final boolean isEnabled;
@@ -33,6 +33,7 @@ final class StreamingArchiver implements Agent, AutoCloseable {
     private long followedSegmentNumber;
     private long segmentNumber;
     private long firstIndex;
+    private long firstEpoch;
     private long lastIndex;
 
     StreamingArchiver(Disk archiveDisk, StorageOptions options, JournalRing ring) {
@@ -64,11 +65,13 @@ final class StreamingArchiver implements Agent, AutoCloseable {
     /** Makes the segment's file its durable archive if it holds exactly these entries. */
     boolean tryPublishArchive(long number, long firstArchiveIndex, long lastArchiveIndex) {
         endSegment(number);
-        boolean isComplete = archivesBySegment.remove(number, new PendingArchive(firstArchiveIndex, lastArchiveIndex));
-        if (isComplete) {
-            writer.publishFile(TEMPORARY_PREFIX + number, firstArchiveIndex, lastArchiveIndex);
+        PendingArchive archive = archivesBySegment.get(number);
+        if (archive == null || archive.firstIndex() != firstArchiveIndex || archive.lastIndex() != lastArchiveIndex) {
+            return false;
         }
-        return isComplete;
+        archivesBySegment.remove(number);
+        writer.publishFile(TEMPORARY_PREFIX + number, firstArchiveIndex, lastArchiveIndex, archive.firstEpoch());
+        return true;
     }
 
     /** Deletes the segment's file if it was not published. */
@@ -111,6 +114,7 @@ final class StreamingArchiver implements Agent, AutoCloseable {
             closeSegment();
             segmentNumber = number;
             firstIndex = batch.getFirstIndex();
+            firstEpoch = batch.getEpoch();
             lastIndex = firstIndex - 1;
             writer.openFile(TEMPORARY_PREFIX + number);
         }
@@ -123,7 +127,7 @@ final class StreamingArchiver implements Agent, AutoCloseable {
     private void closeSegment() {
         if (writer.isOpen()) {
             writer.finishFile();
-            archivesBySegment.put(segmentNumber, new PendingArchive(firstIndex, lastIndex));
+            archivesBySegment.put(segmentNumber, new PendingArchive(firstIndex, lastIndex, firstEpoch));
         }
     }
 

@@ -22,6 +22,7 @@ public final class SnapshotFiles {
     /** An obsolete state file, which the next snapshot overwrites instead of allocating blocks. */
     static final String SPARE_STATE_NAME = "spare-state";
 
+    private static final String AUDIT_BASE_PREFIX = "archive-base-";
     private static final String MANIFEST_SUFFIX = ".manifest";
     private static final String STATE_SUFFIX = ".state";
 
@@ -100,20 +101,45 @@ public final class SnapshotFiles {
     /** Durably copies a snapshot with its derived files to {@code target}, the manifest last. */
     public void copySnapshot(Snapshot snapshot, Disk target) throws IOException {
         for (StoredFile file : listContent(snapshot)) {
-            copyFile(file, target);
+            copyFile(file, target, file.name());
         }
         target.syncDirectory();
         String manifestName = getManifestName(snapshot.number());
-        copyFile(new StoredFile(manifestName, disk.getFileLength(manifestName)), target);
+        copyFile(manifestName, target, manifestName);
         target.syncDirectory();
     }
 
-    private void copyFile(StoredFile file, Disk target) throws IOException {
+    /** Copies a whole file. The caller syncs the directory of {@code target}. */
+    public void copyFile(String name, Disk target, String targetName) throws IOException {
+        copyFile(new StoredFile(name, disk.getFileLength(name)), target, targetName);
+    }
+
+    /** Copies the state to the archives, where audits start from it if the journal before a restore is incomplete. */
+    public void copyAuditBase(Snapshot snapshot, Disk target) throws IOException {
+        String name =
+                NumberedFiles.getName(AUDIT_BASE_PREFIX, snapshot.position().index(), STATE_SUFFIX);
+        copyFile(new StoredFile(getStateName(snapshot.number()), snapshot.stateLength()), target, name);
+    }
+
+    /** Returns the journal index of each result of {@link #copyAuditBase}, ascending. */
+    public List<Long> listAuditBaseIndexes() {
+        return NumberedFiles.listNumbers(disk, AUDIT_BASE_PREFIX, STATE_SUFFIX);
+    }
+
+    public InputStream openAuditBase(long index) {
+        String name = NumberedFiles.getName(AUDIT_BASE_PREFIX, index, STATE_SUFFIX);
+        return new DiskInputStream(disk, name, disk.getFileLength(name), allocateChunk());
+    }
+
+    /** The file gets its name only when it is complete. */
+    private void copyFile(StoredFile file, Disk target, String targetName) throws IOException {
+        String temporaryName = "copy.tmp";
         try (InputStream input = new DiskInputStream(disk, file.name(), file.length(), allocateChunk());
                 OutputStream output =
-                        new DiskOutputStream(target, file.name(), target.allocateBuffer(target.getChunkLength()))) {
+                        new DiskOutputStream(target, temporaryName, target.allocateBuffer(target.getChunkLength()))) {
             input.transferTo(output);
         }
+        target.rename(temporaryName, targetName);
     }
 
     /** Returns the derived files under the names that the manifest lists. */

@@ -26,7 +26,7 @@ class SegmentRetentionTest {
 
         assertThat(fixture.getJournal().getFirstIndex()).isEqualTo(125);
         assertThat(archiveDisk.list("archive"))
-                .containsExactly(ArchiveSource.getName(1, 62), ArchiveSource.getName(63, 124));
+                .containsExactly(ArchiveSource.getName(1, 62, 0), ArchiveSource.getName(63, 124, 0));
     }
 
     @Test
@@ -46,10 +46,10 @@ class SegmentRetentionTest {
 
         assertThat(archiveDisk.list("archive"))
                 .startsWith(
-                        ArchiveSource.getName(1, 62),
-                        ArchiveSource.getName(63, 70),
-                        ArchiveSource.getName(71, 74),
-                        ArchiveSource.getName(75, 124));
+                        ArchiveSource.getName(1, 62, 0),
+                        ArchiveSource.getName(63, 70, 0),
+                        ArchiveSource.getName(71, 74, 0),
+                        ArchiveSource.getName(75, 124, 0));
         assertThat(archiveDisk.exists("pending-archive-2")).isFalse();
         assertThat(progress.getLastGapIndex()).isZero();
     }
@@ -119,7 +119,9 @@ class SegmentRetentionTest {
         assertThat(fixture.getJournal().truncateAfter(20)).isTrue();
         appendAndSnapshot(2);
 
-        assertThat(archiveDisk.list("")).contains(ArchiveSource.getName(1, 20)).doesNotContain("pending-archive-1");
+        assertThat(archiveDisk.list(""))
+                .contains(ArchiveSource.getName(1, 20, 0))
+                .doesNotContain("pending-archive-1");
         assertHistoryIsComplete();
     }
 
@@ -146,7 +148,7 @@ class SegmentRetentionTest {
     @Test
     void flippedBitInAnArchiveIsReportedOrHarmless() {
         appendAndSnapshot(2);
-        String name = ArchiveSource.getName(63, 124);
+        String name = ArchiveSource.getName(63, 124, 0);
         for (int offset = 0; offset < archiveDisk.getFileLength(name); offset += offset < 16 ? 1 : 13) {
             archiveDisk.flipBit(name, offset, offset % 8);
             List<TestBatch> readBatches = new ArrayList<>();

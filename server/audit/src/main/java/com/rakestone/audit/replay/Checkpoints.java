@@ -12,7 +12,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -20,12 +20,12 @@ import org.agrona.concurrent.UnsafeBuffer;
  * whole journal before it. A file is the format version (4 bytes), the wall-clock time of the batch that opened the day
  * (8), which ties it to its journal, and an engine snapshot, which has its own checksums.
  */
-record Checkpoints(Disk disk, GroupJournal journal) {
+record Checkpoints(Disk disk, GroupJournal journal, Supplier<Engine> idleEngines) {
     private static final int VERSION = 1;
     private static final int HEADER_LENGTH = Integer.BYTES + Long.BYTES;
 
     void saveIfAbsent(Engine engine, long wallClockNs) {
-        String name = getFileName(engine.getTradingDay());
+        String name = getFileName(engine.getTradingDay(), engine.getJournalGeneration());
         if (disk.exists(name)) {
             return;
         }
@@ -55,12 +55,27 @@ record Checkpoints(Disk disk, GroupJournal journal) {
     /** Loads the latest checkpoint that is not after {@code tradingDay}, if there is one. */
     void loadLatest(Engine engine, int tradingDay) {
         disk.list(getPrefix()).stream()
-                .filter(name -> name.endsWith(".bin") && name.compareTo(getFileName(tradingDay)) <= 0)
-                .max(Comparator.naturalOrder())
-                .ifPresent(name -> loadFile(engine, name));
+                .filter(name -> name.endsWith(".bin") && name.compareTo(getFileName(tradingDay, 0)) <= 0)
+                .sorted(Comparator.reverseOrder())
+                .filter(name -> journal.getGeneration() == 0 || !isOfLostHistory(name))
+                .findFirst()
+                .ifPresent(name -> {
+                    if (!loadFile(engine, name)) {
+                        throw createLoadError(
+                                name,
+                                new IOException("it does not match index " + engine.getAppliedIndex() + " of "
+                                        + journal.describeJournal()));
+                    }
+                });
     }
 
-    private void loadFile(Engine engine, String name) {
+    private boolean isOfLostHistory(String name) {
+        Engine engine = idleEngines.get();
+        return !loadFile(engine, name) && engine.getJournalGeneration() < journal.getGeneration();
+    }
+
+    /** Returns whether the checkpoint is of this journal. */
+    private boolean loadFile(Engine engine, String name) {
         try (InputStream file =
                 new DiskInputStream(disk, name, disk.getFileLength(name), disk.allocateBuffer(disk.getChunkLength()))) {
             DataInputStream input = new DataInputStream(file);
@@ -70,26 +85,19 @@ record Checkpoints(Disk disk, GroupJournal journal) {
             }
             long wallClockNs = input.readLong();
             engine.loadSnapshot(input);
-            if (!hasBatch(engine.getAppliedIndex(), wallClockNs)) {
-                throw new IOException(
-                        "it does not match index " + engine.getAppliedIndex() + " of " + journal.describeJournal());
-            }
+            return journal.testBatch(engine.getAppliedIndex(), batch -> batch.getWallClockTimeNs() == wallClockNs);
         } catch (IOException cause) {
-            throw new UncheckedIOException("cannot load the checkpoint " + disk + "/" + name + ": " + cause, cause);
+            throw createLoadError(name, cause);
         }
     }
 
-    private boolean hasBatch(long index, long wallClockNs) {
-        AtomicBoolean isFound = new AtomicBoolean();
-        journal.readBatches(index, batch -> {
-            isFound.set(batch.getWallClockTimeNs() == wallClockNs);
-            return false;
-        });
-        return isFound.get();
+    private UncheckedIOException createLoadError(String name, IOException cause) {
+        return new UncheckedIOException("cannot load the checkpoint " + disk + "/" + name + ": " + cause, cause);
     }
 
-    private String getFileName(int tradingDay) {
-        return getPrefix() + tradingDay + ".bin";
+    /** A name with a generation sorts before that of the same day without one. */
+    private String getFileName(int tradingDay, long generation) {
+        return getPrefix() + tradingDay + (generation == 0 ? "" : "-g" + generation) + ".bin";
     }
 
     private String getPrefix() {

@@ -2,13 +2,18 @@ package com.rakestone.audit.replay;
 
 import com.rakestone.config.GroupConfiguration;
 import com.rakestone.config.InvalidInputException;
+import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.JournalGenerations;
 import com.rakestone.storage.LogPosition;
+import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.journal.Batch;
 import com.rakestone.storage.journal.JournalSummary;
 import com.rakestone.storage.journal.JournalVisitor;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 
 /**
  * A group's journal, assembled from its replicas' files. Its end is fixed at construction: with all three replicas, at
@@ -39,6 +44,7 @@ public final class GroupJournal {
     private final List<String> tailProblems;
     private final boolean isCommitted;
     private final long lastIndex;
+    private final long generation;
 
     public GroupJournal(int groupId, List<ReplicaJournal> replicas) {
         this.groupId = groupId;
@@ -52,6 +58,7 @@ public final class GroupJournal {
                     + replicas.stream().map(ReplicaJournal::disk).toList());
         }
         Tail highest = tails.get(0);
+        generation = JournalGenerations.fromEpoch(highest.getPosition().epoch());
         sources.add(new Source(highest.replica(), highest.getPosition().index()));
         for (Tail tail : tails.subList(1, tails.size())) {
             sources.add(new Source(tail.replica(), highest.findSharedIndex(tail)));
@@ -71,6 +78,31 @@ public final class GroupJournal {
 
     public int getGroupId() {
         return groupId;
+    }
+
+    /** Returns the journal generation of the last entry. */
+    public long getGeneration() {
+        return generation;
+    }
+
+    /** Returns the archive directories. */
+    List<Disk> listArchiveDisks() {
+        return sources.stream().map(source -> source.replica().archiveDisk()).toList();
+    }
+
+    /** Tests the batch that contains {@code index}. */
+    boolean testBatch(long index, Predicate<Batch> condition) {
+        AtomicBoolean isMatch = new AtomicBoolean();
+        readBatches(index, batch -> {
+            isMatch.set(condition.test(batch));
+            return false;
+        });
+        return isMatch.get();
+    }
+
+    /** Only an election changes the generation, so other batches cannot continue those of another one. */
+    static boolean startsEpochAt(Batch batch, long index) {
+        return batch.getFirstIndex() == index && Frame.getType(batch.getBuffer(), batch.getEntriesOffset()) == 0;
     }
 
     public long getLastIndex() {
@@ -116,6 +148,9 @@ public final class GroupJournal {
     private final class Cursor {
         private final JournalVisitor visitor;
         private long nextIndex;
+        /** Of the previous batch; 0 before the first. */
+        private long epoch;
+
         private boolean isStopped;
 
         Cursor(long fromIndex, JournalVisitor visitor) {
@@ -138,6 +173,14 @@ public final class GroupJournal {
             if (batch.getFirstIndex() > nextIndex) {
                 return false;
             }
+            if (epoch != 0
+                    && JournalGenerations.fromEpoch(batch.getEpoch()) != JournalGenerations.fromEpoch(epoch)
+                    && !startsEpochAt(batch, nextIndex)) {
+                throw new InvalidInputException(describeJournal() + " continues at index " + nextIndex
+                        + " in journal generation " + JournalGenerations.fromEpoch(batch.getEpoch())
+                        + ", whose start it lacks; restore the first archive of that generation");
+            }
+            epoch = batch.getEpoch();
             nextIndex = batch.getLastIndex() + 1;
             isStopped = !visitor.onBatch(batch);
             return !isStopped;

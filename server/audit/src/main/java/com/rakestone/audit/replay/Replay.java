@@ -1,6 +1,7 @@
 package com.rakestone.audit.replay;
 
 import com.rakestone.config.InvalidInputException;
+import com.rakestone.engine.CommandFrames;
 import com.rakestone.engine.Engine;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.EngineSummary;
@@ -9,8 +10,10 @@ import com.rakestone.eventstore.EventStore;
 import com.rakestone.eventstore.EventStoreContext;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.TradingDays;
+import com.rakestone.protocol.Versions;
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.journal.Batch;
+import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.SystemNanoClock;
@@ -34,17 +37,28 @@ public final class Replay implements AutoCloseable {
     private final ExpandableArrayBuffer entry = new ExpandableArrayBuffer();
     private long wallClockNs;
     private int tradingDay;
+    private @Nullable ReplayListener runListener;
     private boolean hasSelectedDay;
     private boolean isPastSelectedDay;
 
     public Replay(GroupJournal journal, ReplayOptions options) {
         this.journal = journal;
         this.options = options;
-        checkpoints = options.checkpointDisk() == null ? null : new Checkpoints(options.checkpointDisk(), journal);
+        checkpoints = options.checkpointDisk() == null
+                ? null
+                : new Checkpoints(options.checkpointDisk(), journal, this::createIdleEngine);
         Disk scratchDisk = options.scratchDisk();
         eventStore = EventStore.openEmpty(new EventStoreContext(
                 scratchDisk, scratchDisk::delete, SystemNanoClock.INSTANCE, options.eventStore()));
-        engine = new Engine(Capacities.MINIMAL, eventStore, output);
+        engine = new Engine(
+                Capacities.MINIMAL,
+                new ReplayHistory(eventStore, () -> getEngine().getActiveVersion() == Versions.V1, this::onDayStarted),
+                output);
+    }
+
+    /** Returns an engine in which to inspect a snapshot. It must apply no entry. */
+    private Engine createIdleEngine() {
+        return new Engine(Capacities.MINIMAL, eventStore, new ReplayOutput());
     }
 
     /** Points {@code decoder} at the body of the entry. */
@@ -58,6 +72,10 @@ public final class Replay implements AutoCloseable {
         if (checkpoints != null && options.tradingDay() != TradingDays.ALL) {
             checkpoints.loadLatest(engine, options.tradingDay());
         }
+        if (options.tradingDay() != TradingDays.ALL) {
+            new AuditBases(journal, this::createIdleEngine).loadLatest(engine, options.tradingDay());
+        }
+        runListener = listener;
         index = engine.getAppliedIndex();
         engine.setReportObserver(report -> {
             if (output.listener != null) {
@@ -146,6 +164,13 @@ public final class Replay implements AutoCloseable {
         }
         if (index % PROGRESS_INTERVAL_ENTRIES == 0) {
             options.progress().onProgress(journal, index);
+        }
+    }
+
+    /** After a restore, a venue's report opens the day on which it was made, and belongs to that day. */
+    private void onDayStarted() {
+        if (!CommandFrames.isCommand(Frame.getType(entry, 0))) {
+            beginDay(Objects.requireNonNull(runListener));
         }
     }
 

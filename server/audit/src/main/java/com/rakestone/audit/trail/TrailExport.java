@@ -36,7 +36,8 @@ public final class TrailExport {
             "requested_amount",
             "author",
             "detail",
-            "key");
+            "key",
+            "journal_generation");
 
     private final CsvWriter csv;
     private long rowCount;
@@ -85,7 +86,9 @@ public final class TrailExport {
         addIntegers(record.executionId);
         csv.addText(record.reason);
         addNumbers(record.isNotional, record.limitAmount, record.usedAmount, record.requestedAmount);
-        csv.addText(record.author).addText(record.detail).addText(record.key).endRow();
+        csv.addText(record.author).addText(record.detail).addText(record.key);
+        addIntegers(record.journalGeneration);
+        csv.endRow();
         rowCount++;
         hasStrategyRow |=
                 record.category == TrailRecord.Category.REQUEST || record.category == TrailRecord.Category.EVENT;

@@ -18,6 +18,7 @@ public final class TrailRecord {
     }
 
     public final int groupId;
+    public final long journalGeneration;
     public final long journalIndex;
     public final long wallClockNs;
     public final int tradingDay;
@@ -61,6 +62,7 @@ public final class TrailRecord {
         this.category = category;
         this.type = type;
         groupId = replay.getGroupId();
+        journalGeneration = replay.getEngine().getJournalGeneration();
         journalIndex = replay.getIndex();
         wallClockNs = replay.getWallClockNs();
         tradingDay = replay.getTradingDay();

@@ -12,13 +12,11 @@ import com.rakestone.config.AdminRole;
 import com.rakestone.config.GroupConfiguration;
 import com.rakestone.engine.api.Command;
 import com.rakestone.gateway.Backup;
+import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.disk.FileSystemDisk;
-import com.rakestone.storage.disk.IoCalls;
 import com.rakestone.storage.snapshot.Snapshot;
-import com.rakestone.storage.snapshot.SnapshotFiles;
 import com.rakestone.supervisor.Polling;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
 import picocli.CommandLine;
@@ -43,11 +41,11 @@ public final class BackupCommand extends ChangeCommand {
 
     @Override
     protected int runRequests(AdminSession session, Report report) {
-        Backup.requireRestorableLayout(configuration.get());
+
         GroupConfiguration group = groupOption.selectGroup(configuration.get());
         Path dataDirectory =
                 group.getReplica(GroupConfiguration.checkReplicaId(replicaId)).dataDirectory();
-        SnapshotFiles files = new SnapshotFiles(new FileSystemDisk(dataDirectory));
+        Disk dataDisk = new FileSystemDisk(dataDirectory);
         OutputFiles.requireEmptyDirectory(outputDirectory);
         AdminRequest request = new AdminRequest.Execute(createOrigin(report), new Command.TakeSnapshot());
         GroupResult result = session.client()
@@ -57,21 +55,19 @@ public final class BackupCommand extends ChangeCommand {
             throw new AdminException(result.outcome(), result.message());
         }
         Snapshot snapshot = Polling.pollUntil(
-                        () -> findSnapshot(files, result.journalIndex()), Optional::isPresent, timeout)
+                        () -> Backup.findSnapshot(dataDisk, result.journalIndex()), Optional::isPresent, timeout)
                 .orElseThrow(() -> new AdminException(
                         Outcome.UNKNOWN,
                         dataDirectory + " has no snapshot at index " + result.journalIndex()
                                 + " yet; check the replica's status, or raise --timeout"));
-        Backup.writeBackup(outputDirectory, files, snapshot, configuration.get().clusterId(), group.id());
+        Backup.writeBackup(
+                FileSystemDisk.create(outputDirectory),
+                Backup.ReplicaDisks.create(configuration.get(), group.id(), replicaId),
+                snapshot,
+                configuration.get().clusterId(),
+                group.id());
         report.addValue("journal_index", snapshot.position().index());
         report.addValue("bytes", snapshot.getContentLength());
         return ExitCodes.DONE;
-    }
-
-    private static Optional<Snapshot> findSnapshot(SnapshotFiles files, long minimumIndex) {
-        return files.listNumbers().stream()
-                .max(Comparator.naturalOrder())
-                .map(number -> IoCalls.call("read snapshot", number, () -> files.readManifest(number)))
-                .filter(snapshot -> snapshot.position().index() >= minimumIndex);
     }
 }

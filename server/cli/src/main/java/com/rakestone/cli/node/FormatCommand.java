@@ -2,31 +2,24 @@ package com.rakestone.cli.node;
 
 import com.rakestone.admin.AdminException;
 import com.rakestone.admin.Outcome;
-import com.rakestone.cli.ConfigurationOption;
 import com.rakestone.cli.ExitCodes;
-import com.rakestone.cli.GroupOption;
 import com.rakestone.cli.Report;
 import com.rakestone.cli.ReportingCommand;
-import com.rakestone.cli.Table;
+import com.rakestone.cli.node.NewReplicaOptions.Target;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.GroupConfiguration;
 import com.rakestone.config.KeyDirectory;
 import com.rakestone.config.LimitsFile;
 import com.rakestone.config.SymbolsFile;
 import com.rakestone.gateway.GatewayProcess;
-import com.rakestone.storage.ReplicaIdentity;
 import com.rakestone.storage.Storage;
 import com.rakestone.storage.disk.FileSystemDisk;
-import com.rakestone.storage.metadata.SyncMarker;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
 /** {@code rakestone format}. */
 @Command(
@@ -34,24 +27,12 @@ import picocli.CommandLine.Option;
         description =
                 "Create the data directories of a new group, and any missing keys. Never use it to replace a lost disk: an empty replica rebuilds itself.")
 public final class FormatCommand extends ReportingCommand {
-    private record Target(int groupId, int replicaId, Path dataDirectory) {}
-
     @Mixin
-    final ConfigurationOption configuration = new ConfigurationOption();
-
-    @Mixin
-    final GroupOption groupOption = new GroupOption();
-
-    @Option(
-            names = "--replica",
-            paramLabel = "ID",
-            description = "Only this replica. By default every replica, for a cluster on one host.")
-    @Nullable
-    Integer replicaId;
+    final NewReplicaOptions replicas = new NewReplicaOptions();
 
     @Override
     protected int buildReport(Report report) {
-        ClusterConfiguration cluster = configuration.get();
+        ClusterConfiguration cluster = replicas.configuration.get();
         List<Target> targets = selectTargets(cluster);
         targets.forEach(FormatCommand::requireNoData);
         report.addValue("symbols", SymbolsFile.read(cluster.symbolsFile()).size());
@@ -61,35 +42,23 @@ public final class FormatCommand extends ReportingCommand {
         KeyDirectory keys = new KeyDirectory(cluster);
         List<Path> keyFiles = keys.generateKeys(new SecureRandom());
         report.addValue("written_keys", keyFiles.size());
-        if (replicaId != null && keyFiles.contains(keys.getClusterSecretFile())) {
+        if (replicas.replicaId != null && keyFiles.contains(keys.getClusterSecretFile())) {
             report.addValue(
                     "next_step",
                     "copy " + keys.getClusterSecretFile() + " to the other gateway hosts before formatting them");
         }
-        Table table = report.addTable("replicas", "group", "replica", "data_directory");
-        for (Target target : targets) {
-            GatewayProcess.format(cluster, target.groupId(), target.replicaId());
-            SyncMarker.deleteFile(
-                    cluster.gateway().witnessDirectory(),
-                    new ReplicaIdentity(cluster.clusterId(), target.groupId(), target.replicaId()));
-            table.addRow(
-                    target.groupId(), target.replicaId(), target.dataDirectory().toString());
-        }
+        replicas.createReplicas(
+                targets, report, identity -> GatewayProcess.format(cluster, identity.groupId(), identity.replicaId()));
         return ExitCodes.DONE;
     }
 
     private List<Target> selectTargets(ClusterConfiguration cluster) {
-        if (replicaId != null) {
-            return List.of(createTarget(groupOption.selectGroup(cluster), replicaId));
-        }
-        return groupOption.selectGroups(cluster).stream()
-                .flatMap(group ->
-                        IntStream.range(0, GroupConfiguration.REPLICA_COUNT).mapToObj(id -> createTarget(group, id)))
+        List<GroupConfiguration> groups = replicas.replicaId == null
+                ? replicas.groupOption.selectGroups(cluster)
+                : List.of(replicas.groupOption.selectGroup(cluster));
+        return groups.stream()
+                .flatMap(group -> replicas.selectTargets(group).stream())
                 .toList();
-    }
-
-    private static Target createTarget(GroupConfiguration group, int replicaId) {
-        return new Target(group.id(), replicaId, group.getReplica(replicaId).dataDirectory());
     }
 
     private static void requireNoData(Target target) {

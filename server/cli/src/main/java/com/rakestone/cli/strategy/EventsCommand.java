@@ -28,6 +28,13 @@ public final class EventsCommand extends StrategyCommand {
             description = "Start after this sequence (default: 0).")
     long lastSequence;
 
+    @Option(
+            names = "--journal-generation",
+            paramLabel = "NUMBER",
+            converter = Converters.Count.class,
+            description = "The generation that --after belongs to. Needed on the trading day of a restore.")
+    long journalGeneration;
+
     @Option(names = "--group", paramLabel = "ID", description = "Only this group. Each group has its own sequence.")
     @Nullable
     Integer groupId;
@@ -82,7 +89,8 @@ public final class EventsCommand extends StrategyCommand {
 
     private void printCurrentDay(List<GroupRoute> routes) {
         ClientOptions.Builder options = buildOptions(routes);
-        routes.forEach(route -> options.resumeFrom(route.groupId(), new ResumePoint(tradingDay, lastSequence)));
+        routes.forEach(route ->
+                options.resumeFrom(route.groupId(), new ResumePoint(tradingDay, lastSequence, journalGeneration)));
         replayEvents(options, this::printEvent, client -> {
             while (isFollowing && !getOutput().checkError()) {
                 client.poll(timeout);
@@ -102,7 +110,7 @@ public final class EventsCommand extends StrategyCommand {
     private void printEndedDay(GroupRoute route, int currentDay) {
         int retainedDay = resolveTradingDay(route, TradingDays.PREVIOUS);
         if (tradingDay == retainedDay) {
-            replayDay(route, new ResumePoint(tradingDay, lastSequence), this::printEvent);
+            replayDay(route, new ResumePoint(tradingDay, lastSequence, journalGeneration), this::printEvent);
         } else if (retainedDay == 0 || tradingDay < retainedDay || tradingDay > currentDay) {
             unavailableGroupIds.add(route.groupId());
         }

@@ -111,6 +111,11 @@ final class AdminRequestHandler {
                     .orElseGet(
                             () -> AdminReply.ofUnknownOutcome("group " + options.groupId() + " is being initialized")));
         }
+        if (request.command() instanceof Command.ConfirmRestore
+                && control.getReferenceData().journalGeneration() == 0) {
+            // A replica of an earlier build would halt at the entry.
+            return completedFuture(AdminReply.ofRefusal("group " + options.groupId() + " was not restored"));
+        }
         return findHeapShortage(request.command())
                 .map(shortage -> completedFuture(AdminReply.ofRefusal(shortage)))
                 .orElseGet(() -> submitter.submitCommand(

@@ -6,6 +6,7 @@ import com.rakestone.admin.GroupCommands;
 import com.rakestone.admin.Outcome;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.transport.TransportContext;
 import java.util.ArrayDeque;
@@ -35,6 +36,9 @@ final class GroupBootstrap {
     private @Nullable CompletableFuture<AdminReply> pendingReply;
     private volatile @Nullable String failure;
     private long failureTimeNs;
+    /** The journal generation in which this primary has submitted its keys. */
+    private long keysGeneration;
+
     private volatile boolean isAwaitingAccounts;
 
     GroupBootstrap(TransportContext context, AdminOptions options, GatewayControl control, CommandSubmitter submitter) {
@@ -46,6 +50,18 @@ final class GroupBootstrap {
 
     boolean isComplete() {
         return isAwaitingAccounts || control.getReferenceData().tradingDay() != 0;
+    }
+
+    /** The file has the revocations that a backup lacks. After a refusal, the restore waits for 'config apply' instead. */
+    private void replaceStaleKeys() {
+        ReferenceSnapshot referenceData = control.getReferenceData();
+        if (referenceData.hasStaleKeys() && keysGeneration != referenceData.journalGeneration()) {
+            keysGeneration = referenceData.journalGeneration();
+            pendingReply = submitter.submitCommand(
+                    CommandOrigin.generate(context.random(), "replica " + options.replicaId(), "keys after a restore"),
+                    Optional.empty(),
+                    new Command.ApplyKeys(GroupCommands.listKeys(options.configuration())));
+        }
     }
 
     /** Returns why the group is still not initialized, if an attempt has failed or it needs an operator. */
@@ -64,6 +80,11 @@ final class GroupBootstrap {
             }
             onReply(pendingReply.join());
             pendingReply = null;
+        }
+        if (submitter.isPrimary()) {
+            replaceStaleKeys();
+        } else {
+            keysGeneration = 0;
         }
         if (!submitter.isPrimary() || isComplete()) {
             remainingCommands.clear();

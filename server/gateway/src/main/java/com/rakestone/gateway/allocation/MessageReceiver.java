@@ -4,6 +4,7 @@ import com.rakestone.engine.api.AllocationOutbox;
 import com.rakestone.gateway.pipeline.ChunkQueue;
 import com.rakestone.protocol.sbe.AllocationConfirmationEntryDecoder;
 import com.rakestone.protocol.sbe.AllocationEntryDecoder;
+import com.rakestone.protocol.sbe.PeerGenerationEntryDecoder;
 import com.rakestone.transport.Connection;
 import com.rakestone.transport.Dialer;
 import com.rakestone.transport.FrameHandler;
@@ -19,7 +20,7 @@ final class MessageReceiver implements AutoCloseable {
     private final ChunkQueue entries;
     private final FrameHandler frameHandler = this::onFrame;
 
-    /** A message starts with the fields of a confirmation. */
+    /** Every frame starts with a number and the sender, as a confirmation does. */
     private final AllocationConfirmationEntryDecoder header = new AllocationConfirmationEntryDecoder();
 
     private @Nullable Connection connection;
@@ -65,7 +66,10 @@ final class MessageReceiver implements AutoCloseable {
         silentTickCount = 0;
         boolean isMessage = type == AllocationEntryDecoder.TEMPLATE_ID && length == AllocationEntryDecoder.BLOCK_LENGTH;
         boolean isConfirmation = type == header.sbeTemplateId() && length == header.sbeBlockLength();
-        if (!(isMessage || isConfirmation)
+        boolean isGeneration = type == PeerGenerationEntryDecoder.TEMPLATE_ID
+                && length == PeerGenerationEntryDecoder.BLOCK_LENGTH
+                && outbox.acceptsPeerGeneration();
+        if (!(isMessage || isConfirmation || isGeneration)
                 || header.wrap(buffer, offset, length, 0).groupId() != peerGroupId) {
             Objects.requireNonNull(connection).refuseFrame(type, length);
             return false;
@@ -73,7 +77,9 @@ final class MessageReceiver implements AutoCloseable {
         if (!entries.hasCapacity()) {
             return false;
         }
-        if (isMessage || followsMessage || header.number() > outbox.getConfirmedNumber(peerGroupId)) {
+        if (!isConfirmation
+                || followsMessage
+                || header.number() > outbox.getNumberBase(peerGroupId) + outbox.getConfirmedNumber(peerGroupId)) {
             entries.getBuffer().putBytes(entries.claimFrame(type, length), buffer, offset, length);
             entryCount++;
         }

@@ -1,8 +1,10 @@
 package com.rakestone.gateway.allocation;
 
 import com.rakestone.engine.api.AllocationOutbox;
+import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.AllocationConfirmationEntryEncoder;
 import com.rakestone.protocol.sbe.AllocationEntryEncoder;
+import com.rakestone.protocol.sbe.PeerGenerationEntryEncoder;
 import com.rakestone.transport.Connection;
 import com.rakestone.transport.FrameHandler;
 
@@ -14,6 +16,7 @@ final class MessageSender implements AutoCloseable {
     private final AllocationOutbox outbox;
     private final FrameHandler unexpectedFrameHandler;
     private final AllocationConfirmationEntryEncoder confirmation = new AllocationConfirmationEntryEncoder();
+    private long numberBase;
     private long lastSentNumber;
     private long lastReportedNumber;
     private long confirmedNumberAtLastCheck;
@@ -55,8 +58,8 @@ final class MessageSender implements AutoCloseable {
     /** Returns the number of messages sent. */
     int poll(boolean isPrimary) {
         connection.poll(unexpectedFrameHandler);
-        boolean isPeer = outbox.isPeer(peerGroupId);
-        long receivedNumber = isPeer ? outbox.getReceivedNumber(peerGroupId) : 0;
+        boolean isPeer = outbox.isPeer(peerGroupId) && !outbox.isSuspended() && tryAnnounceGeneration();
+        long receivedNumber = isPeer ? numberBase + outbox.getReceivedNumber(peerGroupId) : 0;
         int messageCount = isPrimary && isPeer ? sendMessages() : 0;
         // The entry after the messages makes the receiver retry its waiting orders.
         isConfirmationDue |= messageCount > 0 || (isPrimary && receivedNumber != lastReportedNumber);
@@ -70,6 +73,23 @@ final class MessageSender implements AutoCloseable {
     @Override
     public void close() {
         connection.close();
+    }
+
+    /** The announcement precedes every number with a new base. Returns false while it does not fit. */
+    private boolean tryAnnounceGeneration() {
+        if (numberBase == outbox.getNumberBase(peerGroupId)) {
+            return true;
+        }
+        if (connection.getSendSpace() < Frame.HEADER_LENGTH + PeerGenerationEntryEncoder.BLOCK_LENGTH) {
+            return false;
+        }
+        connection
+                .claimMessage(new PeerGenerationEntryEncoder())
+                .journalGeneration(outbox.getOwnGeneration())
+                .groupId(ownGroupId);
+        numberBase = outbox.getNumberBase(peerGroupId);
+        lastSentNumber = 0;
+        return true;
     }
 
     private int sendMessages() {

@@ -49,13 +49,14 @@ public final class VenueFeed {
     }
 
     /** Every entry that {@code engine} has applied must be committed. Returns the work count. */
-    public int poll(Engine engine) {
+    public int poll(Engine engine, boolean isColdStartApplied) {
         if (pendingReferenceData != null) {
             updateSessions(pendingReferenceData, engine);
             pendingReferenceData = null;
         }
-        if (pendingTakeover != null) {
-            tryStartServing(pendingTakeover, engine);
+        // A ColdStartEntry must precede the entries of the logons, and reaches the sequencer through another queue.
+        if (pendingTakeover != null && isColdStartApplied) {
+            startServing(pendingTakeover);
         }
         int workCount = 0;
         if (isServing) {
@@ -66,17 +67,14 @@ public final class VenueFeed {
         return workCount;
     }
 
-    /** A ColdStartEntry must precede the entries of the logons, and reaches the sequencer through another queue. */
-    private void tryStartServing(Takeover takeover, Engine engine) {
-        if (engine.hasAppliedColdStart(Math.min(takeover.coldStartEpoch(), takeover.epoch()))) {
-            pendingTakeover = null;
-            isServing = true;
-            Arrays.stream(feeds).forEach(SessionFeed::publishState);
-            long inDoubtCount = Arrays.stream(feeds)
-                    .mapToLong(feed -> feed.queue.getUnansweredCount())
-                    .sum();
-            pipeline.venueTasks.execute(() -> stage.onBecamePrimary(takeover, inDoubtCount));
-        }
+    private void startServing(Takeover takeover) {
+        pendingTakeover = null;
+        isServing = true;
+        Arrays.stream(feeds).forEach(SessionFeed::publishState);
+        long inDoubtCount = Arrays.stream(feeds)
+                .mapToLong(feed -> feed.queue.getUnansweredCount())
+                .sum();
+        pipeline.venueTasks.execute(() -> stage.onBecamePrimary(takeover, inDoubtCount));
     }
 
     private void updateSessions(ReferenceSnapshot referenceData, Engine engine) {

@@ -72,7 +72,7 @@ public final class EngineAgent implements Agent, AutoCloseable {
         int workCount = applyCommittedBatches();
         coldStartGate.publishState();
         outputQueue.publishRecords();
-        workCount += venueFeed.poll(state.getEngine());
+        workCount += venueFeed.poll(state.getEngine(), coldStartGate.isEntryApplied());
         long nowNs = clock.nanoTime();
         if (servingEpoch != 0) {
             localInputs.poll(nowNs);
@@ -117,7 +117,7 @@ public final class EngineAgent implements Agent, AutoCloseable {
             while (window.hasNextBatch()) {
                 applyBatch(window.takeNextBatch());
             }
-            venueFeed.poll(state.getEngine());
+            venueFeed.poll(state.getEngine(), coldStartGate.isEntryApplied());
             if (servingEpoch == 0) {
                 // One wakeup in each duty cycle is enough for a standby.
                 outputQueue.transferRecords();

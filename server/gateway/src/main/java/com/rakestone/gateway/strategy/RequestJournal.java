@@ -74,12 +74,13 @@ final class RequestJournal {
     }
 
     /** The entry starts with the body of the Logon. */
-    void appendLogon(LogonDecoder logon, Principal principal, long token) {
+    void appendLogon(LogonDecoder logon, Principal principal, long token, boolean isSameGeneration) {
         entries.claimMessage(logonEntry)
                 .strategyId(principal.id())
                 .keyGeneration(principal.keyGeneration())
                 .connectionToken(token);
         entries.getBuffer().putBytes(logonEntry.offset(), logon.buffer(), logon.offset(), LogonDecoder.BLOCK_LENGTH);
+        logonEntry.flags().sameGeneration(isSameGeneration);
     }
 
     void appendDisconnect(LogonScope scope) {

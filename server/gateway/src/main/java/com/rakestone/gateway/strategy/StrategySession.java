@@ -5,6 +5,8 @@ import com.rakestone.gateway.pipeline.LogoutFrames;
 import com.rakestone.gateway.pipeline.Notification;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.ImageEndDecoder;
+import com.rakestone.protocol.sbe.JournalGenerationDecoder;
+import com.rakestone.protocol.sbe.JournalGenerationEncoder;
 import com.rakestone.protocol.sbe.LogonAcceptedDecoder;
 import com.rakestone.protocol.sbe.LogonDecoder;
 import com.rakestone.protocol.sbe.LogoutDecoder;
@@ -18,6 +20,7 @@ import com.rakestone.transport.FrameHandler;
 import com.rakestone.transport.Principal;
 import java.util.OptionalLong;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** One authenticated strategy connection: its heartbeats, and at most one logon per epoch. */
@@ -42,6 +45,9 @@ final class StrategySession implements FrameHandler, AutoCloseable {
     private OptionalLong resumeSequence = OptionalLong.empty();
 
     private @Nullable StrategyLogon logon;
+    /** The journal generation that the client has stated for its next Logon, or 0. */
+    private long statedGeneration;
+
     private boolean hasObserverPermit;
     private boolean isAnnouncementDue = true;
     private boolean hasSentSinceTick;
@@ -141,6 +147,10 @@ final class StrategySession implements FrameHandler, AutoCloseable {
             isConsumed = offerRequest(type, buffer, offset, length);
         } else if (type == LogonDecoder.TEMPLATE_ID && length >= LogonDecoder.BLOCK_LENGTH) {
             handleLogon(new LogonDecoder().wrap(buffer, offset, length, 0));
+        } else if (type == JournalGenerationDecoder.TEMPLATE_ID && length >= JournalGenerationDecoder.BLOCK_LENGTH) {
+            statedGeneration = new JournalGenerationDecoder()
+                    .wrap(buffer, offset, length, 0)
+                    .journalGeneration();
         } else {
             connection.refuseFrame(type, length);
         }
@@ -258,7 +268,11 @@ final class StrategySession implements FrameHandler, AutoCloseable {
                 image.beginImage(logonToken);
             }
             resumeSequence = outbox.isImagePending() ? OptionalLong.empty() : OptionalLong.of(request.lastSequence());
-            stage.journal.appendLogon(request, principal, logonToken);
+            stage.journal.appendLogon(
+                    request,
+                    principal,
+                    logonToken,
+                    statedGeneration != 0 && statedGeneration == getJournalGeneration());
         }
     }
 
@@ -274,6 +288,9 @@ final class StrategySession implements FrameHandler, AutoCloseable {
                 && LogoutFrames.getReason(buffer, frameOffset) == LogoutReason.WRONG_TRADING_DAY) {
             endDay(logon);
             return;
+        }
+        if (type == LogonAcceptedDecoder.TEMPLATE_ID && getJournalGeneration() != 0) {
+            outbox.sendFrame(encodeGeneration(getJournalGeneration()), 0);
         }
         outbox.sendFrame(buffer, frameOffset);
         if (type == LogonAcceptedDecoder.TEMPLATE_ID) {
@@ -293,6 +310,18 @@ final class StrategySession implements FrameHandler, AutoCloseable {
             }
             clearLogon();
         }
+    }
+
+    private long getJournalGeneration() {
+        return stage.context.referenceData().get().journalGeneration();
+    }
+
+    private static DirectBuffer encodeGeneration(long generation) {
+        UnsafeBuffer frame = new UnsafeBuffer(new byte[Frame.HEADER_LENGTH + JournalGenerationEncoder.BLOCK_LENGTH]);
+        int bodyOffset =
+                Frame.putHeader(frame, 0, JournalGenerationEncoder.TEMPLATE_ID, JournalGenerationEncoder.BLOCK_LENGTH);
+        new JournalGenerationEncoder().wrap(frame, bodyOffset).journalGeneration(generation);
+        return frame;
     }
 
     private void announceRole() {

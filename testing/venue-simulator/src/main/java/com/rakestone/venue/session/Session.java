@@ -9,6 +9,7 @@ import org.agrona.BitUtil;
 public final class Session {
     private final int id;
     private final Ledger ledger;
+    private final UsedIds usedIds = new UsedIds();
     private long epoch;
     private long logonNumber;
     private long logonCount;
@@ -39,6 +40,7 @@ public final class Session {
         } else if (type.isArrival() && row.getRequestNumber() > lastRequestNumber) {
             lastRequestNumber = row.getRequestNumber();
             recentRequests.addRequest(row);
+            usedIds.addRequest(row);
         } else if (type == LedgerRowType.LOGON) {
             epoch = row.getEpoch();
             logonNumber = row.getLogonNumber();
@@ -74,6 +76,10 @@ public final class Session {
     /** Returns the sequence of the latest BLOCKED report, or 0. */
     public long getLastBlockSequence() {
         return lastBlockSequence;
+    }
+
+    public UsedIds getUsedIds() {
+        return usedIds;
     }
 
     Ledger getLedger() {

@@ -14,6 +14,7 @@ import com.rakestone.protocol.sbe.VenueLogonRefusedDecoder;
 import com.rakestone.protocol.sbe.VenueOrderReportDecoder;
 import com.rakestone.protocol.sbe.VenueRequestNumberEntryEncoder;
 import com.rakestone.protocol.sbe.VenueStatusReplyDecoder;
+import com.rakestone.protocol.sbe.VenueUsedIdReplyDecoder;
 import com.rakestone.replication.Membership;
 import com.rakestone.transport.Connection;
 import com.rakestone.transport.IntervalTimer;
@@ -30,6 +31,7 @@ final class VenueLogon {
     private final Connection connection;
     private final ReportForwarder reports;
     private final StatusQuery statusQuery;
+    private final UsedIdQuery usedIdQuery;
     private final SessionJournal journal;
     private final VenueOrderReportDecoder replayedReport = new VenueOrderReportDecoder();
     private final String venueName;
@@ -63,6 +65,7 @@ final class VenueLogon {
                 RESET_STEP_INTERVAL_NS, context.transport().clock().nanoTime());
         reports = new ReportForwarder(journal);
         statusQuery = new StatusQuery(connection, journal);
+        usedIdQuery = new UsedIdQuery(connection, journal);
         sendLogon();
     }
 
@@ -103,7 +106,10 @@ final class VenueLogon {
 
             step = isReset ? SessionStep.RESETTING : SessionStep.QUERYING;
         }
-        if (step == SessionStep.RESETTING && journal.hasCapacity() && resetTimer.pollTick(nowNs)) {
+        if (step == SessionStep.RESETTING
+                && usedIdQuery.sendQuery()
+                && journal.hasCapacity()
+                && resetTimer.pollTick(nowNs)) {
             recordReset();
         }
         if (step == SessionStep.QUERYING && statusQuery.sendQueries()) {
@@ -156,6 +162,10 @@ final class VenueLogon {
         } else if (type == VenueStatusReplyDecoder.TEMPLATE_ID
                 && StatusQuery.isWellFormedReply(buffer, offset, length)) {
             onStatusReply(buffer, offset);
+        } else if (type == VenueUsedIdReplyDecoder.TEMPLATE_ID
+                && length >= VenueUsedIdReplyDecoder.BLOCK_LENGTH
+                && usedIdQuery.isAwaitingReply()) {
+            usedIdQuery.onReply(new VenueUsedIdReplyDecoder().wrap(buffer, offset, length, 0));
         } else {
             connection.refuseFrame(type, length);
         }

@@ -1,0 +1,224 @@
+package com.rakestone.engine.venue;
+
+import static com.rakestone.engine.state.GroupTable.IS_NEXT_DAY_RESTORED;
+import static com.rakestone.engine.state.GroupTable.IS_RESTORE_UNCONFIRMED;
+import static com.rakestone.engine.state.GroupTable.IS_RESTORING;
+import static com.rakestone.engine.state.GroupTable.JOURNAL_GENERATION;
+import static com.rakestone.engine.state.SessionTable.IS_RESYNC_REQUESTED;
+
+import com.rakestone.engine.order.EngineServices;
+import com.rakestone.engine.state.GroupTable;
+import com.rakestone.engine.state.SessionTable;
+import com.rakestone.engine.state.State;
+import com.rakestone.engine.state.StrategyTable;
+import com.rakestone.engine.strategy.LogonHandler;
+import com.rakestone.engine.table.Column;
+import com.rakestone.protocol.JournalGenerations;
+import com.rakestone.protocol.Names;
+import com.rakestone.protocol.Rule;
+import com.rakestone.protocol.TradingDays;
+import com.rakestone.protocol.VenueReport;
+import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.LogoutReason;
+import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.protocol.sbe.UsedIdEntryDecoder;
+import java.time.DateTimeException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
+
+/**
+ * Continues a journal that has lost its end, after a restore or on old copies of the disks. It starts a journal generation
+ * and resets every session. The venues' reports then supply the fills and the trading day, and their highest client order
+ * IDs are fenced. No order is admitted until an operator confirms. See journal/restore.md.
+ */
+public final class JournalRestore {
+    private static final Column[] FENCE_COLUMNS = {StrategyTable.HIGHEST_LOST_ID, StrategyTable.HIGHEST_CLIENT_ORDER_ID
+    };
+
+    private final EngineServices services;
+    private final State state;
+    private final GroupTable group;
+    private final SessionTable sessions;
+    private final StrategyTable strategies;
+    private final LogonHandler logons;
+    private final IntConsumer dayStarter;
+    private final ColdStartCheck coldStartCheck;
+    private final SessionOrders sessionOrders;
+
+    public JournalRestore(EngineServices services, LogonHandler logons, IntConsumer dayStarter) {
+        this.services = services;
+        this.logons = logons;
+        this.dayStarter = dayStarter;
+        state = services.state();
+        group = state.group;
+        sessions = state.sessions;
+        strategies = state.strategies;
+        coldStartCheck = new ColdStartCheck(group, sessions, state.shared, services.context(), services.alarms());
+        sessionOrders = new SessionOrders(services);
+    }
+
+    public void applyColdStart() {
+        coldStartCheck.applyColdStart();
+    }
+
+    public void applyRestore() {
+        coldStartCheck.applyColdStart();
+        startGeneration(JournalGenerations.fromEpoch(services.context().epoch));
+    }
+
+    /** A session that 'config apply' adds before the confirmation may have traded in the lost history too. */
+    public void checkSession(int sessionId, long venueRequestNumber) {
+        if (coldStartCheck.checkSession(sessionId, venueRequestNumber)) {
+            handleLostHistory();
+        }
+        if (group.isSet(IS_RESTORE_UNCONFIRMED)
+                && sessions.isConfigured(sessionId)
+                && venueRequestNumber > sessions.get(sessionId, SessionTable.LAST_REQUEST_NUMBER)) {
+            requestReset(sessionId);
+        }
+    }
+
+    public void checkConfirmation(int groupId, long messageNumber) {
+        if (coldStartCheck.checkConfirmation(groupId, messageNumber)) {
+            handleLostHistory();
+        }
+    }
+
+    public void applyUsedId(UsedIdEntryDecoder entry) {
+        if (mayReportLostHistory(entry.sessionId())) {
+            fenceId(entry.tradingDay(), entry.strategyId(), entry.clientOrderId());
+        }
+    }
+
+    /** Follows each step of a session's reset. */
+    public void finishIfReplayed() {
+        if (group.isSet(IS_RESTORING)
+                && sessions.streamIds().noneMatch(sessionId -> sessions.isSet(sessionId, IS_RESYNC_REQUESTED))) {
+            group.setFlag(IS_RESTORING, false);
+            services.allocations().discardBalances();
+        }
+    }
+
+    /** Precedes the booking of each report. */
+    void inspectReport(VenueReport report) {
+        if (mayReportLostHistory(report.sessionId)) {
+            inspectLostReport(report);
+        }
+    }
+
+    private boolean mayReportLostHistory(int sessionId) {
+        return group.isSet(GroupTable.HISTORY_CHECK_EPOCH)
+                && sessions.isConfigured(sessionId)
+                && (group.isSet(IS_RESTORE_UNCONFIRMED)
+                        || sessions.isSet(sessionId, SessionTable.FIRST_UNKNOWN_NUMBER));
+    }
+
+    private void inspectLostReport(VenueReport report) {
+        boolean isUnknownDay = report.tradingDay != group.getTradingDay()
+                && report.tradingDay > group.getInt(GroupTable.LAST_UNRECORDED_DAY)
+                && !state.usedDays.containsId(report.tradingDay)
+                && isDate(report.tradingDay);
+        if (isUnknownDay && report.tradingDay > group.getTradingDay()) {
+            handleLostHistory();
+        }
+        if (!group.isSet(IS_RESTORE_UNCONFIRMED)) {
+            return;
+        }
+        if (isUnknownDay) {
+            adoptDay(report.tradingDay);
+        }
+        if (report.getType() == EventType.DAY_CLOSED
+                && report.tradingDay == group.getTradingDay()
+                && group.isSet(GroupTable.IS_DAY_OPEN)) {
+            group.setFlag(IS_NEXT_DAY_RESTORED, true);
+        }
+        // A venue that predates the query for used IDs shows only these.
+        fenceId(
+                report.tradingDay,
+                report.strategyId,
+                Math.max(report.orderId, report.isExecution ? report.clientOrderId : 0));
+        if (report.isExecution) {
+            addUnknownNames(report);
+        }
+    }
+
+    private void handleLostHistory() {
+        if (group.isActive(Rule.RESTORE_AFTER_LOST_HISTORY) && !group.isSet(IS_RESTORE_UNCONFIRMED)) {
+            startGeneration(TimeUnit.NANOSECONDS.toSeconds(services.context().wallClockNs));
+        }
+    }
+
+    private void startGeneration(long minGeneration) {
+        group.set(JOURNAL_GENERATION, Math.max(minGeneration, group.get(JOURNAL_GENERATION) + 1));
+        group.set(GroupTable.GENERATION_START_INDEX, services.context().index);
+        group.setFlag(IS_RESTORING, true);
+        group.setFlag(IS_RESTORE_UNCONFIRMED, true);
+        group.setFlag(GroupTable.HAS_STALE_KEYS, true);
+        group.setFlag(GroupTable.IS_HISTORY_LOST, false);
+        group.setFlag(IS_NEXT_DAY_RESTORED, !group.isSet(GroupTable.IS_DAY_OPEN));
+        group.raiseLastRestoredDay(group.getTradingDay());
+        for (int strategyId = 1; strategyId < strategies.getRowLimit(); strategyId++) {
+            logons.logOutStrategy(strategyId, LogoutReason.INVALID_SEQUENCE, "the journal has lost history");
+            strategies.set(strategyId, StrategyTable.INSTANCE_ID, 0);
+        }
+        sessions.streamIds().forEach(this::requestReset);
+        services.output().onReferenceDataChanged(state.copyReferenceData());
+        finishIfReplayed();
+    }
+
+    /** The break needs no alarm: the reset ends it, and cancels the orders that only the venue knows. */
+    private void requestReset(int sessionId) {
+        sessions.setFlag(sessionId, SessionTable.HAS_BREAK, true);
+        sessions.setFlag(sessionId, IS_RESYNC_REQUESTED, true);
+    }
+
+    /** Sessions replay at their own pace, so one may reach a day that another has passed. */
+    private void adoptDay(int tradingDay) {
+        if (tradingDay < group.getTradingDay()) {
+            state.usedDays.addId(tradingDay);
+            return;
+        }
+        sessions.streamIds().forEach(sessionId -> {
+            sessionOrders.retireRequests(sessionId, Long.MAX_VALUE, Integer.MAX_VALUE);
+            sessionOrders.finishOrders(
+                    sessionId,
+                    Integer.MAX_VALUE,
+                    order -> services.lifecycle().endOrder(order, EventType.CANCELED, Reason.DAY_EXPIRED));
+            sessions.setFlag(sessionId, SessionTable.IS_CLOSING, false);
+        });
+        dayStarter.accept(tradingDay);
+        group.raiseLastRestoredDay(tradingDay);
+    }
+
+    /** The row of a strategy that the backup lacks keeps the fence until 'config apply' adds that strategy. */
+    private void fenceId(int tradingDay, int strategyId, long clientOrderId) {
+        if (tradingDay == group.getTradingDay() && strategyId > 0) {
+            strategies.ensureRow(strategyId);
+            for (Column column : FENCE_COLUMNS) {
+                strategies.set(strategyId, column, Math.max(clientOrderId, strategies.get(strategyId, column)));
+            }
+        }
+    }
+
+    /** An account or a symbol that the backup lacks gets its position, and stays untradable until its command. */
+    private void addUnknownNames(VenueReport report) {
+        int nameCount = state.accounts.size() + state.symbols.size();
+        if (report.accountId < 0 && Names.isValid(report.unknownAccount)) {
+            report.accountId = state.accounts.internName(report.unknownAccount);
+        }
+        if (report.symbolId < 0 && Names.isValid(report.unknownSymbol)) {
+            report.symbolId = state.symbols.addPlaceholder(report.unknownSymbol);
+        }
+        if (state.accounts.size() + state.symbols.size() > nameCount) {
+            services.output().onReferenceDataChanged(state.copyReferenceData());
+        }
+    }
+
+    private static boolean isDate(int tradingDay) {
+        try {
+            return TradingDays.fromDate(TradingDays.toDate(tradingDay)) == tradingDay;
+        } catch (DateTimeException cause) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,59 @@
+package com.rakestone.cli.admin;
+
+import com.rakestone.admin.AdminException;
+import com.rakestone.admin.CommandOrigin;
+import com.rakestone.admin.Outcome;
+import com.rakestone.admin.status.GroupStatus;
+import com.rakestone.cli.GroupOption;
+import com.rakestone.cli.Report;
+import com.rakestone.config.AdminRole;
+import com.rakestone.engine.api.Alarm;
+import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.EngineSummary;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import picocli.CommandLine;
+import picocli.CommandLine.Mixin;
+
+/** {@code rakestone confirm-restore}. */
+@CommandLine.Command(
+        name = "confirm-restore",
+        description = "Let restored groups trade. First repeat the lost changes that 'status' lists.")
+public final class ConfirmRestoreCommand extends ChangeCommand {
+    @Mixin
+    final GroupOption groupOption = new GroupOption();
+
+    ConfirmRestoreCommand() {
+        super(AdminRole.OPERATE);
+    }
+
+    @Override
+    protected int runRequests(AdminSession session, Report report) {
+        Map<Integer, Command> commands = new TreeMap<>();
+        listGroupIds(session).forEach(groupId -> commands.put(groupId, new Command.ConfirmRestore()));
+        if (commands.isEmpty()) {
+            throw new AdminException(Outcome.REFUSED, "every group is running, and none has an unconfirmed restore");
+        }
+        CommandOrigin origin = createOrigin(report);
+        return new GroupResults(session.createRequests(origin).executeCommands(commands, origin))
+                .reportOutcomes(report);
+    }
+
+    /** A group without a known state may be a restored one. */
+    private List<Integer> listGroupIds(AdminSession session) {
+        if (groupOption.findGroupId().isPresent()) {
+            return List.of(groupOption.selectGroup(session.configuration()).id());
+        }
+        return session.client().getStatus(AdminSession.STATUS_TIMEOUT).groups().stream()
+                .filter(group -> group.findCurrentEngine()
+                        .map(ConfirmRestoreCommand::isInDoubt)
+                        .orElse(true))
+                .map(GroupStatus::groupId)
+                .toList();
+    }
+
+    private static boolean isInDoubt(EngineSummary engine) {
+        return engine.alarms().stream().anyMatch(alarm -> alarm.kind() == Alarm.Kind.HISTORY_IN_DOUBT);
+    }
+}
