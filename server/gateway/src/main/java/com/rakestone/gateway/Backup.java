@@ -55,16 +55,14 @@ public final class Backup {
     private final SnapshotFiles files;
     private final Snapshot snapshot;
 
-    private Backup(Disk disk, long snapshotNumber) {
+    private Backup(Disk disk, long snapshotNumber, EventStoreOptions eventOptions) {
         this.disk = disk;
         files = new SnapshotFiles(disk);
         try {
             snapshot = files.readManifest(snapshotNumber);
             files.verify(snapshot);
             snapshot.derivedFiles()
-                    .forEach(
-                            new EventStoreVerifier(files.getDerivedDisk(snapshot), EventStoreOptions.defaults())
-                                    ::verifyFile);
+                    .forEach(new EventStoreVerifier(files.getDerivedDisk(snapshot), eventOptions)::verifyFile);
         } catch (IOException | EventStoreCorruptedException damage) {
             throw new InvalidInputException("the backup in " + disk + " is damaged: " + damage.getMessage());
         }
@@ -80,12 +78,18 @@ public final class Backup {
     }
 
     /** Copies {@code snapshot} from a replica, which may be running, and verifies the copy. */
-    public static Backup writeBackup(Disk target, ReplicaDisks source, Snapshot snapshot, long clusterId, int groupId) {
+    public static Backup writeBackup(
+            Disk target,
+            ReplicaDisks source,
+            Snapshot snapshot,
+            long clusterId,
+            int groupId,
+            EventStoreOptions eventOptions) {
         IoCalls.run(
                 "copy a snapshot to", target, () -> new SnapshotFiles(source.data()).copySnapshot(snapshot, target));
         JournalBackup.archiveSegments(
                 source.data(), source.archives(), snapshot.position().index(), target);
-        Backup backup = new Backup(target, snapshot.number());
+        Backup backup = new Backup(target, snapshot.number(), eventOptions);
         IoCalls.run("write the descriptor in", target, () -> backup.writeDescriptor(clusterId, groupId));
         return backup;
     }
@@ -98,7 +102,7 @@ public final class Backup {
                     "%s is a backup of cluster %016x, group %d; expected cluster %016x, group %d"
                             .formatted(directory, descriptor.clusterId(), descriptor.groupId(), clusterId, groupId));
         }
-        return new Backup(new FileSystemDisk(directory), descriptor.snapshotNumber());
+        return new Backup(new FileSystemDisk(directory), descriptor.snapshotNumber(), EventStoreOptions.defaults());
     }
 
     public Snapshot getSnapshot() {

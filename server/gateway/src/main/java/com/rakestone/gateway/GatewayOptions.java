@@ -34,7 +34,7 @@ public record GatewayOptions(
     private static final long DIGEST_INTERVAL_ENTRIES = 65_536;
 
     /** Returns the production options of a replica. */
-    static GatewayOptions create(GatewayIdentity identity) {
+    public static GatewayOptions create(GatewayIdentity identity) {
         NodeTuning tuning = identity.getTuning();
         ClusterConfiguration configuration = identity.configuration();
         GatewaySettings settings = configuration.gateway();

@@ -22,6 +22,8 @@ public final class SeedRun implements ClusterListener {
     /** Longer than the promised wait, so that a fault that stops service until its repair is detected. */
     private static final Duration SINGLE_FAULT_DURATION = Duration.ofMillis(1500);
 
+    private static final int SEEDS_PER_RESTORE_RUN = 12;
+
     private final int phaseCount;
     private final boolean hasBulkCancel;
     private final SimulatedCluster cluster;
@@ -67,6 +69,11 @@ public final class SeedRun implements ClusterListener {
         Throwable failure = null;
         try {
             run.runPhases();
+            // A generator of its own, and a cluster of its own, leave the run above independent of this one.
+            RandomGenerator restoreRandom = new SplittableRandom(~seed);
+            if (restoreRandom.nextInt(SEEDS_PER_RESTORE_RUN) == 0) {
+                new RestoreRun(restoreRandom, layout, run.paths).runRestores();
+            }
         } catch (AssertionError | RuntimeException cause) {
             failure = cause;
         }

@@ -11,6 +11,7 @@ import com.rakestone.cli.Report;
 import com.rakestone.config.AdminRole;
 import com.rakestone.config.GroupConfiguration;
 import com.rakestone.engine.api.Command;
+import com.rakestone.eventstore.EventStoreOptions;
 import com.rakestone.gateway.Backup;
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.disk.FileSystemDisk;
@@ -65,7 +66,8 @@ public final class BackupCommand extends ChangeCommand {
                 Backup.ReplicaDisks.create(configuration.get(), group.id(), replicaId),
                 snapshot,
                 configuration.get().clusterId(),
-                group.id());
+                group.id(),
+                EventStoreOptions.defaults());
         report.addValue("journal_index", snapshot.position().index());
         report.addValue("bytes", snapshot.getContentLength());
         return ExitCodes.DONE;

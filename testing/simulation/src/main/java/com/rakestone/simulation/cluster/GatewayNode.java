@@ -3,6 +3,7 @@ package com.rakestone.simulation.cluster;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.engine.Engine;
 import com.rakestone.engine.api.UnsupportedJournalException;
+import com.rakestone.gateway.Backup;
 import com.rakestone.gateway.Gateway;
 import com.rakestone.gateway.GatewayEnvironment;
 import com.rakestone.gateway.GatewayIdentity;
@@ -16,10 +17,13 @@ import com.rakestone.protocol.VersionRange;
 import com.rakestone.protocol.Versions;
 import com.rakestone.replication.Replica;
 import com.rakestone.storage.Storage;
+import com.rakestone.storage.memory.MemoryDisk;
 import com.rakestone.storage.memory.SimulatedCrashException;
 import com.rakestone.storage.metadata.SyncMarker;
+import com.rakestone.storage.snapshot.Snapshot;
 import com.rakestone.transport.TransportContext;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
@@ -99,6 +103,28 @@ public final class GatewayNode extends Node {
         super.losePower();
         disk.getFiles().losePower(cluster.getRandom());
         syncMarker.delete();
+    }
+
+    /** Does what {@code backup} does on this host. */
+    Backup writeBackup(Snapshot snapshot) {
+        return Backup.writeBackup(
+                new MemoryDisk(),
+                new Backup.ReplicaDisks(disk.getFiles(), disk.getFiles()),
+                snapshot,
+                identity.configuration().clusterId(),
+                identity.groupId(),
+                cluster.getOptions().createGatewayOptions(identity).state().eventStore());
+    }
+
+    /** Loses the power and the disk, and then does what {@code restore} does on this host. */
+    public void restoreBackup(Backup backup) {
+        losePower();
+        disk.getFiles().wipe();
+        backup.restoreReplica(
+                new Backup.ReplicaDisks(disk.getFiles(), disk.getFiles()),
+                identity.toReplicaIdentity(),
+                cluster.getOptions().createGatewayOptions(identity).storage(),
+                Instant.EPOCH.plusNanos(cluster.getWallClockTimeNs() + wallClockOffsetNs));
     }
 
     /** A stalled stage's thread does not run, while the process's other threads do. */

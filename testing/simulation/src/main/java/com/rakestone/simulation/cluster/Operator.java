@@ -12,6 +12,7 @@ import com.rakestone.config.Layout;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.ResultData;
+import com.rakestone.gateway.Backup;
 import com.rakestone.transport.Poller;
 import com.rakestone.transport.Principal;
 import com.rakestone.transport.TransportContext;
@@ -72,6 +73,25 @@ public final class Operator {
                     "ADMIN_COMMAND: " + command + " ended with " + result + "\n" + cluster.describeState());
         }
         return result;
+    }
+
+    public Backup takeBackup(GatewayNode replica) {
+        long index =
+                executeCommand(replica.getGroupId(), new Command.TakeSnapshot()).journalIndex();
+        cluster.runUntil(
+                () -> Backup.findSnapshot(replica.getDisk().getFiles(), index).isPresent());
+        return replica.writeBackup(
+                Backup.findSnapshot(replica.getDisk().getFiles(), index).orElseThrow());
+    }
+
+    /** Repeats the command while the restore still waits for a venue, a group or its keys. */
+    public void confirmRestore(int groupId) {
+        cluster.runUntil(() -> {
+            cluster.runFor(CUT_POLL_INTERVAL);
+            return client.execute(groupId, new Command.ConfirmRestore(), COMMAND_TIMEOUT)
+                            .outcome()
+                    == Outcome.DONE;
+        });
     }
 
     public List<GroupResult> executeInEveryGroup(Command command) {

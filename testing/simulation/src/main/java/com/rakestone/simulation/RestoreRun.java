@@ -1,0 +1,195 @@
+package com.rakestone.simulation;
+
+import com.rakestone.admin.GroupCommands;
+import com.rakestone.config.Layout;
+import com.rakestone.engine.api.Command;
+import com.rakestone.gateway.Backup;
+import com.rakestone.protocol.Event;
+import com.rakestone.protocol.JournalGenerations;
+import com.rakestone.protocol.reference.LimitTable;
+import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.simulation.cluster.ClusterOptions;
+import com.rakestone.simulation.cluster.GatewayNode;
+import com.rakestone.simulation.cluster.Operator;
+import com.rakestone.simulation.cluster.ReplicaGroup;
+import com.rakestone.simulation.cluster.ResumingTrader;
+import com.rakestone.simulation.cluster.SimulatedCluster;
+import com.rakestone.simulation.cluster.StrategyNode;
+import com.rakestone.simulation.fault.Choices;
+import com.rakestone.simulation.invariant.RestoreCheck;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+
+/** A seeded run that loses whole groups under traffic, restores them from backups, and confirms the restores. */
+final class RestoreRun {
+    private final SimulatedCluster cluster;
+    private final RandomGenerator random;
+    private final Operator operator;
+    private final PathCounter paths;
+    private final List<ResumingTrader> traders;
+    private final RestoreCheck check;
+    private final Map<Integer, Backup> backupsByGroup = new TreeMap<>();
+
+    private int tradingDay = ClusterOptions.FIRST_TRADING_DAY;
+
+    RestoreRun(RandomGenerator optionsRandom, Layout layout, PathCounter paths) {
+        this.paths = paths;
+        cluster = new SimulatedCluster(optionsRandom.nextLong(), RandomOptions.drawOptions(optionsRandom, layout));
+        random = cluster.getRandom();
+        operator = cluster.getOperator();
+        cluster.getStrategies().forEach(StrategyNode::kill);
+        if (random.nextBoolean()) {
+            RandomOptions.drawLatencies(cluster);
+        }
+        traders = cluster.getStrategies().stream()
+                .map(strategy -> new ResumingTrader(cluster, strategy.getStrategyId(), false))
+                .toList();
+        traders.forEach(cluster::addListener);
+        check = new RestoreCheck(cluster, traders);
+    }
+
+    void runRestores() {
+        cluster.runUntilSettled();
+        traders.forEach(trader -> trader.setTrading(true));
+        for (int count = random.nextInt(1, 3); count > 0; count--) {
+            takeBackups();
+            loseAndRestoreGroups();
+        }
+        traders.forEach(trader -> trader.setTrading(false));
+        cluster.runUntil(() -> traders.stream().allMatch(ResumingTrader::isIdle));
+        cluster.runUntilSettled();
+        requireProgress();
+    }
+
+    /** A second restore may use the backup of the first. */
+    private void takeBackups() {
+        for (ReplicaGroup group : cluster.getGroups()) {
+            if (!backupsByGroup.containsKey(group.id()) || random.nextBoolean()) {
+                runTraffic();
+                backupsByGroup.put(group.id(), operator.takeBackup(Choices.pickElement(random, group.replicas())));
+            }
+        }
+        runTraffic();
+        if (random.nextInt(3) == 0) {
+            paths.countPath("admin", "DAY_OPEN_BEFORE_RESTORE");
+            tradingDay++;
+            rollLaggingGroups();
+            runTraffic();
+        }
+    }
+
+    private void loseAndRestoreGroups() {
+        ReplicaGroup firstGroup = Choices.pickElement(random, cluster.getGroups());
+        List<ReplicaGroup> lostGroups = cluster.getGroups().stream()
+                .filter(group -> group.equals(firstGroup) || random.nextInt(4) == 0)
+                .toList();
+        for (ReplicaGroup group : lostGroups) {
+            cluster.runUntil(() -> group.findPrimary().isPresent());
+            check.onGroupLost(group);
+            group.replicas().forEach(GatewayNode::losePower);
+        }
+        // Journal generations count seconds, and no operator restores a group twice within one.
+        cluster.runFor(Duration.ofSeconds(1));
+        lostGroups.forEach(this::restoreGroup);
+        cluster.runUntil(() -> lostGroups.stream().allMatch(RestoreRun::hasReplayedVenues));
+        rollLaggingGroups();
+        runTraffic();
+        check.onConfirmation();
+        lostGroups.forEach(group -> operator.confirmRestore(group.id()));
+        cluster.runFor(Duration.ofMillis(50));
+        check.startAllocationCheck();
+        runTraffic();
+    }
+
+    private void restoreGroup(ReplicaGroup group) {
+        paths.countPath("admin", "RESTORE");
+        for (GatewayNode replica : group.replicas()) {
+            replica.restoreBackup(Objects.requireNonNull(backupsByGroup.get(group.id())));
+            replica.start();
+        }
+        if (random.nextBoolean()) {
+            cluster.runUntil(() -> group.findPrimary().isPresent());
+            cluster.runFor(Duration.ofMillis(random.nextInt(30)));
+            group.findPrimary().ifPresent(GatewayNode::restart);
+        }
+    }
+
+    private static boolean hasReplayedVenues(ReplicaGroup group) {
+        return group.findPrimary()
+                .filter(primary -> primary.getEngine()
+                        .hasAppliedColdStart(JournalGenerations.toFirstEpoch(
+                                JournalGenerations.fromEpoch(primary.getPrimaryEpoch()))))
+                .filter(primary -> !primary.getEngine().isHistoryInDoubt())
+                .isPresent();
+    }
+
+    /** A restored group stays on its backup's day unless a venue has reported a later one. */
+    private void rollLaggingGroups() {
+        cluster.runUntil(() -> cluster.getGroups().stream().allMatch(ReplicaGroup::hasTradingDay));
+        List<ReplicaGroup> groups = cluster.getGroups().stream()
+                .filter(group -> group.findPrimary().orElseThrow().getEngine().getTradingDay() < tradingDay)
+                .toList();
+        groups.forEach(group -> operator.executeCommand(group.id(), new Command.CloseDay()));
+        cluster.runUntil(() -> groups.stream().allMatch(ReplicaGroup::isDayClosed));
+        groups.forEach(group -> operator.executeCommand(group.id(), new Command.OpenDay(tradingDay)));
+    }
+
+    private void runTraffic() {
+        cluster.runFor(Duration.ofMillis(Choices.drawLogUniform(random, 20, 500)));
+        if (random.nextInt(3) == 0) {
+            Choices.pickElement(random, traders).restartInstance();
+        }
+    }
+
+    /** The close ends the executions, for the checks. After the reopening, with ample limits, each order must be acked. */
+    private void requireProgress() {
+        operator.executeInEveryGroup(new Command.CloseDay());
+        cluster.runUntil(() -> cluster.getGroups().stream().allMatch(ReplicaGroup::isDayClosed));
+        awaitSilentVenues();
+        check.checkSettledState(tradingDay);
+        operator.executeInEveryGroup(new Command.ReopenDay(tradingDay));
+        LimitTable limits = new LimitTable(
+                cluster.listAccounts().stream()
+                        .map(ClusterOptions::createAmpleLimits)
+                        .toList(),
+                List.of());
+        cluster.getGroups()
+                .forEach(group -> operator.executeCommand(
+                        group.id(),
+                        new Command.ApplyLimits(
+                                new GroupCommands(cluster.getConfiguration(), group.id()).selectLimits(limits),
+                                false)));
+        cluster.runUntilSettled();
+        traders.forEach(this::requireAcks);
+    }
+
+    private void awaitSilentVenues() {
+        cluster.runUntil(() -> {
+            long rowCount = countLedgerRows();
+            cluster.runFor(Duration.ofMillis(300));
+            return rowCount == countLedgerRows();
+        });
+    }
+
+    private long countLedgerRows() {
+        return cluster.getVenues().stream()
+                .mapToLong(venue -> venue.getRows().size())
+                .sum();
+    }
+
+    private void requireAcks(ResumingTrader trader) {
+        List<Long> probeIds = trader.sendProbeOrders();
+        cluster.runUntil(trader::isIdle);
+        List<Event> outcomes = trader.getEventsByGroup().values().stream()
+                .flatMap(List::stream)
+                .filter(event -> event.isOutcome() && probeIds.contains(event.clientOrderId))
+                .toList();
+        if (outcomes.stream().filter(event -> event.type == EventType.ACKED).count() != probeIds.size()) {
+            throw new AssertionError("NO_PROGRESS: after the restore, orders " + probeIds + " got " + outcomes);
+        }
+    }
+}
