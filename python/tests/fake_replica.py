@@ -24,6 +24,7 @@ class FakeReplica:
         self.is_silent = False
         self.connection_count = 0
         self.heartbeat_count = 0
+        self.stated_generations: list[int] = []
         self.logons: list[tuple[int, ...]] = []
         self.request_ids: list[int] = []
         self._listener = socket.create_server(("127.0.0.1", 0))
@@ -116,6 +117,8 @@ class FakeReplica:
             case MessageType.STRATEGY_HEARTBEAT:
                 self.heartbeat_count += 1
                 self.announce_epoch(self.epoch)
+            case MessageType.JOURNAL_GENERATION:
+                self.stated_generations += _wire.JOURNAL_GENERATION.unpack(body)
             case MessageType.LOGON:
                 self.logons.append(_wire.LOGON.unpack(body))
             case _:

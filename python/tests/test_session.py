@@ -33,6 +33,18 @@ class SessionTest(SessionTestCase):
         instance_id = old_primary.logons[0][1]
         self.assertEqual(new_primary.logons, [(4, instance_id, 1, 0, TRADING_DAY, 0, 0)])
 
+    def test_resume_point_carries_the_journal_generation(self) -> None:
+        old_primary = self.connect_client(ClientOptions(resume_points={1: ResumePoint(TRADING_DAY, 0, 7)}))
+        self.assertEqual(old_primary.stated_generations, [7])
+
+        new_primary = self.replicas[1]
+        new_primary.announce_epoch(4)
+        self.wait_until(lambda _: new_primary.logons)
+        new_primary.send_frame(MessageType.JOURNAL_GENERATION, _wire.JOURNAL_GENERATION.pack(8))
+        new_primary.accept_logon()
+        self.wait_for_round_trip(new_primary)
+        self.assertEqual(self.client.resume_points[1].journal_generation, 8)
+
     def test_deposed_primary_is_ignored(self) -> None:
         old_primary = self.connect_client()
         new_primary = self.promote_replica(1, epoch=4)

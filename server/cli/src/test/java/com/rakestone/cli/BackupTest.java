@@ -1,10 +1,18 @@
 package com.rakestone.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.rakestone.config.ClusterBuilder;
+import com.rakestone.storage.disk.Disk;
+import com.rakestone.storage.disk.FileSystemDisk;
+import com.rakestone.storage.disk.IoCalls;
+import com.rakestone.storage.journal.JournalBackup;
+import com.rakestone.storage.snapshot.SnapshotFiles;
 import com.rakestone.supervisor.FileTrees;
 import com.rakestone.supervisor.LocalNode;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -20,7 +28,7 @@ class BackupTest extends ClusterTestBase {
     }
 
     @Test
-    void restoredGroupBooksLostFillAndServesNoStrategyUntilTheNextDay() {
+    void restoredGroupBooksLostFillTradesAfterConfirmationAndPassesItsAudit() throws IOException {
         Path backup = directory.resolve("backup");
         run("limits set --account ACCOUNT1 --symbol SYM1 --max-long-position 1").expectDone();
         submitRestingOrder(1, 1).expectDone();
@@ -28,6 +36,10 @@ class BackupTest extends ClusterTestBase {
         run("backup --replica 1 --output", backup).expectErrorLine(ExitCodes.BAD_INPUT, "is not empty");
         run("restore --from", backup).expectErrorLine(ExitCodes.BAD_INPUT, "is not empty");
         run(CROSSING_ORDER + " --wait 30").expectDone();
+        run("confirm-restore").expectExitCode(ExitCodes.REFUSED);
+        run("day close").expectDone();
+        Path lostArchives =
+                copyArchives(cluster.getGateways().get(0).getDataDirectory(), directory.resolve("archives"));
         cluster.getGateways().forEach(gateway -> gateway.getChild().kill());
         await().atMost(TIMEOUT).until(() -> cluster.getGateways().stream().noneMatch(LocalNode::isRunning));
         cluster.getGateways().forEach(gateway -> FileTrees.delete(gateway.getDataDirectory()));
@@ -36,12 +48,29 @@ class BackupTest extends ClusterTestBase {
         run("restore --from", backup).expectDone();
         cluster.getGateways().forEach(LocalNode::start);
 
-        await().atMost(TIMEOUT).until(() -> run("status").output().contains("requests that the journal lacks"));
-        run(CROSSING_ORDER + " --timeout 0.5").expectExitCode(ExitCodes.UNKNOWN_OUTCOME);
-        run("session resync --venue ALPHA").expectDone();
-        run("day close").expectDone();
-        run("day open").expectDone();
-        run(CROSSING_ORDER.replace("--id 2", "--id 3")).expectRefusal("POSITION_LIMIT");
-        submitRestingOrder(1, 4).expectDone();
+        await().atMost(TIMEOUT).until(() -> run("status").output().matches("(?s).*from index \\d+\\. Repeat.*"));
+        run(CROSSING_ORDER.replace("--id 2", "--id 3")).expectRefusal("HALTED");
+        run("confirm-restore").expectDone();
+        run(CROSSING_ORDER).expectRefusal("ID_CONFLICT");
+        run(CROSSING_ORDER.replace("--id 2", "--id 4")).expectRefusal("POSITION_LIMIT");
+        run(CROSSING_ORDER.replace("--id 2", "--id 5").replace("SYM1", "SYM2") + " --wait 30")
+                .expectDone();
+
+        cluster.getGateways().forEach(gateway -> copyArchives(lostArchives, gateway.getDataDirectory()));
+        Path trail = directory.resolve("audit.csv");
+        run("audit export --output", trail).expectDone();
+        assertThat(Files.readAllLines(trail))
+                .filteredOn(row -> row.contains(",FILLED,"))
+                .hasSize(2)
+                .allMatch(row -> row.matches(".*,[1-9]\\d+"), "has a journal generation");
+    }
+
+    private static Path copyArchives(Path source, Path target) {
+        Disk targetDisk = FileSystemDisk.create(target);
+        Disk sourceDisk = new FileSystemDisk(source);
+        for (String name : JournalBackup.listArchiveNames(sourceDisk)) {
+            IoCalls.run("copy", name, () -> new SnapshotFiles(sourceDisk).copyFile(name, targetDisk, name));
+        }
+        return target;
     }
 }

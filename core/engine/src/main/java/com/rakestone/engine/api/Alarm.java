@@ -2,6 +2,9 @@ package com.rakestone.engine.api;
 
 /** A condition that needs an operator. */
 public record Alarm(Kind kind, String detail) {
+    /** Ends the detail of a restore's alarm. */
+    public static final String RESTORE_SUFFIX = "then run 'confirm-restore'";
+
     /**
      * A break ends after {@link Command.ResyncSessions}, the next three kinds with {@link Command.ClearBreaks}, and the
      * others with their cause.
@@ -15,5 +18,10 @@ public record Alarm(Kind kind, String detail) {
         SESSION_DOWN,
         LOW_DISK_SPACE,
         HISTORY_IN_DOUBT
+    }
+
+    /** A restore has no kind of its own, which earlier builds could not read. */
+    public boolean isUnconfirmedRestore() {
+        return kind == Kind.HISTORY_IN_DOUBT && detail.endsWith(RESTORE_SUFFIX);
     }
 }

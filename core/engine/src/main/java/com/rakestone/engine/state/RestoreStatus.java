@@ -1,5 +1,6 @@
 package com.rakestone.engine.state;
 
+import com.rakestone.engine.api.Alarm;
 import java.util.List;
 import java.util.Optional;
 
@@ -35,6 +36,6 @@ public final class RestoreStatus {
                 + " has lost the history from index " + state.group.get(GroupTable.GENERATION_START_INDEX)
                 + findObstacle(state).map(obstacle -> ", and " + obstacle).orElse("")
                 + ". Repeat each later 'config apply', 'symbols apply', limit change, position load, halt, kill and"
-                + " 'day close'; compare 'exposure' with the venues; then run 'confirm-restore'";
+                + " 'day close'; compare 'exposure' with the venues; " + Alarm.RESTORE_SUFFIX;
     }
 }

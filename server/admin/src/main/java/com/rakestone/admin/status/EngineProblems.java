@@ -71,7 +71,13 @@ final class EngineProblems {
             case OVER_LIMIT -> new Problem(CRITICAL, description, "rakestone exposure --positions");
             case LOW_DISK_SPACE ->
                 new Problem(CRITICAL, description, "move the archive-*.lz4 files off the primary's disk");
-            case HISTORY_IN_DOUBT -> new Problem(CRITICAL, description, "rakestone reconcile");
+            case HISTORY_IN_DOUBT ->
+                new Problem(
+                        CRITICAL,
+                        description,
+                        alarm.isUnconfirmedRestore()
+                                ? "repeat the lost changes, then rakestone confirm-restore --reason TEXT"
+                                : "rakestone reconcile");
             case MOVED_ACCOUNT_EXECUTION ->
                 new Problem(CRITICAL, description, "correct the position, then " + clearCommand);
             case MALFORMED_ENTRY -> new Problem(WARNING, description, "rakestone reconcile, then " + clearCommand);

@@ -68,7 +68,9 @@ record GroupDiagnosis(List<ReplicaStatus> replicas, Optional<ReplicaStatus> refe
         return findAlarmOutage(
                         engine,
                         Alarm.Kind.HISTORY_IN_DOUBT,
-                        "no strategy is served, because the journal may be incomplete")
+                        engine.alarms().stream().anyMatch(Alarm::isUnconfirmedRestore)
+                                ? "new orders are blocked until the restore is confirmed"
+                                : "no strategy is served, because the journal may be incomplete")
                 .or(() -> findDayOutage(engine))
                 .or(() -> findHaltOutage(engine))
                 .or(() -> findAlarmOutage(engine, Alarm.Kind.LOW_DISK_SPACE, "the primary is low on disk space"))

@@ -47,13 +47,13 @@ public final class ConfirmRestoreCommand extends ChangeCommand {
         }
         return session.client().getStatus(AdminSession.STATUS_TIMEOUT).groups().stream()
                 .filter(group -> group.findCurrentEngine()
-                        .map(ConfirmRestoreCommand::isInDoubt)
+                        .map(ConfirmRestoreCommand::isUnconfirmed)
                         .orElse(true))
                 .map(GroupStatus::groupId)
                 .toList();
     }
 
-    private static boolean isInDoubt(EngineSummary engine) {
-        return engine.alarms().stream().anyMatch(alarm -> alarm.kind() == Alarm.Kind.HISTORY_IN_DOUBT);
+    private static boolean isUnconfirmed(EngineSummary engine) {
+        return engine.alarms().stream().anyMatch(Alarm::isUnconfirmedRestore);
     }
 }

@@ -8,6 +8,8 @@ import com.rakestone.gateway.GatewayIdentity;
 import com.rakestone.gateway.GatewayOptions;
 import com.rakestone.gateway.state.HeapBudget;
 import com.rakestone.gateway.state.StateOptions;
+import com.rakestone.protocol.VersionRange;
+import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.replication.Membership;
@@ -48,6 +50,9 @@ public final class ClusterOptions {
 
     /** The groups that start as if they had been added to a running cluster. */
     public Set<Integer> addedGroupIds = Set.of();
+
+    /** What each gateway's first build supports. */
+    public VersionRange versions = Versions.SUPPORTED;
 
     public int strategyStageCount = 1;
     public long snapshotIntervalEntries = 1_000_000;

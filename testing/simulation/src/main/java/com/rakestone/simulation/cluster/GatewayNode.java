@@ -14,7 +14,6 @@ import com.rakestone.gateway.adapters.simulated.SimulatedAdapter;
 import com.rakestone.gateway.admin.InitialData;
 import com.rakestone.gateway.pipeline.Stage;
 import com.rakestone.protocol.VersionRange;
-import com.rakestone.protocol.Versions;
 import com.rakestone.replication.Replica;
 import com.rakestone.storage.Storage;
 import com.rakestone.storage.memory.MemoryDisk;
@@ -49,7 +48,7 @@ public final class GatewayNode extends Node {
     private boolean isReplaced;
     private @Nullable Gateway gateway;
     private List<StageAgent> agents = List.of();
-    private VersionRange versions = Versions.SUPPORTED;
+    private VersionRange versions;
     private boolean isBuildReplaced;
     private long wallClockOffsetNs;
     private long restartTimeNs = NO_RESTART;
@@ -57,6 +56,7 @@ public final class GatewayNode extends Node {
     GatewayNode(SimulatedCluster cluster, String host, GatewayIdentity identity) {
         super(cluster, host);
         this.identity = identity;
+        versions = cluster.getOptions().versions;
         disk = new GatewayDisk(batch -> cluster.notifyListeners(listener -> listener.onBatchSynced(this, batch)));
         syncMarker = SyncMarker.inMemory(identity.toReplicaIdentity());
         Storage.format(

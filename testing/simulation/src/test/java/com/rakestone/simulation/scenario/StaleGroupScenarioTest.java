@@ -9,6 +9,8 @@ import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.protocol.VersionRange;
+import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.simulation.cluster.ClusterOptions;
@@ -21,7 +23,10 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** All three disks are replaced by old copies. That is outside the fault model, so the invariants are detached. */
+/**
+ * All three disks are replaced by old copies while version 2 is active. That is outside the fault model, so the invariants
+ * are detached. {@link RestoreScenarioTest} has version 3.
+ */
 class StaleGroupScenarioTest extends ClusterScenario {
     private static final int NEXT_DAY = ClusterOptions.FIRST_TRADING_DAY + 1;
 
@@ -29,6 +34,7 @@ class StaleGroupScenarioTest extends ClusterScenario {
 
     @BeforeEach
     void copyDisksWithWorkingOrder() {
+        options.versions = new VersionRange(Versions.MIN_ACTIVE, Versions.V2);
         startCluster();
         invariants.detachListeners();
         awaitEvent(sendOrder(), EventType.ACCEPTED);

@@ -1,0 +1,277 @@
+package com.rakestone.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.rakestone.client.ClientListener;
+import com.rakestone.client.ClientOptions;
+import com.rakestone.client.ClientTerminatedException;
+import com.rakestone.client.GatewayClient;
+import com.rakestone.client.GroupRoute;
+import com.rakestone.client.NewOrder;
+import com.rakestone.client.ResumePoint;
+import com.rakestone.client.TerminationReason;
+import com.rakestone.config.Layout;
+import com.rakestone.config.StrategyClients;
+import com.rakestone.engine.Engine;
+import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.engine.api.ResultData;
+import com.rakestone.gateway.Backup;
+import com.rakestone.protocol.Event;
+import com.rakestone.protocol.VersionRange;
+import com.rakestone.protocol.Versions;
+import com.rakestone.protocol.reference.AccountLimits;
+import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.protocol.sbe.Role;
+import com.rakestone.protocol.sbe.Side;
+import com.rakestone.protocol.sbe.TimeInForce;
+import com.rakestone.simulation.cluster.ClusterListener;
+import com.rakestone.simulation.cluster.ClusterOptions;
+import com.rakestone.simulation.cluster.GatewayNode;
+import com.rakestone.simulation.cluster.StrategyNode;
+import com.rakestone.simulation.cluster.VenueNode;
+import com.rakestone.storage.memory.MemoryDisk;
+import com.rakestone.transport.Principal;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A group loses committed history, which is outside the fault model of the invariants. */
+class RestoreScenarioTest extends ClusterScenario {
+    private static final int FIRST_DAY = ClusterOptions.FIRST_TRADING_DAY;
+    private static final long ORDER_NOTIONAL = QUANTITY * ClusterOptions.REFERENCE_PRICE;
+
+    private int instanceCount;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void groupCountsLostFillsFencesIdsAndTradesOnlyAfterConfirmation(boolean usesBackup) {
+        startWithoutStrategies();
+        Backup backup = cluster.getOperator().takeBackup(standbyA);
+        List<MemoryDisk> copies = copyDisks();
+        Instance lost = new Instance(ResumePoint.START_OF_DAY);
+        lost.submitOrder(1, venue, CROSSING_PRICE);
+        lost.submitOrder(2, venue, RESTING_PRICE);
+        lost.client.cancelOrder(venue.getName(), 3, 2);
+        cluster.runUntil(() -> lost.hasEvent(EventType.CANCELED));
+        long filledNotional = getExposure().filledNotional();
+
+        if (usesBackup) {
+            restoreGroup(backup);
+        } else {
+            group.replicas().forEach(GatewayNode::losePower);
+            startOnDisks(copies);
+        }
+
+        cluster.runUntil(() -> lost.terminationReason != null);
+        assertThat(lost.terminationReason).isEqualTo(TerminationReason.INVALID_SEQUENCE);
+        Instance next = new Instance(ResumePoint.START_OF_DAY);
+        assertThat(next.hasEvent(EventType.FILLED)).isTrue();
+        assertThat(getExposure().filledNotional()).isPositive().isEqualTo(filledNotional);
+        executeCommand(new Command.Resume(HaltTarget.FIRM));
+        assertThat(next.submitOrder(4, venue, RESTING_PRICE).reason).isEqualTo(Reason.HALTED);
+        cluster.getOperator().confirmRestore(group.id());
+        assertThat(next.submitOrder(3, otherVenue, RESTING_PRICE).type).isEqualTo(EventType.ID_CONFLICT);
+        assertThat(next.submitOrder(5, venue, RESTING_PRICE).type).isEqualTo(EventType.ACKED);
+        assertThat(getEngine().getTradingDay()).isEqualTo(FIRST_DAY);
+        assertThat(getEngine().getSummary().alarms()).isEmpty();
+    }
+
+    @Test
+    void backupOfVersion2ContinuesOnTheLostTradingDay() {
+        options.versions = new VersionRange(Versions.MIN_ACTIVE, Versions.V2);
+        startWithoutStrategies();
+        new Instance(ResumePoint.START_OF_DAY).submitOrder(1, otherVenue, RESTING_PRICE);
+        Backup backup = cluster.getOperator().takeBackup(standbyA);
+        executeCommand(new Command.CloseDay());
+        cluster.runUntil(group::isDayClosed);
+        executeCommand(new Command.OpenDay(FIRST_DAY + 1));
+        new Instance(ResumePoint.START_OF_DAY).submitOrder(1, venue, CROSSING_PRICE);
+        cluster.runUntilSettled();
+        ResultData.AccountExposure exposure = getExposure();
+
+        group.replicas().forEach(replica -> replica.installBuild(Versions.SUPPORTED));
+        restoreGroup(backup);
+        cluster.getOperator().confirmRestore(group.id());
+
+        assertThat(getEngine().getTradingDay()).isEqualTo(FIRST_DAY + 1);
+        assertThat(getExposure().filledNotional()).isPositive().isEqualTo(exposure.filledNotional());
+        assertThat(getExposure().workingNotional()).isZero();
+        assertThat(new Instance(ResumePoint.START_OF_DAY).submitOrder(1, otherVenue, RESTING_PRICE).type)
+                .isEqualTo(EventType.ID_CONFLICT);
+    }
+
+    @Test
+    void resumePointNeedsItsGenerationOnTheRestoredDay() {
+        startWithoutStrategies();
+        Backup backup = cluster.getOperator().takeBackup(standbyA);
+        restoreGroup(backup);
+        Instance first = new Instance(ResumePoint.START_OF_DAY);
+        first.submitOrder(1, venue, RESTING_PRICE);
+        ResumePoint firstPoint = first.client.getResumePoint(group.id());
+        assertThat(new Instance(firstPoint).terminationReason).isNull();
+        assertThat(new Instance(new ResumePoint(FIRST_DAY, firstPoint.lastSequence())).terminationReason)
+                .isEqualTo(TerminationReason.INVALID_SEQUENCE);
+
+        cluster.runFor(Duration.ofSeconds(1));
+        restoreGroup(backup);
+        new Instance(ResumePoint.START_OF_DAY).submitOrder(1, venue, RESTING_PRICE);
+
+        assertThat(new Instance(firstPoint).terminationReason).isEqualTo(TerminationReason.INVALID_SEQUENCE);
+    }
+
+    @Test
+    void restoreOfOneReplicaAndALaterRebootStartNoGeneration() {
+        startWithoutStrategies();
+        Backup backup = cluster.getOperator().takeBackup(standbyA);
+        restoreGroup(backup);
+
+        cluster.getOperator().confirmRestore(group.id());
+        long generation = getEngine().getJournalGeneration();
+
+        cluster.runFor(Duration.ofSeconds(2));
+        standbyB.restoreBackup(backup);
+        standbyB.start();
+        cluster.runFor(Duration.ofSeconds(1));
+        cluster.runUntilSettled();
+        group.replicas().forEach(GatewayNode::losePower);
+        group.replicas().forEach(GatewayNode::start);
+
+        assertThat(new Instance(ResumePoint.START_OF_DAY).submitOrder(1, venue, RESTING_PRICE).type)
+                .isEqualTo(EventType.ACKED);
+        assertThat(getEngine().getJournalGeneration()).isEqualTo(generation);
+    }
+
+    @Test
+    void unreachableVenueBlocksTheConfirmationUntilTheOperatorAcceptsIt() {
+        startWithoutStrategies();
+        Backup backup = cluster.getOperator().takeBackup(standbyA);
+        otherVenue.kill();
+        restoreGroup(backup);
+        cluster.runFor(Duration.ofSeconds(2));
+
+        assertThatThrownBy(() -> executeCommand(new Command.ConfirmRestore()))
+                .hasMessageContaining("waits for the fills of session 2 (BRAVO)");
+        executeCommand(new Command.AcceptJournal());
+        executeCommand(new Command.ConfirmRestore());
+
+        assertThat(new Instance(ResumePoint.START_OF_DAY).submitOrder(1, venue, RESTING_PRICE).type)
+                .isEqualTo(EventType.ACKED);
+    }
+
+    /** The healthy group has taken most of the limit since the backup, which still shows equal shares. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void sharedLimitHoldsAndTheHealthyGroupKeepsTrading(int lostGroupId) {
+        options.builder.layout(Layout.PER_VENUE);
+        options.limits = account -> new AccountLimits(account, 4 * ORDER_NOTIONAL, 1000, 1000, 1000, 1000, 1L << 40);
+        startWithoutStrategies();
+        group = cluster.getGroup(lostGroupId);
+        VenueNode lostVenue = cluster.getVenues().get(lostGroupId - 1);
+        VenueNode healthyVenue = cluster.getVenues().get(2 - lostGroupId);
+        Backup backup = cluster.getOperator().takeBackup(group.replicas().get(0));
+        Instance lost = new Instance(ResumePoint.START_OF_DAY);
+        for (long id = 1; id <= 3; id++) {
+            assertThat(lost.submitOrder(id, healthyVenue, RESTING_PRICE).type).isEqualTo(EventType.ACKED);
+        }
+
+        restoreGroup(backup);
+        Instance next = new Instance(ResumePoint.START_OF_DAY);
+        next.client.cancelOrder(healthyVenue.getName(), 4, 3);
+        cluster.runUntil(() -> next.hasEvent(EventType.CANCELED));
+        assertThat(next.submitOrder(5, healthyVenue, RESTING_PRICE).type).isEqualTo(EventType.ACKED);
+        cluster.getOperator().confirmRestore(lostGroupId);
+
+        assertThat(next.submitOrder(6, lostVenue, RESTING_PRICE).type).isEqualTo(EventType.ACKED);
+        assertThat(next.submitOrder(7, lostVenue, RESTING_PRICE).reason).isEqualTo(Reason.NOTIONAL_LIMIT);
+    }
+
+    private void startWithoutStrategies() {
+        startUncheckedCluster();
+        cluster.getStrategies().forEach(StrategyNode::kill);
+    }
+
+    private void restoreGroup(Backup backup) {
+        group.replicas().forEach(replica -> replica.restoreBackup(backup));
+        group.replicas().forEach(GatewayNode::start);
+    }
+
+    private ResultData.AccountExposure getExposure() {
+        return getEngine().getExposure("ACCOUNT1");
+    }
+
+    private Engine getEngine() {
+        return group.findPrimary().orElseThrow().getEngine();
+    }
+
+    /** An instance of strategy 1. Its constructor returns once it is ready or refused. */
+    private final class Instance implements ClientListener, ClusterListener {
+        final List<Event> events = new ArrayList<>();
+        final GatewayClient client;
+
+        @Nullable
+        TerminationReason terminationReason;
+
+        Instance(ResumePoint resumePoint) {
+            List<GroupRoute> routes = StrategyClients.buildRoutes(cluster.getConfiguration(), 1);
+            ClientOptions.Builder builder =
+                    ClientOptions.builder(cluster.deriveCredential(new Principal(Role.STRATEGY, 1, 1)), routes);
+            routes.forEach(route -> builder.resumeFrom(route.groupId(), resumePoint));
+            client = new GatewayClient(
+                    builder.build(),
+                    this,
+                    cluster.getNetwork().createContext("instance-" + ++instanceCount, cluster.getRandom()));
+            cluster.addListener(this);
+            cluster.runUntil(() -> client.isReady() || terminationReason != null);
+        }
+
+        /** Returns the order's answer. */
+        Event submitOrder(long clientOrderId, VenueNode destination, long price) {
+            int startIndex = events.size();
+            client.submitOrder(new NewOrder()
+                    .setClientOrderId(clientOrderId)
+                    .setVenue(destination.getName())
+                    .setAccount("ACCOUNT1")
+                    .setSymbol(ClusterOptions.SYMBOLS.get(0).symbol())
+                    .setSide(Side.BUY)
+                    .setQuantity(QUANTITY)
+                    .setPrice(price)
+                    .setTimeInForce(TimeInForce.DAY));
+            cluster.runUntil(() -> client.getPendingRequestCount() == 0);
+            return events.stream()
+                    .skip(startIndex)
+                    .filter(event -> event.clientOrderId == clientOrderId)
+                    .findFirst()
+                    .orElseThrow();
+        }
+
+        boolean hasEvent(EventType type) {
+            return events.stream().anyMatch(event -> event.type == type);
+        }
+
+        @Override
+        public void onStep() {
+            if (terminationReason == null) {
+                client.pollAt(cluster.getTimeNs());
+            }
+        }
+
+        @Override
+        public void onEvent(int groupId, Event event) {
+            Event copy = new Event();
+            copy.copyFrom(event);
+            events.add(copy);
+        }
+
+        @Override
+        public void onTerminated(ClientTerminatedException termination) {
+            terminationReason = termination.getReason();
+        }
+    }
+}
