@@ -1,5 +1,7 @@
 # Backup, restore and old copies of all three disks
 
+This is the design of version 2. [Restore](restore.md) replaces what follows a proven loss, and the first and last limits below.
+
 ## Problem
 
 All three data directories were put back from old copies. The group elected a primary and used a client order ID that had already filled. The

@@ -151,11 +151,12 @@ public final class Engine {
         return state.group.get(GroupTable.JOURNAL_GENERATION);
     }
 
-    /** Returns whether a venue has, or may have, client order IDs that the journal lacks. */
+    /** Returns whether a venue has, or may have, client order IDs that the journal lacks, or keys may be revoked. */
     public boolean isHistoryInDoubt() {
         return state.group.isSet(GroupTable.IS_AWAITING_VENUES)
                 || state.group.isSet(GroupTable.IS_HISTORY_LOST)
-                || state.group.isSet(GroupTable.IS_RESTORING);
+                || state.group.isSet(GroupTable.IS_RESTORING)
+                || state.group.isSet(GroupTable.HAS_STALE_KEYS);
     }
 
     public boolean isDiskLow() {

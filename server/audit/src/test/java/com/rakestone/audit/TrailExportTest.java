@@ -33,7 +33,7 @@ class TrailExportTest {
         venue.tradeOrderChain();
         assertThat(exportDay(journal.writeJournal(), JournalScript.FIRST_DAY))
                 .contains(
-                        ",2027-01-15T08:00:00Z,20270108,EVENT,FILLED,1,3,1,1,ALPHA,'=ACCOUNT,XYZ,BUY,,4,20,2,,,,,,,\n");
+                        ",2027-01-15T08:00:00Z,20270108,EVENT,FILLED,1,3,1,1,ALPHA,'=ACCOUNT,XYZ,BUY,,4,20,2,,,,,,,,\n");
     }
 
     @Test

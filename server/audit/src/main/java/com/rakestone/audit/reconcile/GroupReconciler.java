@@ -36,6 +36,10 @@ final class GroupReconciler implements ReplayListener, AutoCloseable {
 
     @Override
     public void onReport(VenueReport report) {
+        // After a restore, a report can open the selected day within its entry.
+        if (mayHaveNewSessions) {
+            openNewSessions();
+        }
         SessionReconciler session = sessions.get(report.sessionId);
         if (session != null) {
             session.compareReport(report);

@@ -39,6 +39,7 @@ public final class ResumingTrader implements ClusterListener, ClientListener {
 
     private GatewayClient client;
     private boolean isTerminated;
+    private boolean isSuperseded;
     private boolean isTrading;
     private long highestId;
     private long nextRequestTimeNs;
@@ -98,6 +99,10 @@ public final class ResumingTrader implements ClusterListener, ClientListener {
 
     @Override
     public void onStep() {
+        if (isSuperseded) {
+            isSuperseded = false;
+            restartInstance();
+        }
         if (isTerminated) {
             isTerminated = false;
             eventsByGroup.clear();
@@ -125,6 +130,7 @@ public final class ResumingTrader implements ClusterListener, ClientListener {
     public void onTerminated(ClientTerminatedException termination) {
         switch (termination.getReason()) {
             case INVALID_SEQUENCE, WRONG_TRADING_DAY -> isTerminated = true;
+            case SESSION_SUPERSEDED -> isSuperseded = true;
             default -> throw termination;
         }
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.checker.history.TraceRow;
 import com.rakestone.config.Layout;
+import com.rakestone.engine.api.Alarm;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.sbe.AllocationEntryDecoder;
 import com.rakestone.protocol.sbe.AllocationKind;
@@ -74,7 +75,11 @@ class SharedLimitScenarioTest extends ClusterScenario {
         cluster.runFor(Duration.ofSeconds(2));
 
         assertThat(group.findPrimary().orElseThrow().getEngine().getSummary().alarms())
-                .anyMatch(alarm -> alarm.detail().contains("shares limits"));
+                .anyMatch(Alarm::isUnconfirmedRestore);
+        strategy.start();
+        assertThat(awaitOutcome(sendOrder()).reason).isEqualTo(Reason.HALTED);
+        cluster.getOperator().confirmRestore(group.id());
+        assertThat(awaitOutcome(sendOrder()).reason).isEqualTo(Reason.POSITION_LIMIT);
     }
 
     private void setGroupsPartitioned(boolean isPartitioned) {
