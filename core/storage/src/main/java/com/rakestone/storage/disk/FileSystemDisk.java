@@ -13,6 +13,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.agrona.BitUtil;
 import org.agrona.BufferUtil;
@@ -31,7 +32,8 @@ public final class FileSystemDisk implements Disk {
 
     private final Path directory;
     private final FileStore fileStore;
-    private volatile boolean directIoSupported;
+    private final boolean directIoSupported;
+    private final AtomicBoolean isFallbackLogged = new AtomicBoolean();
 
     /** Opens an existing directory without writing to it. */
     public FileSystemDisk(Path directory) {
@@ -68,10 +70,11 @@ public final class FileSystemDisk implements Disk {
         try {
             return FileChannel.open(path, getOpenOptions(mode, true));
         } catch (IOException | UnsupportedOperationException e) {
-            // A failure that is unrelated to O_DIRECT recurs here and propagates.
+            // The JDK hides errno, so the cause may be temporary, and the next open tries O_DIRECT again.
             FileChannel channel = FileChannel.open(path, getOpenOptions(mode, false));
-            directIoSupported = false;
-            LOG.warn("O_DIRECT is unavailable in {}; using the page cache: {}", directory, e.toString());
+            if (!isFallbackLogged.getAndSet(true)) {
+                LOG.warn("O_DIRECT is unavailable for {}; using the page cache: {}", path, e.toString());
+            }
             return channel;
         }
     }
