@@ -5,7 +5,7 @@ import java.util.function.Consumer;
 
 /** Reads a day's events without affecting the event stage. An instance belongs to one thread. */
 public final class EventReader {
-    /** The requested trading day is neither the current nor the retained one. */
+    /** The requested trading day is neither the current nor the retained one, or the store is closed. */
     public static final int WRONG_TRADING_DAY = -1;
 
     /** A non-blocking reader would have to read the disk. */
@@ -41,7 +41,7 @@ public final class EventReader {
         int epoch = readers.enterSection();
         try {
             DayHistory day = days.findDay(tradingDay);
-            if (day == null) {
+            if (day == null || readers.isClosed()) {
                 return WRONG_TRADING_DAY;
             }
             StrategyHistory history = day.findHistory(strategyId);

@@ -150,7 +150,7 @@ public final class EventStore implements EventHistory, AutoCloseable {
         return new OutcomeLookup(resources, days::getCurrentDay, index, createLoader(PageLoader.Mode.MEMORY_ONLY));
     }
 
-    /** Closes the files without writing. The agent and every reader must have stopped; it waits for lookups. */
+    /** Closes the files without writing. The agent must have stopped; it waits for readers and lookups. */
     @Override
     public void close() {
         resources.readers.close();

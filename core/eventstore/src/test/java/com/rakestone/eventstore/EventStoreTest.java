@@ -53,6 +53,16 @@ class EventStoreTest {
     }
 
     @Test
+    void readerAfterCloseReadsNoFile() {
+        appendIncreasingOutcomes(5_000);
+        EventReader reader = store.createReader();
+
+        store.close();
+
+        assertThat(reader.read(DAY, 1, 100, 1, event -> {})).isEqualTo(EventReader.WRONG_TRADING_DAY);
+    }
+
+    @Test
     void lookupAfterCloseReadsNoFile() {
         appendIncreasingOutcomes(5_000);
         OutcomeLookup lookup = store.createLookup();
