@@ -48,6 +48,7 @@ public final class RequestTable extends RowTable {
     final KeyedTable pages;
 
     private final SessionTable sessions;
+    private final RequestPageOrder pageOrder;
 
     /** A direct-mapped cache of pages: each has its key, and then its session ID above its row. */
     private final long[] recentPages = new long[2 * RECENT_PAGE_COUNT];
@@ -56,6 +57,7 @@ public final class RequestTable extends RowTable {
         super(LAYOUT, (countPages(initialCapacity) + 1) << PAGE_SHIFT);
         this.sessions = sessions;
         pages = new KeyedTable(KeyedTable.createKeyedLayout(), countPages(initialCapacity));
+        pageOrder = new RequestPageOrder(pages, countPages(initialCapacity) + 1);
         ensureRow(toRow(NO_ROW, SLOT_MASK));
     }
 
@@ -78,14 +80,17 @@ public final class RequestTable extends RowTable {
         long[] sessionWords = sessions.getWords();
         long session = sessions.getOffset(sessionId);
         long number = SessionTable.LAST_REQUEST_NUMBER.get(sessionWords, session) + 1;
+        int page = findPage(sessionId, number);
+        if (page == NO_ROW) {
+            page = addPage(sessionId, number);
+        }
         SessionTable.LAST_REQUEST_NUMBER.set(sessionWords, session, number);
         LAST_UNANSWERED_NUMBER.set(sessionWords, session, number);
         if (!UNANSWERED_COUNT.isSet(sessionWords, session)) {
             FIRST_UNANSWERED_NUMBER.set(sessionWords, session, number);
         }
         UNANSWERED_COUNT.add(sessionWords, session, 1);
-        int page = findPage(sessionId, number);
-        writeRequest(toRow(page != NO_ROW ? page : addPage(sessionId, number), number), kind, order, argument);
+        writeRequest(toRow(page, number), kind, order, argument);
     }
 
     public void removeRequest(int request) {
@@ -113,7 +118,21 @@ public final class RequestTable extends RowTable {
             return VenueQueue.NO_REQUEST;
         }
         long first = sessions.get(sessionId, FIRST_UNANSWERED_NUMBER);
-        return number < first ? first : skipGap(sessionId, number, 1);
+        if (number < first) {
+            return first;
+        }
+        if (sessions.get(sessionId, LAST_UNANSWERED_NUMBER) - first < sessions.get(sessionId, UNANSWERED_COUNT)) {
+            return number + 1;
+        }
+        int page = findPage(sessionId, number);
+        return page == NO_ROW
+                ? findUnansweredNumber(pageOrder.findPageAbove(number >>> PAGE_SHIFT, findLastPage(sessionId)), 0, 1)
+                : skipGap(page, number, 1);
+    }
+
+    /** Must follow the loading of a snapshot. */
+    void rebuildPageOrder() {
+        pageOrder.rebuildLinks();
     }
 
     @Override
@@ -140,8 +159,15 @@ public final class RequestTable extends RowTable {
         return 2 * (((sessionId << PAGE_SHIFT) + (int) (number >>> PAGE_SHIFT)) & (RECENT_PAGE_COUNT - 1));
     }
 
+    private int findLastPage(int sessionId) {
+        return sessions.isSet(sessionId, UNANSWERED_COUNT)
+                ? findPage(sessionId, sessions.get(sessionId, LAST_UNANSWERED_NUMBER))
+                : NO_ROW;
+    }
+
     private int addPage(int sessionId, long number) {
         int page = pages.insertRow(sessionId, number >>> PAGE_SHIFT);
+        pageOrder.appendPage(findLastPage(sessionId), page);
         ensureRow(toRow(page, SLOT_MASK));
         return cachePage(sessionId, number, page);
     }
@@ -150,17 +176,15 @@ public final class RequestTable extends RowTable {
     private void trimQueue(int sessionId, int page, long number) {
         boolean isOnlyRequest = sessions.get(sessionId, UNANSWERED_COUNT) == 1;
         boolean isFirst = number == sessions.get(sessionId, FIRST_UNANSWERED_NUMBER);
+        if (!isOnlyRequest && isFirst) {
+            sessions.set(sessionId, FIRST_UNANSWERED_NUMBER, skipGap(page, number, 1));
+        } else if (!isOnlyRequest && number == sessions.get(sessionId, LAST_UNANSWERED_NUMBER)) {
+            sessions.set(sessionId, LAST_UNANSWERED_NUMBER, skipGap(page, number, -1));
+        }
         if (isOnlyRequest || (isFirst && (number & SLOT_MASK) == SLOT_MASK) || isPageEmpty(page)) {
+            pageOrder.removePage(page);
             pages.deleteRow(page);
             cachePage(sessionId, number, NO_ROW);
-        }
-        if (isOnlyRequest) {
-            return;
-        }
-        if (isFirst) {
-            sessions.set(sessionId, FIRST_UNANSWERED_NUMBER, skipGap(sessionId, number, 1));
-        } else if (number == sessions.get(sessionId, LAST_UNANSWERED_NUMBER)) {
-            sessions.set(sessionId, LAST_UNANSWERED_NUMBER, skipGap(sessionId, number, -1));
         }
     }
 
@@ -176,12 +200,7 @@ public final class RequestTable extends RowTable {
     }
 
     private boolean isPageEmpty(int page) {
-        for (int slot = 0; slot <= SLOT_MASK; slot++) {
-            if (isSet(toRow(page, slot), KIND)) {
-                return false;
-            }
-        }
-        return true;
+        return findUnansweredNumber(page, 0, 1) == VenueQueue.NO_REQUEST;
     }
 
     private static int toRow(int page, long number) {
@@ -193,13 +212,19 @@ public final class RequestTable extends RowTable {
     }
 
     /** An unanswered request must exist in the direction of {@code step}. */
-    private long skipGap(int sessionId, long number, int step) {
-        long next = number + step;
-        long span = sessions.get(sessionId, LAST_UNANSWERED_NUMBER) - sessions.get(sessionId, FIRST_UNANSWERED_NUMBER);
-        boolean hasGap = span >= sessions.get(sessionId, UNANSWERED_COUNT);
-        while (hasGap && findRow(sessionId, next) == NO_ROW) {
-            next += step;
+    private long skipGap(int page, long number, int step) {
+        long next = findUnansweredNumber(page, ((int) number & SLOT_MASK) + step, step);
+        return next != VenueQueue.NO_REQUEST
+                ? next
+                : findUnansweredNumber(pageOrder.getAdjacentPage(page, step), step > 0 ? 0 : SLOT_MASK, step);
+    }
+
+    private long findUnansweredNumber(int page, int firstSlot, int step) {
+        for (int slot = firstSlot; slot >= 0 && slot <= SLOT_MASK; slot += step) {
+            if (isSet(toRow(page, slot), KIND)) {
+                return (pages.get(page, KeyedTable.KEY) << PAGE_SHIFT) | slot;
+            }
         }
-        return next;
+        return VenueQueue.NO_REQUEST;
     }
 }

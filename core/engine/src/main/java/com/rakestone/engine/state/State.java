@@ -108,6 +108,7 @@ public final class State {
                     .filter(order -> orders.getAttributes(order) == 0)
                     .forEach(this::migrateFormat8Order);
         } finally {
+            requests.rebuildPageOrder();
             orderScopes.clear();
             orders.streamRows()
                     .filter(order -> orders.isSet(order, OrderTable.IS_OPEN))
