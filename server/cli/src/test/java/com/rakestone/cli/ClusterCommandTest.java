@@ -60,6 +60,13 @@ class ClusterCommandTest {
         run("events --strategy 1").expectDone().expectOutput("ACKED", "ACCEPTED", "CANCELED", "VENUE_DIRECT_CANCEL");
     }
 
+    @Test
+    void startIsRefusedIfTheGroupRefusesItsConfiguration() {
+        CommandRun.execute(
+                        START + " --venues ALPHA --set gateway.warm_up=off --set capacities.max_symbols=10 --dir", directory)
+                .expectErrorLine(ExitCodes.REFUSED, "cannot initialize group 1: ");
+    }
+
     /** SIGTERM runs the same shutdown hooks as Ctrl-C, and is not ignored when the build runs in the background. */
     @Test
     void interruptedStartLeavesNoProcess() {

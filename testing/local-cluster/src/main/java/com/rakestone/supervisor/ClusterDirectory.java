@@ -47,7 +47,12 @@ public final class ClusterDirectory {
         configuration.write(draftFile);
         SymbolsFile.write(configuration.symbolsFile(), referenceData.symbols());
         LimitsFile.write(configuration.limitsFile(), referenceData.limits());
-        runFormat(draftFile);
+        try {
+            runFormat(draftFile);
+        } catch (AdminException refusal) {
+            List.of(draftFile, configuration.symbolsFile(), configuration.limitsFile()).forEach(FileTrees::delete);
+            throw refusal;
+        }
         configuration.write(configurationFile);
         FileTrees.delete(draftFile);
     }

@@ -2,6 +2,7 @@ package com.rakestone.supervisor;
 
 import com.rakestone.admin.AdminClient;
 import com.rakestone.admin.AdminException;
+import com.rakestone.admin.InitializationFailure;
 import com.rakestone.admin.Outcome;
 import com.rakestone.admin.status.ClusterStatus;
 import com.rakestone.admin.status.TradingState;
@@ -152,12 +153,15 @@ public final class LocalCluster implements AutoCloseable {
         try (AdminClient client = AdminClient.open(configuration, AdminRole.VIEW)) {
             ClusterStatus status = Polling.pollUntil(
                     () -> client.getStatus(STATUS_TIMEOUT),
-                    latest -> condition.test(latest) || !requiredNodes.stream().allMatch(LocalNode::isRunning),
+                    latest -> condition.test(latest) || InitializationFailure.findReason(latest).isPresent() || !requiredNodes.stream().allMatch(LocalNode::isRunning),
                     timeout);
             if (condition.test(status)) {
                 return status;
             }
             requiredNodes.forEach(LocalCluster::requireRunning);
+            InitializationFailure.findReason(status).ifPresent(reason -> {
+                throw new AdminException(Outcome.REFUSED, reason);
+            });
             throw new AdminException(
                     Outcome.UNKNOWN,
                     "the cluster is " + status.state() + " after " + timeout.toSeconds() + " s: "

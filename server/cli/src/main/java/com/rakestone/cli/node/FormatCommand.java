@@ -1,6 +1,7 @@
 package com.rakestone.cli.node;
 
 import com.rakestone.admin.AdminException;
+import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.admin.Outcome;
 import com.rakestone.cli.ExitCodes;
 import com.rakestone.cli.Report;
@@ -36,8 +37,9 @@ public final class FormatCommand extends ReportingCommand {
         List<Target> targets = selectTargets(cluster);
         targets.forEach(FormatCommand::requireNoData);
         report.addValue("symbols", SymbolsFile.read(cluster.symbolsFile()).size());
-        report.addValue(
-                "accounts", LimitsFile.read(cluster.limitsFile()).accounts().size());
+        LimitTable limits = LimitsFile.read(cluster.limitsFile());
+        report.addValue("accounts", limits.accounts().size());
+        InitialCommands.validateCommands(cluster, limits);
 
         KeyDirectory keys = new KeyDirectory(cluster);
         List<Path> keyFiles = keys.generateKeys(new SecureRandom());

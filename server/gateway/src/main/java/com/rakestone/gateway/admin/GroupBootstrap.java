@@ -3,6 +3,7 @@ package com.rakestone.gateway.admin;
 import com.rakestone.admin.AdminReply;
 import com.rakestone.admin.CommandOrigin;
 import com.rakestone.admin.GroupCommands;
+import com.rakestone.admin.InitializationFailure;
 import com.rakestone.admin.Outcome;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.engine.api.Command;
@@ -157,7 +158,7 @@ final class GroupBootstrap {
     }
 
     private void recordFailure(@Nullable String detail) {
-        failure = "cannot initialize group " + options.groupId() + ": " + detail;
+        failure = InitializationFailure.formatAlarm(options.groupId(), detail);
         failureTimeNs = context.clock().nanoTime();
         LOG.error("{}", failure);
     }
