@@ -150,7 +150,9 @@ def format_stage(stage: Report) -> str:
 
 
 def run_peer(arguments: list[str], checkout: Path) -> Run:
-    command = [str(checkout / "benchmarks/peer/run"), *arguments]
+    # Release 0.2.0 and earlier have the module at the root.
+    module = "benchmarks/peer" if (checkout / "benchmarks/peer/run").exists() else "peer-benchmark"
+    command = [str(checkout / module / "run"), *arguments]
     steal_samples = []
     with ThreadPoolExecutor() as executor:
         future = executor.submit(subprocess.run, command, capture_output=True, text=True, check=False)
