@@ -26,8 +26,8 @@ import java.util.stream.LongStream;
  * least of three replays, which excludes the host's noise. See journal/performance-0.2.0.md.
  */
 public final class EntryWorkBenchmark {
-    private static final int ORDER_COUNT = 1_000_000;
-    private static final int SYMBOL_COUNT = 30_000;
+    private static final int ORDER_COUNT = Integer.getInteger("orderCount", 1_000_000);
+    private static final int SYMBOL_COUNT = Integer.getInteger("symbolCount", 30_000);
     private static final int REPLAY_COUNT = 3;
     private static final long ORDER_INTERVAL_NS = 5000;
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
@@ -45,6 +45,7 @@ public final class EntryWorkBenchmark {
         GroupsFixture groups = new GroupsFixture();
         new EntryWorkBenchmark(groups.getGroup(GroupsFixture.HOME)).measureSharedLimits(groups);
         new EntryWorkBenchmark(new EngineFixture()).measureOrders();
+        new EntryWorkBenchmark(new EngineFixture()).measureDetachment();
     }
 
     private void measureSharedLimits(GroupsFixture groups) {
@@ -57,12 +58,24 @@ public final class EntryWorkBenchmark {
         printLongestEntries();
     }
 
-    private void measureOrders() {
+    private void measureDetachment() {
+        openOrders();
+        fixture.applyCommand(new Command.CloseDay());
+        recordCommand("session detach", new Command.DetachSessions(1));
+        recordCommand("day open, carried exposure", new Command.OpenDay(EngineFixture.FIRST_DAY + 1));
+        printLongestEntries();
+    }
+
+    private void openOrders() {
         fixture.applyCommand(createSymbols());
         for (int id = 1; id <= ORDER_COUNT; id++) {
             fixture.journalTimeNs += ORDER_INTERVAL_NS;
             fixture.openOrder(buy(id, 1, 20).withNames("MAIN", "S" + id % SYMBOL_COUNT));
         }
+    }
+
+    private void measureOrders() {
+        openOrders();
         recordPhase("rate window after 1 s", () -> {
             while (fixture.engine.getNextTimerNs() != Long.MAX_VALUE) {
                 fixture.advanceTime(fixture.engine.getNextTimerNs() - fixture.journalTimeNs);
