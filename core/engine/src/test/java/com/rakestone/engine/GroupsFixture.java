@@ -9,6 +9,7 @@ import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.sbe.AllocationConfirmationEntryEncoder;
 import com.rakestone.protocol.sbe.AllocationEntryEncoder;
@@ -30,11 +31,16 @@ final class GroupsFixture {
 
     final Set<Integer> isolatedGroupIds = new HashSet<>();
 
-    private final List<EngineFixture> groups = GROUP_IDS.stream()
-            .map(groupId -> new EngineFixture(createTopology(groupId, GROUP_IDS)))
-            .toList();
+    private final List<EngineFixture> groups;
 
     GroupsFixture() {
+        this(Versions.SUPPORTED.max());
+    }
+
+    GroupsFixture(int version) {
+        groups = GROUP_IDS.stream()
+                .map(groupId -> new EngineFixture(createTopology(groupId, GROUP_IDS), version))
+                .toList();
         exchangeMessages();
     }
 
