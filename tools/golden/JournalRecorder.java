@@ -17,7 +17,7 @@ import java.util.zip.GZIPOutputStream;
 
 /** Writes the files of GoldenJournalTest into the directory that its argument names. It runs on a released build. */
 final class JournalRecorder {
-    private static final int SNAPSHOT_COUNT = 12;
+    private static final int SNAPSHOT_COUNT = 6;
 
     private JournalRecorder() {}
 
@@ -31,6 +31,7 @@ final class JournalRecorder {
             writeFile(directory.resolve("per-venue-" + groupId + ".txt.gz"), groups.getGroup(groupId), SNAPSHOT_COUNT);
         }
         writeFile(directory.resolve("many-orders.txt.gz"), runManyOrders(), 1);
+        writeFile(directory.resolve("many-symbols.txt.gz"), ManySymbols.runScenario(), 2);
     }
 
     /** Has more orders than one step of a revaluation or a kill covers. */
@@ -52,7 +53,7 @@ final class JournalRecorder {
                 fixture, EngineFixture.createTopology(Capacities.DEFAULTS), new SplittableRandom(seed));
         for (int step = 1; step < 3500; step++) {
             inputs.runStep();
-            if (step % 700 == 0) {
+            if (step % 500 == 0) {
                 inputs.rollDay();
             }
         }

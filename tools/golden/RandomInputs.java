@@ -4,12 +4,11 @@ import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.HaltTarget;
-// LimitType is in the first of these packages in version 1, and in the second since.
-import com.rakestone.engine.api.*;
-import com.rakestone.protocol.reference.*;
+import com.rakestone.engine.api.KeyIdentity;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.protocol.reference.LimitTable;
+import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.reference.SymbolLimits;
@@ -30,6 +29,7 @@ final class RandomInputs {
     private final RandomStrategies strategies;
     private final RandomVenues venues;
     private long lastCommandId;
+    private int rollCount;
     private Command lastCommand = new Command.TakeSnapshot();
 
     RandomInputs(EngineFixture fixture, Topology topology, SplittableRandom random) {
@@ -59,10 +59,16 @@ final class RandomInputs {
     void rollDay() {
         sendCommand(new Command.CloseDay());
         int tradingDay = fixture.engine.getTradingDay();
-        // Every other day has a mistyped year.
-        Command openDay = new Command.OpenDay(tradingDay + 1 + tradingDay % 2 * 100_000);
-        sendCommand(openDay);
+        sendCommand(new Command.OpenDay(tradingDay + 1));
         runSteps(5);
+        if (random.nextBoolean()) {
+            venues.answerAllRequests();
+            sendCommand(new Command.ReopenDay(tradingDay));
+            runSteps(30);
+            sendCommand(new Command.CloseDay());
+        }
+        sendCommand(new Command.DetachSessions(random.nextInt(1, 5)));
+        resynchronizeSessions();
         venues.answerAllRequests();
         sendCommand(drawPositions());
         sendCommand(drawTopology());
@@ -70,8 +76,18 @@ final class RandomInputs {
         if (random.nextInt(3) == 0) {
             venues.raiseBreak(1);
         }
-        sendCommand(openDay);
-        strategies.startDay();
+        // A mistyped year, which an operator sometimes confirms and later corrects.
+        int mistypedDay = tradingDay + 100_001;
+        sendCommand(random.nextInt(4) == 0 ? new Command.OpenConfirmedDay(mistypedDay) : new Command.OpenDay(mistypedDay));
+        resynchronizeSessions();
+        venues.answerAllRequests();
+        if (fixture.engine.getTradingDay() == tradingDay) {
+            sendCommand(new Command.OpenDay(EngineFixture.FIRST_DAY + ++rollCount));
+            sendCommand(new Command.OpenConfirmedDay(EngineFixture.FIRST_DAY + rollCount));
+        }
+        if (fixture.engine.getTradingDay() != tradingDay) {
+            strategies.startDay();
+        }
         sendCommand(new Command.QueryExposure("", true));
     }
 
@@ -82,7 +98,9 @@ final class RandomInputs {
     }
 
     private void runOperatorStep() {
-        switch (random.nextInt(26)) {
+        switch (random.nextInt(31)) {
+            case 26, 27 -> sendCommand(drawMove());
+            case 28 -> sendCommand(drawKeys());
             case 0, 1, 2, 3, 4, 21, 22 -> {
                 sendCommand(drawLimit());
                 strategies.replaceRecentOrders();
@@ -108,6 +126,8 @@ final class RandomInputs {
         summary.halts().forEach(halt -> sendCommand(new Command.Resume(halt.target())));
         if (!summary.alarms().isEmpty()) {
             sendCommand(new Command.ClearBreaks());
+            sendCommand(new Command.AcceptJournal());
+            resynchronizeSessions();
         }
         if (fixture.engine.isDiskLow()) {
             setDiskLow(false);
@@ -119,6 +139,13 @@ final class RandomInputs {
                 .filter(session -> session.isDown() || session.maxRequestsPerSecond() > 0)
                 .forEach(session -> venues.reconcileSession(session.sessionId(), 0));
         strategies.logOnStrategies();
+    }
+
+    private void resynchronizeSessions() {
+        fixture.engine.getSummary().sessions().stream()
+                .filter(session -> fixture.engine.getVenueQueue(session.sessionId()).hasBreak())
+                .forEach(session -> sendCommand(new Command.ResyncSessions(session.venueId())));
+        venues.resetSessions();
     }
 
     /** Sometimes puts a request between the command's entries, or loses one of its rows. */
@@ -154,14 +181,34 @@ final class RandomInputs {
                 accounts.stream()
                         .map(name -> new SymbolLimits(name, drawSymbol(), random.nextInt(900), random.nextInt(900)))
                         .toList());
-        return new Command.ApplyLimits(limits, random.nextInt(10) == 0);
+        return random.nextInt(5) == 0
+                ? new Command.EditLimits(limits, random.nextInt(20))
+                : new Command.ApplyLimits(limits, random.nextInt(10) == 0);
     }
 
     private Command drawPositions() {
-        return new Command.LoadPositions(Stream.of("MAIN", "OTHER")
+        List<OpeningPosition> positions = Stream.of("MAIN", "OTHER")
                 .limit(random.nextInt(1, 3))
                 .map(account -> new OpeningPosition(account, drawSymbol(), random.nextInt(-3, 4) * 100L))
-                .toList());
+                .toList();
+        int tradingDay = pickValue(0, fixture.engine.getTradingDay(), EngineFixture.FIRST_DAY);
+        return random.nextInt(3) == 0
+                ? new Command.LoadClosingPositions(positions, tradingDay)
+                : new Command.LoadPositions(positions, tradingDay);
+    }
+
+    private Command drawMove() {
+        String account = pickValue("OTHER", "THIRD");
+        return pickValue(
+                new Command.BeginAccountImport(account),
+                new Command.EndAccountExport(account),
+                new Command.RegisterGroup(random.nextInt(5, 7)),
+                new Command.UnregisterGroup(random.nextInt(5, 7)));
+    }
+
+    private Command drawKeys() {
+        KeyIdentity key = new KeyIdentity(pickValue(Role.ADMIN_RISK, Role.ADMIN_VIEW), 1, random.nextInt(1, 4), "desk");
+        return random.nextBoolean() ? new Command.ApplyKeys(List.of(key)) : new Command.ReplaceKey(key);
     }
 
     private Command drawSymbols() {
@@ -180,9 +227,12 @@ final class RandomInputs {
         List<Topology.Route> routes = new ArrayList<>(topology.routes());
         List<Topology.Strategy> permissions = new ArrayList<>(topology.strategies());
         if (random.nextInt(4) > 0) {
-            sessions.add(new Topology.Session(5, 5, "VENUE5"));
+            sessions.add(new Topology.Session(5, 5, "VENUE5", "127.0.0.1:" + pickValue(7001, 7001, 7002), 1));
             routes.add(new Topology.Route("THIRD", 5));
             permissions.add(new Topology.Strategy(3, List.of("THIRD")));
+        }
+        if (random.nextInt(3) == 0) {
+            permissions.set(0, new Topology.Strategy(1, List.of("MAIN"), 200));
         }
         if (random.nextInt(6) == 0) {
             sessions.set(2, new Topology.Session(3, 4, "VENUE4"));
@@ -205,6 +255,9 @@ final class RandomInputs {
                 new Command.QueryLimitHistory("THIRD"),
                 new Command.QueryOpenOrders(drawTarget()),
                 new Command.QueryTopology(),
+                new Command.QueryTopologyChange(topology),
+                new Command.QueryGroupState(),
+                new Command.QueryBookedPositions(),
                 new Command.QueryAllocations("", random.nextBoolean()),
                 new Command.TakeSnapshot());
     }

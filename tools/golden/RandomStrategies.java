@@ -4,10 +4,15 @@ import com.rakestone.protocol.Event;
 import com.rakestone.protocol.sbe.DeadlineOrderEntryEncoder;
 import com.rakestone.protocol.sbe.DisconnectEntryEncoder;
 import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.ExpiredOrderEntryEncoder;
+import com.rakestone.protocol.sbe.ExpiredReplaceEntryEncoder;
 import com.rakestone.protocol.sbe.LogonEntryEncoder;
 import com.rakestone.protocol.sbe.NewOrderEntryEncoder;
+import com.rakestone.protocol.sbe.ReplaceEntryEncoder;
+import com.rakestone.protocol.sbe.RetryCountsEntryEncoder;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
+import com.rakestone.protocol.sbe.UnknownNameOrderEntryEncoder;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -25,7 +30,6 @@ final class RandomStrategies {
     private final EngineFixture fixture;
     private final SplittableRandom random;
     private final List<TestOrder> orderVersions = new ArrayList<>();
-    private final List<Runnable> requests = new ArrayList<>();
     private long requestCount;
 
     RandomStrategies(EngineFixture fixture, SplittableRandom random) {
@@ -41,10 +45,9 @@ final class RandomStrategies {
             replaceOrder(pickRecentOrder());
         } else if (choice < 77) {
             TestOrder order = pickRecentOrder();
-            long id = drawId();
-            sendRequest(() -> fixture.applyEntry(fixture.prepareCancel(order.strategyId(), id, order.id())));
-        } else if (choice < 87) {
-            requests.get(random.nextInt(requests.size())).run();
+            fixture.applyEntry(fixture.prepareCancel(order.strategyId(), drawId(), order.id()));
+        } else if (choice < 82) {
+            sendUnusualRequest();
         } else {
             runRareStep(random.nextInt(1, 3));
         }
@@ -58,7 +61,6 @@ final class RandomStrategies {
 
     void startDay() {
         orderVersions.clear();
-        requests.clear();
         requestCount = 0;
         logOnStrategies();
     }
@@ -80,12 +82,14 @@ final class RandomStrategies {
                     replaceOrder(order);
                 }
             }
-            case 2, 3, 4 -> fixture.applyEntry(fixture.prepareOrder(order).quantity(0));
-            case 5 -> fixture.applyEntry(fixture.prepareOrder(drawOrder(-random.nextInt(2))));
-            case 6 -> {
-                long id = drawId();
-                sendRequest(() -> fixture.applyEntry(fixture.prepareCancelAll(strategyId, id)));
+            case 2 -> fixture.applyEntry(fixture.prepareOrder(drawOrder(drawId())).quantity(0));
+            case 3, 4 -> {
+                LogonEntryEncoder logon = fixture.prepareLogon(strategyId).keyGeneration(keyGeneration);
+                logon.flags().manual(true);
+                fixture.applyEntry(logon);
             }
+            case 5 -> fixture.applyEntry(fixture.prepareOrder(drawOrder(-random.nextInt(2))));
+            case 6 -> fixture.applyEntry(fixture.prepareCancelAll(strategyId, drawId()));
             case 7, 8 -> {
                 fixture.applyEntry(new DisconnectEntryEncoder()
                         .wrap(fixture.body, 0)
@@ -123,13 +127,9 @@ final class RandomStrategies {
         TimeInForce timeInForce = random.nextInt(10) == 0 ? TimeInForce.IOC : TimeInForce.DAY;
         boolean hasDeadline = random.nextInt(6) == 0;
         long deadlineNs = fixture.wallClockNs + random.nextInt(-1, 4) * EngineFixture.SECOND_NS / 10;
-        sendRequest(() -> {
-            NewOrderEntryEncoder entry = fixture.prepareOrder(order).timeInForce(timeInForce);
-            fixture.applyEntry(
-                    hasDeadline
-                            ? new DeadlineOrderEntryEncoder().wrap(entry.buffer(), 0).sendDeadlineNs(deadlineNs)
-                            : entry);
-        });
+        NewOrderEntryEncoder entry = fixture.prepareOrder(order).timeInForce(timeInForce);
+        fixture.applyEntry(
+                hasDeadline ? new DeadlineOrderEntryEncoder().wrap(entry.buffer(), 0).sendDeadlineNs(deadlineNs) : entry);
         addVersion(order);
     }
 
@@ -145,7 +145,7 @@ final class RandomStrategies {
                 target.account(),
                 target.symbol(),
                 target.venueId());
-        sendRequest(() -> fixture.applyEntry(fixture.prepareReplace(version, target.id())));
+        fixture.applyEntry(fixture.prepareReplace(version, target.id()));
         addVersion(version);
     }
 
@@ -158,9 +158,41 @@ final class RandomStrategies {
         }
     }
 
-    private void sendRequest(Runnable request) {
-        requests.add(request);
-        request.run();
+    /** Journals what a primary makes of an expired request, an unknown name or retries. */
+    private void sendUnusualRequest() {
+        TestOrder target = pickRecentOrder();
+        switch (random.nextInt(4)) {
+            case 0 ->
+                fixture.applyEntry(new ExpiredOrderEntryEncoder()
+                        .wrap(fixture.prepareOrder(drawOrder(drawId())).buffer(), 0)
+                        .sendDeadlineNs(0)
+                        .ageMs(9000)
+                        .maxAgeMs(5000));
+            case 1 -> {
+                ReplaceEntryEncoder replace = fixture.prepareReplace(target, target.id())
+                        .clientOrderId(drawId())
+                        .quantity(target.quantity() + random.nextInt(-1, 2));
+                fixture.applyEntry(new ExpiredReplaceEntryEncoder()
+                        .wrap(replace.buffer(), 0)
+                        .ageMs(9000)
+                        .maxAgeMs(5000));
+            }
+            case 2 ->
+                fixture.applyEntry(new UnknownNameOrderEntryEncoder()
+                        .wrap(fixture.prepareOrder(drawOrder(drawId())).buffer(), 0)
+                        .symbolId(-1)
+                        .sendDeadlineNs(0)
+                        .accountName("MAIN")
+                        .symbolName("ABSENT"));
+            default ->
+                fixture.applyEntry(new RetryCountsEntryEncoder()
+                        .wrap(fixture.body, 0)
+                        .strategyId(target.strategyId())
+                        .tradingDay(fixture.engine.getTradingDay())
+                        .retryCount(random.nextInt(9))
+                        .conflictCount(1)
+                        .lastConflictId(target.id()));
+        }
     }
 
     private TestOrder drawOrder(long id) {

@@ -1,12 +1,19 @@
 package com.rakestone.engine;
 
+import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.ReportRunWriter;
+import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.BreakCause;
+import com.rakestone.protocol.sbe.ColdStartEntryEncoder;
 import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.OrderWithheldEntryEncoder;
 import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.protocol.sbe.ReportRunEntryEncoder;
 import com.rakestone.protocol.sbe.SessionBreakEntryEncoder;
 import com.rakestone.protocol.sbe.VenueCancelOrderDecoder;
 import com.rakestone.protocol.sbe.VenueNewOrderDecoder;
 import com.rakestone.protocol.sbe.VenueReplaceOrderDecoder;
+import com.rakestone.protocol.sbe.VenueRequestNumberEntryEncoder;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -61,9 +68,26 @@ final class RandomVenues {
                 .maxRequestsPerSecond(maxRequestsPerSecond));
     }
 
+    /** Completes the resets that a command has made due. */
+    void resetSessions() {
+        fixture.engine.getSummary().sessions().stream()
+                .map(session -> session.sessionId())
+                .filter(sessionId -> getVenue(sessionId).queue.isResetDue())
+                .forEach(sessionId -> {
+                    lastAnsweredNumbers[sessionId] = getVenue(sessionId).queue.getLastRequestNumber();
+                    getVenue(sessionId).resetSession(lastAnsweredNumbers[sessionId]);
+                    liveOrders.values().removeIf(order -> order.sessionId() == sessionId);
+                });
+    }
+
     void raiseBreak(int sessionId) {
         FakeVenue venue = getVenue(sessionId);
-        switch (random.nextInt(5)) {
+        switch (random.nextInt(8)) {
+            case 5 -> venue.restartVenue(Math.max(0, venue.lastSequence - random.nextInt(2)));
+            case 6 -> fixture.applyEntry(venue.prepareFill(TestOrder.buy(1, 1, 20), 1, 20).symbol("ABSENT"));
+            case 7 ->
+                fixture.applyEntry(venue.prepareFill(TestOrder.buy(1, 1, 20), 1, 20)
+                        .tradingDay(fixture.engine.getTradingDay() + 1));
             case 0 -> venue.reconcileSession(random.nextInt(2) * 99_999L);
             case 1 -> venue.sendReport(new FakeVenue.Request(99_999, 0, 1, 1), EventType.ACCEPTED, Reason.NONE);
             case 2, 3 -> {
@@ -80,7 +104,9 @@ final class RandomVenues {
     }
 
     private void runRareStep(int sessionId) {
-        switch (random.nextInt(12)) {
+        switch (random.nextInt(16)) {
+            case 12, 13, 14 -> withholdRequest(sessionId);
+            case 15 -> sendRareEntry(sessionId);
             case 0 -> raiseBreak(sessionId);
             case 1, 2 -> getVenue(sessionId).markDown();
             case 3, 4 -> reconcileSession(sessionId, 4);
@@ -89,12 +115,43 @@ final class RandomVenues {
         }
     }
 
+    private void withholdRequest(int sessionId) {
+        FakeVenue venue = getVenue(sessionId);
+        venue.listRequests().stream()
+                .filter(request -> venue.queue.isWithheld(request.number(), fixture.wallClockNs))
+                .findFirst()
+                .ifPresent(request -> fixture.applyEntry(new OrderWithheldEntryEncoder()
+                        .wrap(fixture.body, 0)
+                        .requestNumber(request.number())
+                        .sessionId(sessionId)));
+    }
+
+    private void sendRareEntry(int sessionId) {
+        switch (random.nextInt(4)) {
+            case 0 ->
+                getVenue(sessionId).sendReport(new FakeVenue.Request(0, 0, 0, 0), EventType.SESSION_DOWN, Reason.NONE);
+            case 1 -> fixture.applyEntry(new ColdStartEntryEncoder().wrap(fixture.body, 0));
+            case 2 -> getVenue(SESSION_COUNT).markDown();
+            default ->
+                fixture.applyEntry(new VenueRequestNumberEntryEncoder()
+                        .wrap(fixture.body, 0)
+                        .lastRequestNumber(lastAnsweredNumbers[sessionId])
+                        .sessionId(sessionId));
+        }
+    }
+
     private void answerRequests(int sessionId, int maxCount) {
         for (int count = 0; count < maxCount && getVenue(sessionId).queue.getUnansweredCount() > 0; count++) {
             FakeVenue.Request request = getVenue(sessionId).listRequests().get(0);
             lastAnsweredNumbers[sessionId] = request.number();
             boolean isConfirmed = applyRequest(sessionId, request);
-            getVenue(sessionId).answerRequest(isConfirmed);
+            if (isConfirmed && request.type() == VenueNewOrderDecoder.TEMPLATE_ID) {
+                VenueReport report = createReport(sessionId, request.strategyId(), request.orderId(), EventType.ACCEPTED);
+                report.requestNumber = request.number();
+                sendRun(sessionId, report);
+            } else {
+                getVenue(sessionId).answerRequest(isConfirmed);
+            }
         }
     }
 
@@ -137,7 +194,38 @@ final class RandomVenues {
                     order.original().id(), new LiveOrder(order.sessionId(), order.original(), order.terms(), total));
         }
         fills.add(new Fill(order, quantity, fixture.engine.getTradingDay()));
-        getVenue(order.sessionId()).fillOrder(order.original(), quantity, order.terms().price());
+        TestOrder original = order.original();
+        VenueReport report = createReport(order.sessionId(), original.strategyId(), original.id(), EventType.FILLED);
+        report.isExecution = true;
+        report.executionId = report.sequence;
+        report.clientOrderId = order.terms().id();
+        report.accountId = fixture.output.referenceData.accounts().findId(original.account());
+        report.symbolId = fixture.output.referenceData.symbols().findId(original.symbol());
+        report.sideCode = original.side().value();
+        report.quantity = quantity;
+        report.price = order.terms().price();
+        sendRun(order.sessionId(), report);
+    }
+
+    private VenueReport createReport(int sessionId, int strategyId, long orderId, EventType type) {
+        VenueReport report = new VenueReport();
+        report.sequence = getVenue(sessionId).lastSequence + 1;
+        report.tradingDay = fixture.engine.getTradingDay();
+        report.strategyId = strategyId;
+        report.orderId = orderId;
+        report.typeCode = type.value();
+        return report;
+    }
+
+    private void sendRun(int sessionId, VenueReport report) {
+        ReportRunWriter run = new ReportRunWriter(sessionId, true);
+        if (!run.tryAppendReport(report)) {
+            throw new IllegalStateException("an empty run refused the report with sequence " + report.sequence);
+        }
+        byte[] frame = new byte[Frame.HEADER_LENGTH + run.getLength()];
+        int bodyOffset = Frame.putHeader(frame, 0, ReportRunEntryEncoder.TEMPLATE_ID, run.getLength());
+        System.arraycopy(run.getBytes(), 0, frame, bodyOffset, run.getLength());
+        fixture.applyFrame(frame);
     }
 
     private void cancelOrder(LiveOrder order, Reason reason) {

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Replays journals that a release recorded with tools/golden/write-journals. A failure means that this build changes
@@ -57,7 +57,7 @@ class GoldenJournalTest {
     private final Map<Long, byte[]> snapshotsByIndex = new HashMap<>();
 
     @ParameterizedTest
-    @ValueSource(strings = {"v1/shared-1", "v1/shared-2", "v1/per-venue-1", "v1/per-venue-2", "v1/many-orders"})
+    @MethodSource("listFileNames")
     void replayFromStartAndFromEachSnapshotGivesRecordedOutputsAndState(String name) throws IOException {
         readFile(name);
         Replay fromStart = Replay.create(new MemoryHistory());
@@ -79,6 +79,13 @@ class GoldenJournalTest {
                 .containsOnly(fromStart.engine().getDigest());
     }
 
+    static Stream<String> listFileNames() {
+        return Stream.of("v1/", "v2/")
+                .flatMap(version -> Stream.of(
+                                "shared-1", "shared-2", "per-venue-1", "per-venue-2", "many-orders", "many-symbols")
+                        .map(version::concat));
+    }
+
     private static Replay loadEqualState(byte[] snapshot, Replay fromStart) throws IOException {
         Replay restored = Replay.create(fromStart.history().copy());
         restored.engine().loadSnapshot(new ByteArrayInputStream(snapshot));
@@ -92,7 +99,7 @@ class GoldenJournalTest {
     private static JournalEntry createActivation(JournalEntry last) {
         byte[] frame = StagedRows.toFrame(new VersionEntryEncoder()
                 .wrap(new UnsafeBuffer(new byte[VersionEntryEncoder.BLOCK_LENGTH]), 0)
-                .version(Versions.MIN_ACTIVE));
+                .version(Versions.SUPPORTED.max()));
         return new JournalEntry(
                 last.epoch(), last.index() + 1, last.journalTimeNs(), last.wallClockNs(), new UnsafeBuffer(frame));
     }

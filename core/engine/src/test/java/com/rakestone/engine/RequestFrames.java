@@ -6,7 +6,6 @@ import com.rakestone.protocol.RequestRecord;
 import com.rakestone.protocol.VenueRequestCodec;
 import java.util.Arrays;
 
-/** tools/golden has a class of this name for the released build. */
 final class RequestFrames {
     private RequestFrames() {}
 

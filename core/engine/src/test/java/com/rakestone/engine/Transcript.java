@@ -13,10 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/**
- * Describes what an engine emits as lines of words. tools/golden compiles this class against a released build as well,
- * so it may use only what every release has.
- */
+/** Describes what an engine emits as lines of words. The golden journals have these lines, so their format is fixed. */
 final class Transcript extends RecordingOutput {
     /** Starts a word that a later build may extend, because messages grow by appended fields. */
     static final String BYTES_PREFIX = "bytes=";

@@ -58,7 +58,8 @@ class Version2RulesTest {
     void fingerprintHasLongNameHashes() {
         fixture.submitOrder(buy(1, 10, 20));
 
-        assertThat(fixture.history.findOutcome(1, 1, new Event())).isEqualTo(isVersion2 ? 4453311387230219106L : 8371815006997119239L);
+        assertThat(fixture.history.findOutcome(1, 1, new Event()))
+                .isEqualTo(isVersion2 ? 4453311387230219106L : 8371815006997119239L);
     }
 
     @Test
@@ -99,7 +100,9 @@ class Version2RulesTest {
     void connectionEntryOfRemovedSessionIsIgnored() {
         applyTopologyAfterClose(
                 TOPOLOGY.sessions().subList(0, 3),
-                TOPOLOGY.routes().stream().filter(route -> route.sessionId() != 4).toList());
+                TOPOLOGY.routes().stream()
+                        .filter(route -> route.sessionId() != 4)
+                        .toList());
 
         fixture.getVenue(4).markDown();
 
@@ -116,8 +119,8 @@ class Version2RulesTest {
 
     @Test
     void fillOfUnknownDayIsBooked() {
-        List<Event> events = fixture.applyEntry(
-                venue.prepareFill(buy(1, 10, 20), 10, 20).tradingDay(EngineFixture.FIRST_DAY + 1));
+        List<Event> events =
+                fixture.applyEntry(venue.prepareFill(buy(1, 10, 20), 10, 20).tradingDay(EngineFixture.FIRST_DAY + 1));
 
         assertThat(events).hasSize(isVersion2 ? 1 : 0);
         assertAlarm(Alarm.Kind.PREVIOUS_DAY_EXECUTION, isVersion2);
@@ -162,7 +165,8 @@ class Version2RulesTest {
     @Test
     void raisedDefaultIsNotSharedIfItExcludesTooManySymbols() {
         GroupsFixture groups = new GroupsFixture(version);
-        List<String> symbols = IntStream.range(0, 4200).mapToObj(index -> "S" + index).toList();
+        List<String> symbols =
+                IntStream.range(0, 4200).mapToObj(index -> "S" + index).toList();
         groups.applyCommand(new Command.ApplySymbols(symbols.stream()
                 .map(symbol -> new SymbolDefinition(symbol, 20, 1, 1, 5000))
                 .toList()));
@@ -178,7 +182,9 @@ class Version2RulesTest {
         groups.setLimit(LimitType.MAX_LONG_POSITION, 40_000);
         finishTransfers(groups);
 
-        assertThat(groups.getAllocations(LimitType.MAX_LONG_POSITION, "XYZ").get(1).allocation())
+        assertThat(groups.getAllocations(LimitType.MAX_LONG_POSITION, "XYZ")
+                        .get(1)
+                        .allocation())
                 .isEqualTo(isVersion2 ? 100 : 10_000);
     }
 

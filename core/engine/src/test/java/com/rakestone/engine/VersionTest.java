@@ -101,7 +101,8 @@ class VersionTest {
 
         group.applyCommand(new Command.ActivateVersion(Versions.V3));
 
-        return SnapshotValues.listDifferences(before, Snapshots.takeSnapshot(group.engine)).toString();
+        return SnapshotValues.listDifferences(before, Snapshots.takeSnapshot(group.engine))
+                .toString();
     }
 
     private void assertHalts(ThrowingCallable call, String expectedDetail) {

@@ -15,20 +15,25 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.agrona.concurrent.CachedNanoClock;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Reads event pages and index runs that version 1 wrote through tools/golden/StoreRecorder.java. */
+/** Reads event pages and index runs that the releases wrote through tools/golden/StoreRecorder.java. */
 class GoldenStoreTest {
     private static final int DAY = 2027_01_08;
     private static final int RECORDED_EVENT_COUNT = 1600;
+    private static final int RETAINED_EVENT_COUNT = 200;
+    private static final long RECORDED_EVENT_HASH = -5203886160291113269L;
     private static final int EVENT_COUNT = 12_000;
 
     private final MemoryDisk disk = new MemoryDisk();
     private final CachedNanoClock clock = new CachedNanoClock();
 
-    @Test
-    void storeOfVersion1IsReadExtendedAndMerged() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"v1", "v2"})
+    void storeOfReleaseIsReadExtendedAndMerged(String version) throws IOException {
         List<Event> events = generateEvents();
-        try (EventStore store = openStore()) {
+        try (EventStore store = openStore(version)) {
             assertHasEvents(store, events.subList(0, RECORDED_EVENT_COUNT));
             List<String> recordedRuns = disk.list(RunLayout.NAME_PREFIX);
 
@@ -43,9 +48,36 @@ class GoldenStoreTest {
         }
     }
 
-    private EventStore openStore() throws IOException {
+    @Test
+    void storeOfVersion2KeepsRetainedDayAndEventHash() throws IOException {
+        try (EventStore store = openStore("v2")) {
+            assertThat(formatEvents(readEvents(store, DAY - 1)))
+                    .isEqualTo(formatEvents(generateEvents().subList(0, RETAINED_EVENT_COUNT)));
+            assertThat(store.getEventHash()).isEqualTo(RECORDED_EVENT_HASH);
+        }
+    }
+
+    /** Replicas of different builds compare this hash. */
+    @Test
+    void sameEventsGiveEventHashOfVersion2() {
+        try (EventStore store = EventStore.openEmpty(createContext())) {
+            store.startDay(DAY - 1);
+            generateEvents().subList(0, RETAINED_EVENT_COUNT).forEach(event -> store.append(1, event, event.sequence));
+            store.startDay(DAY);
+            generateEvents().subList(0, RECORDED_EVENT_COUNT).forEach(event -> store.append(1, event, event.sequence));
+
+            assertThat(store.getEventHash()).isEqualTo(RECORDED_EVENT_HASH);
+        }
+    }
+
+    private EventStoreContext createContext() {
+        return new EventStoreContext(disk, disk::delete, clock, new EventStoreOptions(4096, 16, 2, 16, 16, 1024));
+    }
+
+    private EventStore openStore(String version) throws IOException {
         byte[] state = {};
-        try (ZipInputStream archive = new ZipInputStream(getClass().getResourceAsStream("/golden/v1/store.zip"))) {
+        try (ZipInputStream archive =
+                new ZipInputStream(getClass().getResourceAsStream("/golden/" + version + "/store.zip"))) {
             for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
                 if (entry.getName().equals("state")) {
                     state = archive.readAllBytes();
@@ -54,8 +86,7 @@ class GoldenStoreTest {
                 }
             }
         }
-        EventStoreOptions options = new EventStoreOptions(4096, 16, 2, 16, 16, 1024);
-        return EventStore.open(new EventStoreContext(disk, disk::delete, clock, options), state);
+        return EventStore.open(createContext(), state);
     }
 
     private static List<Event> generateEvents() {
@@ -74,11 +105,15 @@ class GoldenStoreTest {
         return events;
     }
 
-    private static void assertHasEvents(EventStore store, List<Event> expectedEvents) {
+    private static List<Event> readEvents(EventStore store, int tradingDay) {
         EventReader reader = store.createReader();
         List<Event> events = new ArrayList<>();
-        while (reader.read(DAY, 1, events.size() + 1L, EVENT_COUNT, event -> events.add(event.copy())) > 0) {}
-        assertThat(formatEvents(events)).isEqualTo(formatEvents(expectedEvents));
+        while (reader.read(tradingDay, 1, events.size() + 1L, EVENT_COUNT, event -> events.add(event.copy())) > 0) {}
+        return events;
+    }
+
+    private static void assertHasEvents(EventStore store, List<Event> expectedEvents) {
+        assertThat(formatEvents(readEvents(store, DAY))).isEqualTo(formatEvents(expectedEvents));
         assertThat(expectedEvents)
                 .filteredOn(event -> event.isOutcome())
                 .allMatch(outcome -> store.findOutcome(1, outcome.clientOrderId, new Event()) == outcome.sequence);

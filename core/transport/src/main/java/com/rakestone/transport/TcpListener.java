@@ -35,7 +35,8 @@ public final class TcpListener implements Listener {
         this(address, poller, SystemNanoClock.INSTANCE, ServerSocketChannel::accept);
     }
 
-    TcpListener(InetSocketAddress address, TcpPoller poller, NanoClock clock, AcceptCall acceptCall) throws IOException {
+    TcpListener(InetSocketAddress address, TcpPoller poller, NanoClock clock, AcceptCall acceptCall)
+            throws IOException {
         this.clock = clock;
         this.acceptCall = acceptCall;
         channel = ServerSocketChannel.open();

@@ -15,6 +15,8 @@ public final class InitializationFailure {
     }
 
     public static Optional<String> findReason(ClusterStatus status) {
-        return status.reasons().stream().filter(reason -> reason.contains(PREFIX)).findFirst();
+        return status.reasons().stream()
+                .filter(reason -> reason.contains(PREFIX))
+                .findFirst();
     }
 }

@@ -63,7 +63,8 @@ class ClusterCommandTest {
     @Test
     void startIsRefusedIfTheGroupRefusesItsConfiguration() {
         CommandRun.execute(
-                        START + " --venues ALPHA --set gateway.warm_up=off --set capacities.max_symbols=10 --dir", directory)
+                        START + " --venues ALPHA --set gateway.warm_up=off --set capacities.max_symbols=10 --dir",
+                        directory)
                 .expectErrorLine(ExitCodes.REFUSED, "cannot initialize group 1: ");
     }
 

@@ -10,8 +10,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ClusterCreationTest {
-    private static final String LIMITS_HEADER = "account,symbol,max_gross_notional,max_long_position,max_short_position,"
-            + "max_orders_per_second,max_order_quantity,max_order_notional\n";
+    private static final String LIMITS_HEADER =
+            "account,symbol,max_gross_notional,max_long_position,max_short_position,"
+                    + "max_orders_per_second,max_order_quantity,max_order_notional\n";
 
     @TempDir
     Path directory;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rakestone.admin.AdminJson;
 import com.rakestone.admin.status.ClusterStatus;
 import com.rakestone.config.TextFiles;
+import com.rakestone.protocol.Versions;
 import com.rakestone.supervisor.ClusterDirectory;
 import com.rakestone.supervisor.LocalCluster;
 import com.rakestone.supervisor.LoopbackPorts;
@@ -30,7 +31,7 @@ class GoldenClusterTest {
     Path directory;
 
     @ParameterizedTest
-    @ValueSource(strings = {"v1/shared-stopped", "v1/shared-killed"})
+    @ValueSource(strings = {"v1/shared-stopped", "v1/shared-killed", "v2/shared-stopped", "v2/shared-killed"})
     void clusterOfReleaseGivesRecordedAnswers(String name) throws IOException {
         extractFiles(name);
         relocateNodes();
@@ -49,6 +50,7 @@ class GoldenClusterTest {
 
             assertFields(primary.at("/engine/halts"), answers.at("/halts/0"), "halts");
             assertAnswers(answers.get("online"));
+            runCommand("activate-version " + Versions.SUPPORTED.max()).expectDone();
             runCommand("day close").expectDone();
             runCommand("reconcile").expectDone();
         } finally {

@@ -50,7 +50,8 @@ public final class ClusterDirectory {
         try {
             runFormat(draftFile);
         } catch (AdminException refusal) {
-            List.of(draftFile, configuration.symbolsFile(), configuration.limitsFile()).forEach(FileTrees::delete);
+            List.of(draftFile, configuration.symbolsFile(), configuration.limitsFile())
+                    .forEach(FileTrees::delete);
             throw refusal;
         }
         configuration.write(configurationFile);

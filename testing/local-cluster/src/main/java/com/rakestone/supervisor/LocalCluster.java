@@ -153,7 +153,9 @@ public final class LocalCluster implements AutoCloseable {
         try (AdminClient client = AdminClient.open(configuration, AdminRole.VIEW)) {
             ClusterStatus status = Polling.pollUntil(
                     () -> client.getStatus(STATUS_TIMEOUT),
-                    latest -> condition.test(latest) || InitializationFailure.findReason(latest).isPresent() || !requiredNodes.stream().allMatch(LocalNode::isRunning),
+                    latest -> condition.test(latest)
+                            || InitializationFailure.findReason(latest).isPresent()
+                            || !requiredNodes.stream().allMatch(LocalNode::isRunning),
                     timeout);
             if (condition.test(status)) {
                 return status;

@@ -61,7 +61,9 @@ final class RequestPageOrder {
      */
     int findPageAbove(long key, int lastPage) {
         int laterPage = lastPage;
-        for (long nextKey = key + 1; previousPages[laterPage] != NO_ROW && getKey(previousPages[laterPage]) > key; nextKey++) {
+        for (long nextKey = key + 1;
+                previousPages[laterPage] != NO_ROW && getKey(previousPages[laterPage]) > key;
+                nextKey++) {
             int page = pages.findRow(getSessionId(lastPage), nextKey);
             if (page != NO_ROW) {
                 return page;

@@ -41,8 +41,10 @@ class RequestTableTest {
             assertThat(requests.findNextNumber(sessionId, cursor))
                     .isEqualTo(Objects.requireNonNullElse(numbers.higher(cursor), VenueQueue.NO_REQUEST));
             if (!numbers.isEmpty()) {
-                assertThat(sessions.get(sessionId, SessionTable.FIRST_UNANSWERED_NUMBER)).isEqualTo(numbers.first());
-                assertThat(sessions.get(sessionId, SessionTable.LAST_UNANSWERED_NUMBER)).isEqualTo(numbers.last());
+                assertThat(sessions.get(sessionId, SessionTable.FIRST_UNANSWERED_NUMBER))
+                        .isEqualTo(numbers.first());
+                assertThat(sessions.get(sessionId, SessionTable.LAST_UNANSWERED_NUMBER))
+                        .isEqualTo(numbers.last());
             }
         }
     }
@@ -59,6 +61,8 @@ class RequestTableTest {
     private long drawNumber(int sessionId) {
         long number = random.nextLong(sessions.get(sessionId, SessionTable.LAST_REQUEST_NUMBER) + 2);
         Long unanswered = numbersBySession.get(sessionId).floor(number);
-        return unanswered == null || random.nextInt(4) == 0 ? number : Math.max(0, unanswered + random.nextInt(-40, 40));
+        return unanswered == null || random.nextInt(4) == 0
+                ? number
+                : Math.max(0, unanswered + random.nextInt(-40, 40));
     }
 }
