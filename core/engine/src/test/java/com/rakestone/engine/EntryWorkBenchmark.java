@@ -84,12 +84,12 @@ public final class EntryWorkBenchmark {
         });
         recordPhase("16,384 pending replaces", () -> sendReplaces(2 * ORDER_COUNT, 16_384, 20));
         sendReplaces(3 * ORDER_COUNT, ORDER_COUNT, 99);
-        recordPhase("end of a chain of a million", () -> fixture.cancelOrder(4 * ORDER_COUNT, 1));
+        recordPhase("end of a chain of a million", () -> fixture.cancelOrder(4L * ORDER_COUNT, 1));
         recordCommand("open orders, firm", new Command.QueryOpenOrders(HaltTarget.FIRM));
         recordCommand("open orders, symbol", new Command.QueryOpenOrders(HaltTarget.ofSymbol("S7")));
         recordCommand("kill, symbol", new Command.Kill(HaltTarget.ofSymbol("S7")));
         recordPhase("cancel-all, then kill", () -> {
-            fixture.cancelAll(1, 5 * ORDER_COUNT);
+            fixture.cancelAll(1, 5L * ORDER_COUNT);
             fixture.finishPendingWork();
             fixture.applyCommand(new Command.Kill(HaltTarget.FIRM));
         });

@@ -10,6 +10,7 @@ import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.engine.api.UnsupportedJournalException;
+import com.rakestone.engine.table.SnapshotValues;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.AccountLimits;
@@ -17,11 +18,15 @@ import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.reference.SymbolLimits;
+import com.rakestone.protocol.sbe.AllocationEntryEncoder;
+import com.rakestone.protocol.sbe.AllocationKind;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.LogonEntryEncoder;
 import com.rakestone.protocol.sbe.Reason;
+import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -165,11 +170,7 @@ class Version2RulesTest {
     @Test
     void raisedDefaultIsNotSharedIfItExcludesTooManySymbols() {
         GroupsFixture groups = new GroupsFixture(version);
-        List<String> symbols =
-                IntStream.range(0, 4200).mapToObj(index -> "S" + index).toList();
-        groups.applyCommand(new Command.ApplySymbols(symbols.stream()
-                .map(symbol -> new SymbolDefinition(symbol, 20, 1, 1, 5000))
-                .toList()));
+        List<String> symbols = addSymbols(groups, 4200);
         groups.applyCommand(new Command.ApplyLimits(
                 new LimitTable(
                         List.of(new AccountLimits("MAIN", 400, 400, 400, 400, 400, 400)),
@@ -186,6 +187,59 @@ class Version2RulesTest {
                         .get(1)
                         .allocation())
                 .isEqualTo(isVersion2 ? 100 : 10_000);
+    }
+
+    @Test
+    void reviewTimerAddsNoHoldersThroughASettledBaseRow() throws IOException {
+        GroupsFixture groups = new GroupsFixture(version);
+        EngineFixture home = groups.getGroup(GroupsFixture.HOME);
+        groups.setLimit(LimitType.MAX_LONG_POSITION, 400);
+        // This message adds the symbol's row, and its holders up to group 2.
+        home.applyEntry(new AllocationEntryEncoder()
+                .wrap(new UnsafeBuffer(new byte[AllocationEntryEncoder.BLOCK_LENGTH]), 0)
+                .groupId(2)
+                .number(home.engine.getAllocationOutbox().getReceivedNumber(2) + 1)
+                .kind(AllocationKind.RETAIN)
+                .limitType((short) LimitType.MAX_LONG_POSITION.getIndex())
+                .account("MAIN")
+                .symbol("XYZ")
+                .amount(1));
+        byte[] before = Snapshots.takeSnapshot(home.engine);
+
+        home.advanceTime(GroupsFixture.MAX_WAIT_NS);
+
+        assertThat(SnapshotValues.listDifferences(before, Snapshots.takeSnapshot(home.engine)).stream()
+                        .anyMatch(difference -> difference.contains("holders[")))
+                .isEqualTo(!isVersion2);
+    }
+
+    /** The settled base row is one of the 512 rows of a step, and must not review the other symbols. */
+    @Test
+    void reviewTimerPollsABoundedNumberOfDeficits() {
+        GroupsFixture groups = new GroupsFixture(version);
+        EngineFixture home = groups.getGroup(GroupsFixture.HOME);
+        List<String> symbols = addSymbols(groups, 600);
+        for (int id = 1; id <= symbols.size(); id++) {
+            home.submitOrder(buy(id, 500, 20).withNames("MAIN", symbols.get(id - 1)));
+        }
+        groups.setLimit(LimitType.MAX_LONG_POSITION, 400);
+        groups.getGroups().forEach(EngineFixture::finishPendingWork);
+        groups.exchangeMessages();
+        long lastNumber = home.engine.getAllocationOutbox().getLastNumber(2);
+
+        home.advanceTime(10 * EngineFixture.SECOND_NS);
+
+        assertThat(home.engine.getAllocationOutbox().getLastNumber(2) - lastNumber)
+                .isEqualTo(isVersion2 ? 511 : 600);
+    }
+
+    private static List<String> addSymbols(GroupsFixture groups, int symbolCount) {
+        List<String> symbols =
+                IntStream.range(0, symbolCount).mapToObj(index -> "S" + index).toList();
+        groups.applyCommand(new Command.ApplySymbols(symbols.stream()
+                .map(symbol -> new SymbolDefinition(symbol, 20, 1, 1, 5000))
+                .toList()));
+        return symbols;
     }
 
     private static void finishTransfers(GroupsFixture groups) {

@@ -1,7 +1,6 @@
 package com.rakestone.cli.node;
 
 import com.rakestone.admin.AdminException;
-import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.admin.Outcome;
 import com.rakestone.cli.ExitCodes;
 import com.rakestone.cli.Report;
@@ -13,6 +12,7 @@ import com.rakestone.config.KeyDirectory;
 import com.rakestone.config.LimitsFile;
 import com.rakestone.config.SymbolsFile;
 import com.rakestone.gateway.GatewayProcess;
+import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.storage.Storage;
 import com.rakestone.storage.disk.FileSystemDisk;
 import java.nio.file.Files;
