@@ -140,6 +140,7 @@ class MonitoringTest extends ClusterTestBase {
             assertThat(browser.evaluateScript("document.body.innerHTML")).doesNotContainPattern("ACCOUNT\\d");
             unlockPage(browser);
             checkPageIsUpdatedInPlace(browser);
+            checkSelectionFollowsItsRow(browser);
             checkPageFitsNarrowScreen(browser);
             checkPageWithBlockedGateways(browser);
 
@@ -150,8 +151,8 @@ class MonitoringTest extends ClusterTestBase {
             browser.awaitText(".group-1 .takeovers tr:nth-child(2) td:nth-child(3)", "^" + awaitPrimaryId() + "$");
             browser.awaitText(".group-1 .sessions", "ALPHA\\s+UP\\s+2 of 3");
             await().atMost(TIMEOUT)
-                    .until(() -> browser.evaluateScript("document.querySelector('path.ackedRate').getAttribute('d')")
-                            .contains("L"));
+                    .until(() -> browser.evaluateScript("import('/chart.js').then(chart => chart.getPlottedData('group-1-rates')[1])")
+                            .matches(".*\\d,\\d.*"));
             assertThat(browser.evaluateScript("performance.getEntriesByType('resource').map(entry => entry.name)")
                             .split(",", -1))
                     .allMatch(url -> url.startsWith("http://127.0.0.1:"));
@@ -220,6 +221,23 @@ class MonitoringTest extends ClusterTestBase {
 
         assertThat(browser.evaluateScript("document.activeElement.tagName")).isEqualTo("A");
         assertThat(browser.evaluateScript("getSelection()")).isEqualTo(MARKUP);
+    }
+
+    /** The selected account moves from the last row to the first, and a halt of the only venue stops its group. */
+    private void checkSelectionFollowsItsRow(Browser browser) {
+        String lastCell = "document.querySelector('.group-2 .limits tr:last-child span')";
+        String account = browser.evaluateScript(lastCell + ".innerText").strip();
+        browser.evaluateScript("getSelection().selectAllChildren(" + lastCell + ")");
+
+        submitRestingOrder(Integer.parseInt(account.substring("ACCOUNT".length())), 1).expectDone();
+        run("halt --venue ALPHA --reason test").expectDone();
+
+        browser.awaitText(".group-2 .limits td", "^" + account + "\\b");
+        assertThat(browser.evaluateScript("getSelection()").strip()).isEqualTo(account);
+        browser.awaitText(".group-2 .sessions", "ALPHA\\s+HALTED");
+        browser.awaitText(".group-2 .problems", "^OUTAGE.*rakestone resume --venue ALPHA");
+        assertThat(sendGet(getPrimaryUrl() + "/api/status").body()).contains("\"state\":\"HALTED\"");
+        run("resume --venue ALPHA --reason test").expectDone();
     }
 
     private static void checkPageFitsNarrowScreen(Browser browser) {

@@ -1,5 +1,6 @@
 package com.rakestone.gateway.monitoring;
 
+import org.webjars.WebJarVersionLocator;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
@@ -65,10 +66,16 @@ final class RequestRouter {
             case "/api/cluster" -> Response.ofJson(AdminJson.MAPPER, cluster);
             case "/" -> Response.ofResource("index.html", "text/html");
             case "/page.css" -> Response.ofResource("page.css", "text/css");
-            case "/main.js", "/poller.js", "/history.js", "/summary.js", "/panels.js", "/chart.js", "/elements.js" ->
+            case "/main.js", "/poller.js", "/history.js", "/summary.js", "/panels.js", "/chart.js", "/elements.js", "/update.js" ->
                 Response.ofResource(path.substring(1), "text/javascript");
+            case "/uPlot.min.css" -> Response.ofResource(locateChartLibraryFile(path), "text/css");
+            case "/uPlot.iife.min.js" -> Response.ofResource(locateChartLibraryFile(path), "text/javascript");
             default -> Response.ofText(HTTP_NOT_FOUND, "unknown path; expected /, /metrics, /livez or /readyz");
         };
+    }
+
+    private static String locateChartLibraryFile(String path) {
+        return "/" + new WebJarVersionLocator().fullPath("uplot", "dist" + path);
     }
 
     private boolean isAuthorized(String authorization) {

@@ -23,7 +23,7 @@ record Response(int statusCode, String contentType, byte[] body) {
         return new Response(HttpURLConnection.HTTP_OK, JSON_TYPE, mapper.writeValueAsBytes(value));
     }
 
-    /** Returns the resource {@code name} of this package. */
+    /** Returns the resource {@code name}, which is in this package unless it starts with a slash. */
     static Response ofResource(String name, String mediaType) {
         try (InputStream input = Objects.requireNonNull(Response.class.getResourceAsStream(name), name)) {
             return new Response(HttpURLConnection.HTTP_OK, mediaType + "; charset=utf-8", input.readAllBytes());

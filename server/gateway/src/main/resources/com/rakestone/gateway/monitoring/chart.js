@@ -1,78 +1,80 @@
-// A line chart of a group's recent points. Coordinates are percentages, so the text keeps its size at any width.
+// Plots a group's recent points with uPlot.
 
-import { createElement, createSvgElement } from "./elements.js";
+import { createElement } from "./elements.js";
 import { HISTORY_DURATION_MS } from "./history.js";
 
-const INTERVAL_COUNT = 4;
-/** The width of an epoch label in the narrowest chart. */
-const LABEL_WIDTH_PERCENT = 26;
+const HEIGHT_PX = 196;
+const FONT = "11px Inter, system-ui, sans-serif";
+const EPOCH_LABEL_WIDTH_PX = 64;
+const AGE_INTERVALS_S = [30, 60];
 
-/** Returns the lowest axis maximum, at least `value`, whose intervals are round numbers. */
-function roundAxisMaximum(value) {
-  const minInterval = Math.max(1, value / INTERVAL_COUNT);
-  const magnitude = 10 ** Math.floor(Math.log10(minInterval));
-  return INTERVAL_COUNT * magnitude * [1, 2, 3, 4, 5, 6, 8, 10].find((factor) => factor * magnitude >= minInterval);
-}
+/** The `plot` and its `container`, by chart ID. */
+const chartsById = new Map();
 
-const toX = (ageMs) => 100 - (100 * ageMs) / HISTORY_DURATION_MS;
-const toY = (fraction) => 100 - 100 * fraction;
-
-function createAxes(maximum, formatValue) {
-  return Array.from({ length: INTERVAL_COUNT + 1 }, (_, index) => {
-    const fraction = index / INTERVAL_COUNT;
-    const ageMs = fraction * HISTORY_DURATION_MS;
-    const ageLabel = index === 0 ? "now" : `−${ageMs / 1000} s`;
-    const y = `${toY(fraction)}%`;
-    return [
-      createSvgElement("line", { class: "grid", x2: "100%", y1: y, y2: y }),
-      createSvgElement("text", { x: -8, y, dy: 3, "text-anchor": "end" }, formatValue(fraction * maximum)),
-      createSvgElement("text", { x: `${toX(ageMs)}%`, y: "100%", dy: 19, "text-anchor": "middle" }, ageLabel),
-    ];
-  }).flat();
-}
-
-function createLine(points, key, maximum, nowMs) {
-  const commands = points.map((point, index) => {
-    if (point[key] === undefined) {
-      return "";
-    }
-    const command = points[index - 1]?.[key] === undefined ? "M" : "L";
-    return `${command}${toX(nowMs - point.timeMs).toFixed(2)},${toY(point[key] / maximum).toFixed(2)}h0`;
-  });
-  return createSvgElement("path", { class: `series ${key}`, d: commands.join("") });
-}
+/** Returns a function, so that each redraw follows the color scheme. */
+const createColor = (name) => () => getComputedStyle(document.body).getPropertyValue(`--${name}`);
 
 /** Of markers that are too close for a label each, only the newest has one. */
-function createEpochMarkers(points, nowMs) {
+function drawEpochMarkers({ ctx, bbox, epochChanges = [], valToPos }) {
   let lastLabelX = Infinity;
-  return points
-    .filter((point, index) => point.epoch !== (points[index - 1]?.epoch ?? point.epoch))
-    .reverse()
-    .flatMap((point) => {
-      const x = toX(nowMs - point.timeMs);
-      const line = createSvgElement("line", { class: "marker", x1: `${x}%`, x2: `${x}%`, y2: "100%" });
-      if (lastLabelX - x < LABEL_WIDTH_PERCENT) {
-        return [line];
-      }
+  ctx.save();
+  Object.assign(ctx, { fillStyle: createColor("muted")(), textAlign: "right", textBaseline: "bottom" });
+  for (const { ageS, epoch } of epochChanges.toReversed()) {
+    const x = valToPos(ageS, "x", true);
+    ctx.fillRect(x, bbox.top, devicePixelRatio, bbox.height);
+    if (lastLabelX - x >= EPOCH_LABEL_WIDTH_PX * devicePixelRatio) {
+      ctx.fillText(`epoch ${epoch}`, x, bbox.top - 8 * devicePixelRatio);
       lastLabelX = x;
-      return [line, createSvgElement("text", { x: `${x}%`, y: -11, "text-anchor": "end" }, `epoch ${point.epoch}`)];
-    });
+    }
+  }
+  ctx.restore();
 }
 
-/** `labelsByKey` names the properties of each point that are plotted. */
-export function createChart(points, labelsByKey, formatValue, nowMs) {
-  const keys = Object.keys(labelsByKey);
-  const maximum = roundAxisMaximum(Math.max(0, ...points.flatMap((point) => keys.map((key) => point[key] ?? 0))));
-  const lines = keys.map((key) => createLine(points, key, maximum, nowMs));
-  const plot = createSvgElement(
-    "svg",
-    { role: "img", "aria-label": Object.values(labelsByKey).join(", ") },
-    ...createAxes(maximum, formatValue),
-    createSvgElement("svg", { viewBox: "0 0 100 100", preserveAspectRatio: "none" }, ...lines),
-    ...createEpochMarkers(points, nowMs),
-  );
-  return [
-    createElement("div", "legend", ...keys.map((key) => createElement("span", key, labelsByKey[key]))),
-    createElement("div", "chart", plot),
-  ];
+function createPlot(container, { series, formatValue }) {
+  const axis = { font: FONT, stroke: createColor("muted"), ticks: { show: false } };
+  const formatAge = (ageS) => (ageS === 0 ? "now" : `−${-ageS} s`);
+  const options = {
+    width: container.clientWidth,
+    height: HEIGHT_PX,
+    padding: [24, 14, 0, 0],
+    cursor: { show: false },
+    legend: { live: false },
+    scales: {
+      x: { time: false, range: [-HISTORY_DURATION_MS / 1000, 0] },
+      y: { range: (_plot, _minimum, maximum) => uPlot.rangeNum(0, Math.max(4, maximum), 0.1, true) },
+    },
+    axes: [
+      { ...axis, size: 24, grid: { show: false }, incrs: AGE_INTERVALS_S, values: (_, ages) => ages.map(formatAge) },
+      { ...axis, size: 56, grid: { stroke: createColor("border"), width: 1 }, values: (_, all) => all.map(formatValue) },
+    ],
+    series: [{}, ...series.map(({ label, color }) => ({ label, class: color, stroke: createColor(color), width: 1.8, points: { show: false } }))],
+    hooks: { draw: [drawEpochMarkers] },
+  };
+  return new uPlot(options, null, container);
 }
+
+/** Returns the element that `updateChart` fills once it is in the document. */
+export function createChartContainer(id) {
+  const container = Object.assign(createElement("div", "chart"), { id });
+  container.dataset.external = "";
+  return container;
+}
+
+/** `definition` has `formatValue` and `series`, each with the `key` of its property in `points`, a `label` and a `color`. */
+export function updateChart(id, definition, points, nowMs) {
+  const container = document.getElementById(id);
+  if (chartsById.get(id)?.container !== container) {
+    chartsById.get(id)?.plot.destroy();
+    chartsById.set(id, { container, plot: createPlot(container, definition) });
+  }
+  const { plot } = chartsById.get(id);
+  const getAgeS = (point) => (point.timeMs - nowMs) / 1000;
+  plot.epochChanges = points
+    .filter((point, index) => point.epoch !== (points[index - 1]?.epoch ?? point.epoch))
+    .map((point) => ({ ageS: getAgeS(point), epoch: point.epoch }));
+  plot.setSize({ width: container.clientWidth, height: HEIGHT_PX });
+  // uPlot leaves a gap at null.
+  plot.setData([points.map(getAgeS), ...definition.series.map(({ key }) => points.map((point) => point[key] ?? null))]);
+}
+
+export const getPlottedData = (id) => chartsById.get(id).plot.data;

@@ -1,6 +1,5 @@
 // DOM builders and number formats. Strings become text nodes only, so user text is never parsed as markup.
 
-const SVG_NAMESPACE = "http://www.w3.org/2000/svg";
 const INTEGER_FORMAT = new Intl.NumberFormat("en-US", { maximumFractionDigits: 0 });
 const COMPACT_FORMAT = new Intl.NumberFormat("en-US", { notation: "compact", maximumSignificantDigits: 3 });
 const SEVERITIES = {
@@ -13,6 +12,9 @@ const SEVERITIES = {
   RECOVERING: "warning",
   DEPOSED: "warning",
   HALT: "warning",
+  HALTED: "warning",
+  WARNING: "warning",
+  INFO: "neutral",
 };
 
 export const NO_VALUE = "–";
@@ -24,41 +26,10 @@ export function createElement(tagName, className, ...children) {
   return element;
 }
 
-export function createSvgElement(tagName, attributes, ...children) {
-  const element = document.createElementNS(SVG_NAMESPACE, tagName);
-  Object.entries(attributes).forEach(([name, value]) => element.setAttribute(name, value));
-  element.append(...children);
+/** `updateChildren` reuses an element only for one with the same key. */
+export function setKey(element, key) {
+  element.dataset.key = key;
   return element;
-}
-
-/** Makes the children of `parent` equal to `nodes`. It keeps existing nodes, and so focus, selection and scrolling. */
-export function updateChildren(parent, nodes) {
-  nodes.forEach((node, index) => {
-    const existing = parent.childNodes[index];
-    if (!existing) {
-      parent.append(node);
-    } else if (existing.nodeName !== node.nodeName) {
-      existing.replaceWith(node);
-    } else if (!existing.isEqualNode(node)) {
-      updateNode(existing, node);
-    }
-  });
-  [...parent.childNodes].slice(nodes.length).forEach((node) => node.remove());
-}
-
-function updateNode(existing, node) {
-  if (node.nodeType === Node.TEXT_NODE) {
-    existing.data = node.data;
-    return;
-  }
-  for (const name of new Set([...existing.getAttributeNames(), ...node.getAttributeNames()])) {
-    if (!node.hasAttribute(name)) {
-      existing.removeAttribute(name);
-    } else if (existing.getAttribute(name) !== node.getAttribute(name)) {
-      existing.setAttribute(name, node.getAttribute(name));
-    }
-  }
-  updateChildren(existing, [...node.childNodes]);
 }
 
 export const getSeverity = (state) => SEVERITIES[state] ?? "critical";
@@ -79,7 +50,10 @@ export function createPanel(className, title, ...children) {
   return createElement("section", `panel ${className}`, createElement("h3", "", title), ...children);
 }
 
-/** A heading that starts with "#" marks a right-aligned column. A narrow screen shows each cell's `data-label`. */
+/**
+ * Each row has a `key` and `cells`. A heading that starts with "#" marks a right-aligned column. A narrow screen shows
+ * each cell's `data-label`.
+ */
 export function createTable(headings, rows) {
   const labels = headings.map((heading) => heading.replace("#", ""));
   const createCell = (tagName, content, index) => {
@@ -89,7 +63,8 @@ export function createTable(headings, rows) {
   };
   const createRow = (tagName, cells) =>
     createElement("tr", "", ...labels.map((_, index) => createCell(tagName, cells[index], index)));
-  return createElement("table", "", createRow("th", labels), ...rows.map((cells) => createRow("td", cells)));
+  const bodyRows = rows.map(({ key, cells }) => setKey(createRow("td", cells), key));
+  return createElement("table", "", createRow("th", labels), ...bodyRows);
 }
 
 export const formatTime = (date) => date.toISOString().slice(0, 19).replace("T", " ");

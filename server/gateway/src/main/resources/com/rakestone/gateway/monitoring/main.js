@@ -1,10 +1,11 @@
 // Draws the view that a gateway derives. The page itself decides no state.
 
-import { createNote, updateChildren } from "./elements.js";
+import { createNote } from "./elements.js";
 import { GroupHistory } from "./history.js";
-import { renderGroup } from "./panels.js";
+import { renderGroup, updateGroupCharts } from "./panels.js";
 import { Poller } from "./poller.js";
 import { NO_DATA_STATE, renderNoData, renderSummary } from "./summary.js";
+import { updateChildren } from "./update.js";
 
 const RENDER_INTERVAL_MS = 1000;
 const VIEW_KEY_PATTERN = /^[\w-]+:\w+:ADMIN_VIEW:[\w:]+$/;
@@ -30,9 +31,10 @@ function renderPage() {
   if (poller.isStale()) {
     updatePage(NO_DATA_STATE, renderNoData(poller.latest?.date), []);
   } else if (view) {
-    const context = { cluster, hasViewKey: poller.viewKey !== "", nowMs: poller.latest.timeMs };
+    const context = { cluster, hasViewKey: poller.viewKey !== "" };
     const articles = view.groups.map((group) => renderGroup(group, histories.get(group.group_id), context));
     updatePage(view.state, renderSummary(view, poller.latest.date), articles);
+    view.groups.forEach(({ group_id: id }) => updateGroupCharts(id, histories.get(id), poller.latest.timeMs));
   } else {
     updatePage("Loading", createNote("Loading…"), []);
   }

@@ -1,6 +1,6 @@
 // Renders one group. A null value in its view is unknown.
 
-import { createChart } from "./chart.js";
+import { createChartContainer, updateChart } from "./chart.js";
 import {
   NO_VALUE,
   createBadge,
@@ -15,17 +15,34 @@ import {
   formatInteger,
   formatPercent,
   formatTime,
+  setKey,
 } from "./elements.js";
 
 const NOTIONAL_SCALE = 10_000;
 const WARNING_RATIO = 0.8;
-const MAX_REASON_COUNT = 8;
+const MAX_EXPANDED_PROBLEM_COUNT = 6;
 const UNKNOWN_STATE_TEXT = "Unknown: no replica that answers has the group's current state.";
 const LIMIT_HEADINGS = {
   GROSS_NOTIONAL: "Gross notional",
   LONG_POSITION: "Long position",
   SHORT_POSITION: "Short position",
   ORDER_RATE: "Order rate",
+};
+
+const RATE_CHART = {
+  formatValue: formatCompact,
+  series: [
+    { key: "ackedRate", label: "acked", color: "accent" },
+    { key: "deniedRate", label: "denied", color: "critical" },
+    { key: "fillRate", label: "fills", color: "normal" },
+  ],
+};
+const LATENCY_CHART = {
+  formatValue: formatDuration,
+  series: [
+    { key: "medianUs", label: "p50", color: "accent" },
+    { key: "p99Us", label: "p99", color: "warning" },
+  ],
 };
 
 function createFigures(trading, history) {
@@ -54,7 +71,7 @@ function createReplicaTable(group, cluster) {
       details.lag_ms === null ? NO_VALUE : `${formatInteger(details.lag_ms)} ms`,
       createElement("span", "", `${formatGibibytes(details.free_disk_bytes)} `, details.is_disk_space_low ? createBadge("LOW") : ""),
     ];
-    return [id, createLink(origin, new URL(origin).host), roleCell, ...(detailCells ?? [])];
+    return { key: id, cells: [id, createLink(origin, new URL(origin).host), roleCell, ...(detailCells ?? [])] };
   });
   return createTable(["ID", "Address", "Role", "#Epoch", "#Applied index", "#Lag", "#Free disk"], rows);
 }
@@ -63,21 +80,25 @@ function createSessionTable(group) {
   if (!group.trading) {
     return createNote(UNKNOWN_STATE_TEXT);
   }
-  const rows = group.trading.sessions.map((session) => [
-    session.session_id,
-    session.venue,
-    createBadge(session.state),
-    `${session.connected_count} of ${group.replicas.length}`,
-    formatInteger(session.unanswered_count),
-    formatInteger(session.report_count),
-  ]);
+  const rows = group.trading.sessions.map((session) => ({
+    key: session.session_id,
+    cells: [
+      session.session_id,
+      session.venue,
+      createBadge(session.state),
+      `${session.connected_count} of ${group.replicas.length}`,
+      formatInteger(session.unanswered_count),
+      formatInteger(session.report_count),
+    ],
+  }));
   return createTable(["ID", "Venue", "State", "#Connected", "#Unanswered", "#Reports"], rows);
 }
 
 function createMeter({ ratio, symbol }) {
   const severity = ratio >= 1 ? "critical" : ratio >= WARNING_RATIO ? "warning" : "accent";
+  const symbolLabel = setKey(createElement("span", "", symbol), symbol);
   const bar = Object.assign(createElement("progress", severity), { value: ratio });
-  return createElement("span", "meter", bar, `${formatPercent(ratio)} ${symbol}`);
+  return createElement("span", "meter", bar, createElement("span", "", `${formatPercent(ratio)} `, symbolLabel));
 }
 
 function describeLimits(limits) {
@@ -96,11 +117,14 @@ function createLimitTable({ trading, limits }, hasViewKey) {
     return [createNote(trading ? "Unknown: the positions have not been read yet." : UNKNOWN_STATE_TEXT)];
   }
   const formatNotional = (amount) => (amount < 0 ? NO_VALUE : formatCompact(amount / NOTIONAL_SCALE));
-  const rows = limits.rows.map((row) => [
-    createElement("span", "", row.account, " ", row.is_over_limit ? createBadge("OVER") : ""),
-    ...[row.working_notional, row.filled_notional, row.max_gross_notional].map(formatNotional),
-    ...Object.keys(LIMIT_HEADINGS).map((kind) => createMeter(row.uses.find((use) => use.kind === kind))),
-  ]);
+  const rows = limits.rows.map((row) => ({
+    key: row.account,
+    cells: [
+      createElement("span", "", row.account, " ", row.is_over_limit ? createBadge("OVER") : ""),
+      ...[row.working_notional, row.filled_notional, row.max_gross_notional].map(formatNotional),
+      ...Object.keys(LIMIT_HEADINGS).map((kind) => createMeter(row.uses.find((use) => use.kind === kind))),
+    ],
+  }));
   return [
     ...limits.unknown_group_ids.map((id) => createElement("p", "critical", `Incomplete: the use of group ${id} is unknown.`)),
     createTable(["Account", "#Working", "#Filled", "#Limit", ...Object.values(LIMIT_HEADINGS)], rows),
@@ -112,21 +136,27 @@ function createHaltTable(trading, hasViewKey) {
   if (!trading?.halts.length) {
     return createNote(trading ? "No halt is in force." : UNKNOWN_STATE_TEXT);
   }
-  const rows = trading.halts.map((halt) => [
-    createBadge(halt.is_kill ? "KILL" : "HALT"),
-    halt.scope,
-    halt.target || NO_VALUE,
-    halt.key || NO_VALUE,
-    halt.author,
-    createElement("div", "text", halt.reason || NO_VALUE),
-  ]);
-  return createTable(["Type", "Scope", ...(hasViewKey ? ["Target", "Key", "Author", "Reason"] : [])], rows);
+  const rows = trading.halts.map((halt) => ({
+    key: `${halt.scope} ${halt.target}`,
+    cells: [
+      createBadge(halt.is_kill ? "KILL" : "HALT"),
+      halt.scope,
+      halt.target || NO_VALUE,
+      halt.key || NO_VALUE,
+      halt.author,
+      createElement("div", "text", halt.reason || NO_VALUE),
+    ],
+  }));
+  return createTable(["Type", "Scope", "Target", ...(hasViewKey ? ["Key", "Author", "Reason"] : [])], rows);
 }
 
 function createTakeoverTable(takeovers) {
+  if (!takeovers.length) {
+    return createNote("No replica that answered has reported a takeover.");
+  }
   const rows = takeovers.map((takeover) => {
     const stepsUs = [takeover.detection_us, takeover.election_us, takeover.epoch_start_us, takeover.reconciliation_us];
-    return [
+    const cells = [
       formatTime(new Date(takeover.wall_clock_time_ns / 1e6)),
       takeover.epoch,
       takeover.replicaId,
@@ -136,6 +166,7 @@ function createTakeoverTable(takeovers) {
       formatInteger(takeover.resent_count),
       createElement("div", "text", takeover.reason || NO_VALUE),
     ];
+    return { key: takeover.epoch, cells };
   });
   const stepHeadings = ["#Detection", "#Election", "#Epoch start", "#Reconciliation", "#Total"];
   return createTable(["Time (UTC)", "#Epoch", "#Replica", ...stepHeadings, "#In doubt", "#Resent", "Reason"], rows);
@@ -147,24 +178,36 @@ function createHeading({ group_id: id, state, trading }) {
   return createElement("h2", "", `Group ${id}`, createBadge(state), createElement("span", "muted", description));
 }
 
-function createReasonList(reasons) {
-  const hiddenCount = reasons.length - MAX_REASON_COUNT;
-  const lines = hiddenCount > 0 ? [...reasons.slice(0, MAX_REASON_COUNT), `and ${hiddenCount} more`] : reasons;
-  return createElement("ul", "reasons", ...lines.map((line) => createElement("li", "", line)));
+function createProblemItem({ severity, description, next_step: nextStep }) {
+  const text = createElement("div", "", description, createElement("div", "muted", "Next: ", createElement("code", "", nextStep)));
+  return setKey(createElement("li", "", createBadge(severity), text), description);
 }
 
-export function renderGroup(group, history, { cluster, hasViewKey, nowMs }) {
-  const rateLabels = { ackedRate: "acked", deniedRate: "denied", fillRate: "fills" };
-  const latencyLabels = { medianUs: "p50", p99Us: "p99" };
+/** `problems` has the most severe first, so the collapsed ones are the least severe. */
+function createProblemList(problems) {
+  const items = problems.map(createProblemItem);
+  const collapsed = items.splice(MAX_EXPANDED_PROBLEM_COUNT);
+  const label = createElement("summary", "", `${collapsed.length} more`);
+  const details = collapsed.length ? [createElement("details", "", label, createElement("ul", "", ...collapsed))] : [];
+  return createElement("div", "problems", ...(items.length ? [createElement("ul", "", ...items)] : []), ...details);
+}
+
+/** Call this once the result of `renderGroup` is in the document. */
+export function updateGroupCharts(groupId, history, nowMs) {
+  updateChart(`group-${groupId}-rates`, RATE_CHART, history.points, nowMs);
+  updateChart(`group-${groupId}-latency`, LATENCY_CHART, history.points, nowMs);
+}
+
+export function renderGroup(group, history, { cluster, hasViewKey }) {
   const id = `group-${group.group_id}`;
   const article = createElement(
     "article",
     `group ${id}`,
     createHeading(group),
-    createReasonList(group.problems.map((problem) => problem.description)),
+    createProblemList(group.problems),
     ...createFigures(group.trading, history),
-    createPanel("rates", "Rate per second", ...createChart(history.points, rateLabels, formatCompact, nowMs)),
-    createPanel("latency", "Commit latency", ...createChart(history.points, latencyLabels, formatDuration, nowMs)),
+    createPanel("rates", "Rate per second", createChartContainer(`${id}-rates`)),
+    createPanel("latency", "Commit latency", createChartContainer(`${id}-latency`)),
     createPanel("replicas", "Replicas", createReplicaTable(group, cluster)),
     createPanel("sessions", "Venue sessions", createSessionTable(group)),
     createPanel("limits", "Limit use", ...createLimitTable(group, hasViewKey)),
