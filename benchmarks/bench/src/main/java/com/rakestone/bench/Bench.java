@@ -123,7 +123,7 @@ public final class Bench {
         faults.forEach(fault -> fault.describeFailure().ifPresent(failures::add));
 
         List<ActivityPeriod> periods = activities.collectPeriods(faults);
-        output.accept("Draining");
+        output.accept("Waiting for the last answers");
         RunMetadata metadata = drainCluster(load, RunMetadata.builder(startTimeNs))
                 .exemptions(Outages.findExemptions(faults, cluster.getConfiguration()))
                 .groupByVenue(RunFiles.getGroupByVenue(cluster.getConfiguration()))

@@ -53,7 +53,7 @@ class BenchEndToEndTest {
         assertThat(report.get("reached_venue_share").doubleValue()).isGreaterThan(0.9);
         assertThat(report.get("denied").propertyNames())
                 .contains("NOTIONAL_LIMIT", "POSITION_LIMIT", "RATE_LIMIT", "ORDER_LIMIT");
-        assertThat(getOutputDirectory().resolve("report.html")).content().contains("<svg", "STALL_THEN_PAUSE");
+        assertThat(getOutputDirectory().resolve("report.html")).content().contains("data-chart", "STALL_THEN_PAUSE");
         assertThat(getOutputDirectory()).isDirectoryNotContaining("glob:**/rakestone-*");
         CommandRun.execute("verify", getOutputDirectory()).expectDone();
 
@@ -146,6 +146,11 @@ class BenchEndToEndTest {
                     .expectDone();
 
             assertThat(readReport().get("acked").longValue()).isGreaterThan(400);
+
+            CommandRun.execute("halt", "--firm", "--reason=test", configuration).expectDone();
+            CommandRun.execute(LOAD, configuration, output, "--rate=50", "--duration=1")
+                    .expectRefusal("FAILED: no request was acked");
+            checkFailedReportInNarrowBrowser();
         } finally {
             cluster.delete();
         }
@@ -158,6 +163,18 @@ class BenchEndToEndTest {
         CommandRun.execute("bench", "--output=" + getOutputDirectory(), "--workload=" + directory)
                 .expectErrorLine(ExitCodes.BAD_INPUT, "trace.csv: line 2: side 'HOLD'");
         assertThat(getOutputDirectory()).doesNotExist();
+    }
+
+    private void checkFailedReportInNarrowBrowser() {
+        try (Browser browser = new Browser()) {
+            browser.setViewportWidth(390);
+            browser.openPage(getOutputDirectory().resolve("report.html").toUri().toString());
+
+            browser.awaitText(".verdict.failed", "no request was acked");
+            browser.awaitText("[data-chart]:last-of-type .u-legend", "offered");
+            assertThat(browser.evaluateScript("document.body.scrollWidth <= document.body.clientWidth"))
+                    .isEqualTo("true");
+        }
     }
 
     private void writeWorkload(String traceRows) {

@@ -151,7 +151,8 @@ class MonitoringTest extends ClusterTestBase {
             browser.awaitText(".group-1 .takeovers tr:nth-child(2) td:nth-child(3)", "^" + awaitPrimaryId() + "$");
             browser.awaitText(".group-1 .sessions", "ALPHA\\s+UP\\s+2 of 3");
             await().atMost(TIMEOUT)
-                    .until(() -> browser.evaluateScript("import('/chart.js').then(chart => chart.getPlottedData('group-1-rates')[1])")
+                    .until(() -> browser.evaluateScript(
+                                    "import('/chart.js').then(chart => chart.getPlottedData('group-1-rates')[1])")
                             .matches(".*\\d,\\d.*"));
             assertThat(browser.evaluateScript("performance.getEntriesByType('resource').map(entry => entry.name)")
                             .split(",", -1))
@@ -229,7 +230,8 @@ class MonitoringTest extends ClusterTestBase {
         String account = browser.evaluateScript(lastCell + ".innerText").strip();
         browser.evaluateScript("getSelection().selectAllChildren(" + lastCell + ")");
 
-        submitRestingOrder(Integer.parseInt(account.substring("ACCOUNT".length())), 1).expectDone();
+        submitRestingOrder(Integer.parseInt(account.substring("ACCOUNT".length())), 1)
+                .expectDone();
         run("halt --venue ALPHA --reason test").expectDone();
 
         browser.awaitText(".group-2 .limits td", "^" + account + "\\b");

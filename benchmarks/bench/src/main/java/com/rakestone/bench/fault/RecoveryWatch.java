@@ -55,7 +55,7 @@ final class RecoveryWatch {
         for (GatewayNode target : targets) {
             if (!rejoinTimesNs.containsKey(target.getId()) && isCaughtUp(target)) {
                 rejoinTimesNs.put(target.getId(), System.nanoTime());
-                output.accept(target.getId() + " caught up " + getElapsedMs(undoTimeNs) + " ms after the undo");
+                output.accept(target.getId() + " caught up " + getElapsedMs(undoTimeNs) + " ms after the fault ended");
             }
         }
         pollTakeover();
@@ -98,7 +98,8 @@ final class RecoveryWatch {
                 .orElse(0L);
         takeover = Optional.of(new FaultRecord.Takeover(System.nanoTime(), inDoubtCount));
         output.accept("takeover in " + getElapsedMs(injectionTimeNs) + " ms: replica " + primary.replicaId()
-                + " trades in epoch " + primary.epoch() + "; " + inDoubtCount + " requests were in doubt");
+                + " is the primary of epoch " + primary.epoch() + "; it checked " + inDoubtCount
+                + " unanswered requests with the venues");
     }
 
     private static long getElapsedMs(long sinceTimeNs) {

@@ -4,6 +4,7 @@ import com.rakestone.bench.cluster.GatewayId;
 import com.rakestone.bench.fault.FaultAction;
 import com.rakestone.bench.fault.FaultRecord;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,11 @@ record FaultReport(
         @Nullable Double rejoinMs) {
     /** A request that is in flight when a fault starts was due up to this much earlier. */
     private static final long WINDOW_LEAD_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** Returns nothing if no request was due in the fault's window, as after the end of the load. */
+    Optional<Double> findMaxWaitMs() {
+        return Optional.of(maxWaitMs).filter(waitMs -> waitMs > 0);
+    }
 
     /** Attributes to each fault the requests due from just before it until just before the next one. */
     static List<FaultReport> createAll(List<FaultRecord> records, Analysis analysis) {

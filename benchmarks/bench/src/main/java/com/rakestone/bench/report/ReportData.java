@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 record ReportData(
         int version,
+        Verdict verdict,
         @JsonUnwrapped @Nullable ClusterReport cluster,
         @JsonUnwrapped TrafficReport traffic,
         @JsonUnwrapped GeneratorStatistics generator,

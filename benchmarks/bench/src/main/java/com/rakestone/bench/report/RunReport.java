@@ -10,6 +10,8 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -33,12 +35,14 @@ public final class RunReport {
         List<String> violations =
                 new ArrayList<>(observations.map(ClusterObservations::failures).orElse(List.of()));
         result.violations().forEach(violation -> violations.add(violation.toString()));
+        TrafficReport traffic = TrafficReport.create(analysis);
         data = new ReportData(
                 ReportData.FORMAT_VERSION,
+                Verdict.evaluate(violations, traffic.acked(), traffic.countDenied(), observations.isPresent()),
                 observations
                         .map(seen -> ClusterReport.create(seen.configuration(), result.sessions(), seen.run()))
                         .orElse(null),
-                TrafficReport.create(analysis),
+                traffic,
                 generator,
                 analysis.criticalPaths.summarize(),
                 observations
@@ -55,26 +59,36 @@ public final class RunReport {
                 analysis.series.toPoints());
     }
 
-    public boolean isPassed() {
-        return data.violations().isEmpty();
+    public boolean isFailed() {
+        return data.verdict().result() == Verdict.Result.FAILED;
     }
 
     public void writeFiles(Path directory) {
         TextFiles.write(
-                directory.resolve(HTML_FILE_NAME), new HtmlReport(data, analysis.latencies).render(formatSummary()));
+                directory.resolve(HTML_FILE_NAME),
+                new HtmlReport(data, analysis.latencies)
+                        .render(formatPromises().lines().toList()));
         TextFiles.write(directory.resolve(JSON_FILE_NAME), MAPPER.writeValueAsString(data) + "\n");
     }
 
     public String formatSummary() {
-        String figures = TextSummary.format(data);
-        return data.cluster() == null
-                ? figures
-                : figures + "\n\n" + PromiseSummary.format(analysis.getResult(), data.violations());
+        return appendResults(FigureSummary.formatText(data));
     }
 
-    /** Formats the outcome and the promises without the tables of latencies, stages and threads. */
-    public String formatOverview() {
-        return TextSummary.formatOverview(data) + "\n" + PromiseSummary.format(analysis.getResult(), data.violations());
+    /** Returns a short summary for a reader who does not know the report's terms. */
+    public String formatPlainSummary() {
+        return appendResults(PlainSummary.formatSummary(data)
+                + "\n\nA checker compared what the strategies sent and received with the venues' own records:");
+    }
+
+    private String appendResults(String figures) {
+        return Stream.of(figures, formatPromises(), data.verdict().formatLine())
+                .filter(text -> !text.isEmpty())
+                .collect(Collectors.joining("\n\n"));
+    }
+
+    private String formatPromises() {
+        return data.cluster() == null ? "" : PromiseSummary.format(analysis.getResult(), data.violations());
     }
 
     /** The other checks need the whole day's history and limits, which a run on an existing cluster may lack. */

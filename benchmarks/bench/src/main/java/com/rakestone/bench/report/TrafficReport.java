@@ -36,6 +36,10 @@ record TrafficReport(
         List<ActivityReport> activities) {
     record GroupLatency(int group, LatencyHistogram.Percentiles toVenue, LatencyHistogram.Percentiles toAck) {}
 
+    long countDenied() {
+        return denied.values().stream().mapToLong(Long::longValue).sum();
+    }
+
     static TrafficReport create(Analysis analysis) {
         RequestCounts counts = analysis.getResult().counts();
         FalseDenials falseDenials = analysis.getResult().falseDenials();

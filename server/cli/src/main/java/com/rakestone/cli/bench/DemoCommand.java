@@ -18,6 +18,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -29,6 +30,15 @@ import picocli.CommandLine.Option;
         name = "demo",
         description = "Trade on a local cluster, kill one primary, freeze the next, and check the promises.")
 public final class DemoCommand extends RunCommand {
+    private static final String INTRODUCTION = """
+            Rakestone checks each order of a trading strategy against risk limits, and sends it to a venue (an exchange).
+            Three gateways replicate every order. One, the primary, trades; if it fails, another takes over.
+
+            For %d s, simulated strategies now trade at simulated venues on this host. Some orders exceed a limit on purpose.
+            At %d s the primary is killed (KILL), and at %d s its successor is frozen (PAUSE); each comes back afterwards.
+            No order may be lost or sent twice. Open the live page, whose address follows, to watch.
+            """;
+
     private static final int MAX_RATE = 50_000;
 
     /** The rate is this times the square of the core count, because the nodes' fixed costs use up a small machine. */
@@ -44,12 +54,6 @@ public final class DemoCommand extends RunCommand {
     private static final long PAUSE_TIME_US = 14_000_000;
 
     private static final long PAUSE_DURATION_US = 2_000_000;
-
-    private static final String INTRODUCTION = """
-            Strategies trade for %d s through replicated gateways: one primary and two standbys in each group.
-            The demo crashes a primary (KILL), and later freezes its successor (PAUSE). Each time a standby
-            takes over in a new epoch, and asks the venues about the requests that are in doubt.
-            """.formatted(DURATION_SECONDS);
 
     @Option(
             names = "--rate",
@@ -75,13 +79,16 @@ public final class DemoCommand extends RunCommand {
 
     @Override
     RunReport runWorkload(RunOptions options, Consumer<String> progressOutput) {
-        progressOutput.accept(INTRODUCTION);
+        progressOutput.accept(INTRODUCTION.formatted(
+                DURATION_SECONDS,
+                TimeUnit.MICROSECONDS.toSeconds(KILL_TIME_US),
+                TimeUnit.MICROSECONDS.toSeconds(PAUSE_TIME_US)));
         return Bench.run(cluster.createBenchOptions(options, DemoCommand::createSchedule, List.of()), progressOutput);
     }
 
     @Override
-    String formatReport(RunReport report) {
-        return report.formatOverview();
+    String formatSummary(RunReport report) {
+        return report.formatPlainSummary();
     }
 
     private static FaultSchedule createSchedule(ClusterConfiguration configuration) {

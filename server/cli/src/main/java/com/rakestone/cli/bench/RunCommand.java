@@ -12,7 +12,7 @@ abstract class RunCommand extends BaseCommand {
 
     abstract RunReport runWorkload(RunOptions options, Consumer<String> progressOutput);
 
-    String formatReport(RunReport report) {
+    String formatSummary(RunReport report) {
         return report.formatSummary();
     }
 
@@ -20,10 +20,10 @@ abstract class RunCommand extends BaseCommand {
     public final Integer call() {
         RunOptions options = createRunOptions();
         RunReport report = runWorkload(options, getOutput()::println);
-        getOutput().println("\n" + formatReport(report));
+        getOutput().println("\n" + formatSummary(report));
         options.outputDirectory()
                 .ifPresent(
                         directory -> getOutput().println("\nReport: " + directory.resolve(RunReport.HTML_FILE_NAME)));
-        return report.isPassed() ? ExitCodes.DONE : ExitCodes.REFUSED;
+        return report.isFailed() ? ExitCodes.REFUSED : ExitCodes.DONE;
     }
 }

@@ -1,6 +1,5 @@
 package com.rakestone.gateway.monitoring;
 
-import org.webjars.WebJarVersionLocator;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
@@ -11,6 +10,7 @@ import com.rakestone.admin.status.ReplicaStatus;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.webjars.WebJarVersionLocator;
 
 /** Answers the GET requests of one replica without blocking. No request changes anything. Thread-safe. */
 final class RequestRouter {
@@ -66,8 +66,14 @@ final class RequestRouter {
             case "/api/cluster" -> Response.ofJson(AdminJson.MAPPER, cluster);
             case "/" -> Response.ofResource("index.html", "text/html");
             case "/page.css" -> Response.ofResource("page.css", "text/css");
-            case "/main.js", "/poller.js", "/history.js", "/summary.js", "/panels.js", "/chart.js", "/elements.js", "/update.js" ->
-                Response.ofResource(path.substring(1), "text/javascript");
+            case "/main.js",
+                    "/poller.js",
+                    "/history.js",
+                    "/summary.js",
+                    "/panels.js",
+                    "/chart.js",
+                    "/elements.js",
+                    "/update.js" -> Response.ofResource(path.substring(1), "text/javascript");
             case "/uPlot.min.css" -> Response.ofResource(locateChartLibraryFile(path), "text/css");
             case "/uPlot.iife.min.js" -> Response.ofResource(locateChartLibraryFile(path), "text/javascript");
             default -> Response.ofText(HTTP_NOT_FOUND, "unknown path; expected /, /metrics, /livez or /readyz");

@@ -5,26 +5,42 @@ import com.rakestone.bench.load.GeneratorStatistics;
 import com.rakestone.bench.stage.StageBreakdown;
 import com.rakestone.bench.support.LatencyHistogram;
 import com.rakestone.checker.history.Exemption;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.StringJoiner;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Formats the main figures of a report for a terminal. */
-final class TextSummary {
+/** The main figures of a report, as sections for a terminal or for report.html. */
+final class FigureSummary {
     private static final double MIN_LISTED_CPU_CORES = 0.05;
 
-    private final StringJoiner lines = new StringJoiner("\n");
+    record Section(List<String> headings, List<List<String>> rows) {
+        String formatText() {
+            String template = headings.isEmpty() ? "%-8s  %s" : "%-24s %11s %11s %11s %11s";
+            return Stream.concat(Stream.of(headings), rows.stream())
+                    .filter(cells -> !cells.isEmpty())
+                    .map(cells -> template.formatted(cells.toArray()))
+                    .collect(Collectors.joining("\n"));
+        }
+    }
 
-    private TextSummary() {}
+    private final List<Section> sections = new ArrayList<>();
 
-    static String format(ReportData report) {
-        TextSummary summary = new TextSummary();
+    private FigureSummary() {}
+
+    static String formatText(ReportData report) {
+        return listSections(report).stream().map(Section::formatText).collect(Collectors.joining("\n\n"));
+    }
+
+    static List<Section> listSections(ReportData report) {
+        FigureSummary summary = new FigureSummary();
+        summary.addSection();
         if (report.cluster() != null && report.resources() != null) {
             summary.addCluster(report.cluster(), report.resources());
         }
@@ -38,41 +54,22 @@ final class TextSummary {
             summary.addFaults(report.faults());
         }
         if (!report.exemptions().isEmpty()) {
+            summary.addSection();
             summary.addLine(
+                    "Exempt",
                     "Two replicas were out of service, which suspends the one-second limit, during: %s",
                     report.exemptions().stream()
                             .map(Exemption::cause)
                             .distinct()
                             .collect(Collectors.joining("; ")));
         }
-        return summary.lines.toString();
-    }
-
-    /** Formats the outcome of a run on a local cluster in sentences, for a reader who is new to the product. */
-    static String formatOverview(ReportData report) {
-        TextSummary summary = new TextSummary();
-        TrafficReport traffic = report.traffic();
-        summary.addLine(
-                "%s strategies sent %s requests (orders, cancels and replaces) and received %s fills.",
-                report.generator().strategies(), traffic.requests(), traffic.fills());
-        summary.addLine("%s requests were acknowledged, and %s are unanswered.", traffic.acked(), traffic.unanswered());
-        summary.addLine("The workload exceeds some risk limits on purpose. Denials by reason: %s", traffic.denied());
-        LatencyHistogram.Percentiles latency = traffic.latencyUs().toVenue();
-        if (latency.count() > 0) {
-            summary.addLine(
-                    "From strategy to venue, half took at most %s us and 99%% at most %s us, faults included.",
-                    latency.p50(), latency.p99());
-        }
-        report.faults()
-                .forEach(fault -> summary.addLine(
-                        "The %s of the primary delayed requests by at most %s ms.", fault.action(), fault.maxWaitMs()));
-        summary.addLine("\nThe strategies' records were compared with the venues' ledgers:");
-        return summary.lines.toString();
+        return summary.sections;
     }
 
     private void addCluster(ClusterReport cluster, ResourceReport resources) {
         addLine(
-                "Cluster   layout %s, durability %s on %s, %s cores; %s epoch changes, %s fenced messages",
+                "Cluster",
+                "layout %s, durability %s on %s, %s cores; %s epoch changes, %s fenced messages",
                 cluster.layout(),
                 cluster.durability(),
                 cluster.fileSystem(),
@@ -80,7 +77,8 @@ final class TextSummary {
                 cluster.epochChanges(),
                 cluster.fencedMessages());
         addLine(
-                "Gateways  busiest %s cores, peak RSS %s MiB; %s bytes written per request",
+                "Gateways",
+                "busiest %s cores, peak RSS %s MiB; %s bytes written per request",
                 resources.gatewayCpuCores(),
                 resources.gatewayPeakRssMib(),
                 resources.bytesWrittenPerRequest().get("gateways"));
@@ -88,25 +86,34 @@ final class TextSummary {
 
     private void addTraffic(TrafficReport traffic, GeneratorStatistics generator) {
         addLine(
-                "Load      %s requests/s offered, %s achieved, from %s strategies in %s processes",
-                traffic.offeredRate(), traffic.achievedRate(), generator.strategies(), generator.strategyProcesses());
+                "Load",
+                "%s requests/s offered, %s achieved, from %s strategies in %s processes",
+                traffic.offeredRate(),
+                traffic.achievedRate(),
+                generator.strategies(),
+                generator.strategyProcesses());
         addLine(
-                "Requests  %s: %s acked, %s retries, %s unanswered; %s fills",
-                traffic.requests(), traffic.acked(), traffic.retries(), traffic.unanswered(), traffic.fills());
+                "Requests",
+                "%s: %s acked, %s retries, %s unanswered; %s fills",
+                traffic.requests(),
+                traffic.acked(),
+                traffic.retries(),
+                traffic.unanswered(),
+                traffic.fills());
 
         addLine(
-                "Denied    %s; %s false denials, %s of new orders",
+                "Denied",
+                "%s; %s false denials, %s of new orders",
                 traffic.denied(),
                 traffic.falseDenials(),
                 String.format(Locale.ROOT, "%.3f%%", 100 * traffic.falseDenialShare()));
         if (traffic.reachedVenueShare() != null) {
-            addLine("Venues    reached by %s%% of the requests", 100 * traffic.reachedVenueShare());
+            addLine("Venues", "reached by %s%% of the requests", 100 * traffic.reachedVenueShare());
         }
     }
 
     private void addLatencies(TrafficReport traffic, GeneratorStatistics generator) {
-        lines.add("");
-        addRow("Latency (us)", "p50", "p99", "p99.9", "max");
+        addSection("Latency (us)", "p50", "p99", "p99.9", "max");
         addLatency("to venue", traffic.latencyUs().toVenue());
         addLatency("to ack", traffic.latencyUs().toAck());
         addLatency("fill to strategy", traffic.latencyUs().fillToStrategy());
@@ -126,22 +133,21 @@ final class TextSummary {
 
     private void addStages(List<StageBreakdown.Row> stages) {
         if (!stages.isEmpty()) {
-            lines.add("");
-            addRow("Stages to venue (us)", "mean", "p50", "p99", "slowest 1%");
+            addSection("Stages to venue (us)", "mean", "p50", "p99", "slowest 1%");
             stages.forEach(row -> addRow(row.stage(), row.meanUs(), row.p50Us(), row.p99Us(), row.slowestMeanUs()));
         }
     }
 
     private void addGateways(List<GatewayReport> gateways) {
-        lines.add("");
+        addSection();
         for (GatewayReport gateway : gateways) {
             addLine(
-                    "%s  longest safepoint %s ms; duty/CPU %%: %s",
                     gateway.name(),
+                    "longest safepoint %s ms; duty/CPU %%: %s",
                     gateway.pauses().maxSafepointMs(),
                     gateway.threads().stream()
                             .filter(thread -> thread.cpuCores() >= MIN_LISTED_CPU_CORES)
-                            .map(TextSummary::describeThread)
+                            .map(FigureSummary::describeThread)
                             .collect(Collectors.joining(", ")));
         }
     }
@@ -160,8 +166,7 @@ final class TextSummary {
     }
 
     private void addFaults(List<FaultReport> faults) {
-        lines.add("");
-        addRow("Faults (ms)", "count", "median wait", "max wait", "max rejoin");
+        addSection("Faults (ms)", "count", "median wait", "max wait", "max rejoin");
         faults.stream()
                 .collect(Collectors.groupingBy(FaultReport::action, LinkedHashMap::new, Collectors.toList()))
                 .forEach((action, reports) -> {
@@ -184,14 +189,25 @@ final class TextSummary {
         }
     }
 
+    /** Starts a section. Without {@code headings}, each of its rows is a label and a text. */
+    private void addSection(String... headings) {
+        sections.add(new Section(List.of(headings), new ArrayList<>()));
+    }
+
     private void addRow(@Nullable Object... cells) {
-        addLine("%-24s %11s %11s %11s %11s", cells);
+        sections.get(sections.size() - 1).rows().add(formatValues(cells));
     }
 
     @SuppressWarnings("AnnotateFormatMethod") // Numbers are converted to text before they are formatted.
-    private void addLine(String template, @Nullable Object... values) {
-        lines.add(template.formatted(Arrays.stream(values)
-                .map(value -> value == null || value instanceof Number ? NumberFormatter.format((Number) value) : value)
-                .toArray()));
+    private void addLine(String label, String template, @Nullable Object... values) {
+        addRow(label, template.formatted(formatValues(values).toArray()));
+    }
+
+    private static List<String> formatValues(@Nullable Object... values) {
+        return Arrays.stream(values)
+                .map(value -> value == null || value instanceof Number
+                        ? NumberFormatter.format((Number) value)
+                        : value.toString())
+                .toList();
     }
 }
