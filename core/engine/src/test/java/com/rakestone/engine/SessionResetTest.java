@@ -49,7 +49,7 @@ class SessionResetTest {
         assertEvents(venue.fillOrder(buy(7, 10, 20), 10, 20), "FILLED 7");
         assertEvents(
                 fixture.applyEntry(venue.prepareFill(buy(1, 5, 20), 5, 20).tradingDay(FIRST_DAY + 1)),
-                "FILLED 1 PREVIOUS_DAY");
+                "FILLED -1 PREVIOUS_DAY");
 
         fixture.applyCommand(new Command.ResyncSessions(1));
         venue.resetSession(5_000_000);
@@ -100,7 +100,7 @@ class SessionResetTest {
         fixture.openOrder(buy(1, 10, 20).withVenue(2));
         assertDenied(fixture.submitOrder(buy(2, 1, 20).withVenue(2)), Reason.POSITION_LIMIT);
         assertEvents(
-                fixture.applyEntry(venue.prepareFill(order, 4, 20).tradingDay(FIRST_DAY)), "FILLED 1 PREVIOUS_DAY");
+                fixture.applyEntry(venue.prepareFill(order, 4, 20).tradingDay(FIRST_DAY)), "FILLED -1 PREVIOUS_DAY");
         assertThat(fixture.getExposure().workingNotional()).isEqualTo(26 * 20);
         venue.resetSession(1);
 
@@ -148,7 +148,10 @@ class SessionResetTest {
                 .contains("port");
         Topology.Session moved = new Topology.Session(1, 1, "VENUE1", "a".repeat(253) + ":65535", 2);
         applySessions(moved);
-        assertThat(fixture.output.referenceData.sessions()).containsExactly(moved);
+        assertThat(fixture.output.referenceData.sessions())
+                .filteredOn(session ->
+                        !fixture.engine.getSummary().retiredSessionIds().contains(session.sessionId()))
+                .containsExactly(moved);
     }
 
     private CommandResult applySessions(Topology.Session... sessions) {

@@ -81,7 +81,7 @@ class TradingDayTest {
         assertEvents(
                 fixture.applyEntry(
                         venue.prepareFill(order, 10, 20).type(EventType.BUSTED).tradingDay(EngineFixture.FIRST_DAY)),
-                "BUSTED 1 PREVIOUS_DAY");
+                "BUSTED -1 PREVIOUS_DAY");
         assertThat(fixture.getExposure().filledNotional()).isEqualTo(60);
         assertThat(fixture.getExposure().positions().get(0).position()).isEqualTo(3);
         assertThat(fixture.getActiveAlarms()).containsExactly(Alarm.Kind.PREVIOUS_DAY_EXECUTION);

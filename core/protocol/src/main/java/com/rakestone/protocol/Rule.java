@@ -85,6 +85,16 @@ public enum Rule {
     REDUCING_REPLACE_AT_ANY_AGE(Versions.V3),
     /** A loss of history that a venue or a group proves starts a journal generation, as a restore does. */
     RESTORE_AFTER_LOST_HISTORY(Versions.V3),
+    /** A limit change of an account without a route is refused, because an account move would overwrite it. */
+    LIMIT_CHANGE_NEEDS_ROUTE(Versions.V3),
+    /** The filled notional of an account that has left the group exceeds no limit. */
+    FORMER_ACCOUNT_NOTIONAL(Versions.V3),
+    /** The alarm for an execution of a moved account names the command 'positions set'. */
+    POSITIONS_SET_IN_ALARM(Versions.V3),
+    /** The event of another day's execution has the negated client order ID. */
+    NEGATED_PREVIOUS_DAY_ID(Versions.V3),
+    /** A removed session stays logged on through the next trading day, to receive busts. */
+    RETIRED_SESSIONS(Versions.V3),
     ;
 
     private final int version;

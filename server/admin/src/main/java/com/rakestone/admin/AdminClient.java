@@ -65,7 +65,7 @@ public final class AdminClient implements AutoCloseable {
                         .mapToObj(replicaId ->
                                 toStatus(replicaId, calls.get(replicaId).getReply()))
                         .toList())));
-        return ClusterStatus.evaluate(configuration, groups);
+        return ClusterStatus.evaluate(configuration, groups).withConfigurationProblems(configuration);
     }
 
     /** Returns one replica's status, whose role is UNREACHABLE if it does not answer. */

@@ -9,14 +9,11 @@ import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.KeyIdentity;
 import com.rakestone.engine.api.Topology;
-import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.LimitTable;
-import com.rakestone.protocol.reference.SymbolLimits;
 import com.rakestone.protocol.sbe.Role;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -38,7 +35,7 @@ public final class GroupCommands {
         List<Topology.Strategy> strategies = configuration.strategies().stream()
                 .map(strategy -> new Topology.Strategy(
                         strategy.id(),
-                        selectServed(strategy.accounts(), account -> account),
+                        strategy.accounts().stream().filter(this::servesAccount).toList(),
                         strategy.sendDeadlineMs()
                                 .map(deadlineMs -> deadlineMs == 0 ? Topology.Strategy.NO_SEND_DEADLINE : deadlineMs)
                                 .orElse(0)))
@@ -89,14 +86,7 @@ public final class GroupCommands {
     }
 
     public LimitTable selectLimits(LimitTable limits) {
-        return new LimitTable(
-                selectServed(limits.accounts(), AccountLimits::account),
-                selectServed(limits.overrides(), SymbolLimits::account));
-    }
-
-    /** Returns the rows whose account trades through this group. */
-    public <T> List<T> selectServed(List<T> rows, Function<T, String> getAccount) {
-        return rows.stream().filter(row -> servesAccount(getAccount.apply(row))).toList();
+        return limits.selectAccounts(this::servesAccount);
     }
 
     /** Returns whether this group can hold orders that {@code target} covers. */

@@ -34,6 +34,13 @@ public record GroupRequests(
         this(configuration, client, timeout, originFactory, Function.identity());
     }
 
+    /** Returns a copy whose timeout is at most {@code maxTimeout}. */
+    public GroupRequests limitTimeout(Duration maxTimeout) {
+        return timeout.compareTo(maxTimeout) <= 0
+                ? this
+                : new GroupRequests(configuration, client, maxTimeout, originFactory, filePacker);
+    }
+
     /** Executes each command in its group, concurrently. */
     public List<GroupResult> executeCommands(Map<Integer, Command> commandsByGroupId, CommandOrigin origin) {
         Map<Integer, AdminRequest> requests = new TreeMap<>();

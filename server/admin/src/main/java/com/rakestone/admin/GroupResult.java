@@ -26,8 +26,12 @@ public record GroupResult(
                         result.affectedCount(),
                         result.isRetry(),
                         result.data()))
-                .orElseGet(() ->
-                        new GroupResult(groupId, reply.outcome(), reply.message(), 0, 0, false, new ResultData.None()));
+                .orElseGet(() -> ofMessage(groupId, reply.outcome(), reply.message()));
+    }
+
+    /** Returns the result of a request that was not journaled. */
+    public static GroupResult ofMessage(int groupId, Outcome outcome, String message) {
+        return new GroupResult(groupId, outcome, message, 0, 0, false, new ResultData.None());
     }
 
     /** Returns the data, or throws {@link AdminException} if the request was not done. */

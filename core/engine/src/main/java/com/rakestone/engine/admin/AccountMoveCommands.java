@@ -5,6 +5,7 @@ import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.State;
+import com.rakestone.protocol.Rule;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -41,10 +42,20 @@ final class AccountMoveCommands {
     /** A halt or limit that is sent to an account's former group must not look as if it were in force. */
     static int requireServedAccount(AccountTable accounts, String account) {
         int accountId = Validation.requireKnownName("account", accounts, account);
-        if (accounts.isSet(accountId, AccountTable.IS_RELEASED)
-                || accounts.isSet(accountId, AccountTable.IS_EXPORTED)) {
+        if (accounts.hasLeftGroup(accountId)) {
             throw new CommandRefusal("account '" + account
                     + "' has left this group; use the current configuration file, or run 'config apply'");
+        }
+        return accountId;
+    }
+
+    /** The account's limits are copied from its former group until its first route, which would undo a change. */
+    static int requireRoutedAccount(State state, String account) {
+        int accountId = requireServedAccount(state.accounts, account);
+        if (state.group.isActive(Rule.LIMIT_CHANGE_NEEDS_ROUTE)
+                && !state.routes.findRoutedAccountIds().get(accountId)) {
+            throw new CommandRefusal(
+                    "account '" + account + "' has no route in this group yet; run 'config apply' first");
         }
         return accountId;
     }

@@ -202,7 +202,9 @@ public final class CommandHandler {
             case UNREGISTER_GROUP -> CommandEffect.ofCount(moves.unregisterGroup(entry.targetId()));
             case RESYNC_SESSIONS -> CommandEffect.ofCount(sessions.resyncSessions(entry.targetId()));
             case DETACH_SESSIONS -> CommandEffect.ofCount(sessions.detachSessions(entry.targetId()));
-            case CLEAR_BREAKS -> CommandEffect.ofCount(services.alarms().clearAlarms());
+            case CLEAR_BREAKS ->
+                CommandEffect.ofCount(services.alarms().clearAlarms()
+                        + (long) new SessionRetirement(services).removeFailedSessions());
             case ACTIVATE_VERSION -> CommandEffect.ofCount(versions.applyCommand(entry.targetId()));
             case ACCEPT_JOURNAL -> CommandEffect.ofCount(sessions.acceptJournal());
             case CONFIRM_RESTORE -> CommandEffect.ofCount(sessions.confirmRestore());

@@ -39,13 +39,13 @@ final class DayCommands {
         state.group.setFlag(GroupTable.IS_DAY_OPEN, false);
         // A session is still closing if the day was reopened before its venue answered.
         state.sessions
-                .streamIds()
+                .streamTopologyIds()
                 .filter(sessionId -> !state.sessions.isSet(sessionId, SessionTable.IS_CLOSING))
                 .forEach(sessionId -> {
                     state.sessions.setFlag(sessionId, SessionTable.IS_CLOSING, true);
                     state.requests.enqueueRequest(sessionId, RequestTable.END_OF_DAY, SlotTable.NO_ROW, 0);
                 });
-        return state.sessions.streamIds().count();
+        return state.sessions.streamTopologyIds().count();
     }
 
     /** Returns 0 if {@code tradingDay} is already open. */
@@ -90,6 +90,7 @@ final class DayCommands {
         // What was traded under a mistyped date belongs to the corrected day.
         if (!isCorrection) {
             carryExposureOver();
+            new SessionRetirement(services).removeExpiredSessions();
         }
         state.counters.resetCounters();
         // Client order IDs restart. Ticks have usually deleted the orphans already.

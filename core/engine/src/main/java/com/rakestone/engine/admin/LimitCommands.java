@@ -73,8 +73,8 @@ final class LimitCommands implements RowHandler {
         Validation.requireRange("rowCount", state.staging.size(), 1, 1);
         staged.loadRow(1);
         // A misspelt account must not look like a successful limit cut.
-        int accountId = AccountMoveCommands.requireServedAccount(
-                accounts, staged.getKey().account());
+        int accountId =
+                AccountMoveCommands.requireRoutedAccount(state, staged.getKey().account());
         List<LimitChange> changes = new ArrayList<>();
         LimitDiff.listChanges(staged, attribution, changes);
         changes.removeIf(change -> change.newValue() == UNSET);

@@ -60,7 +60,13 @@ public final class Queries {
                 alarms.streamOverLimitAccounts()
                         .mapToObj(state.accounts::getName)
                         .toList(),
-                allocations.getSummary());
+                allocations.getSummary(),
+                state.registeredGroups.listIds(),
+                IntStream.range(0, state.accounts.size())
+                        .filter(accountId -> state.accounts.isSet(accountId, AccountTable.IS_RELEASED))
+                        .mapToObj(state.accounts::getName)
+                        .toList(),
+                state.sessions.streamRetiredIds().boxed().toList());
     }
 
     public ResultData.Exposures getExposures(AccountPage page) {
@@ -114,7 +120,11 @@ public final class Queries {
                                 accounts.isSet(accountId, AccountTable.IS_EXPORTED)))
                         .toList(),
                 state.registeredGroups.listIds(),
-                state.limitHistory.getRevision());
+                state.limitHistory.getRevision(),
+                state.sessions
+                        .streamRetiredIds()
+                        .mapToObj(state.sessions::getSession)
+                        .toList());
     }
 
     ResultData.BookedPositions getBookedPositions(AccountPage page) {
@@ -139,7 +149,10 @@ public final class Queries {
         return new Topology(
                 state.group.getInt(GroupTable.RULES_VERSION),
                 state.group.getCapacities(),
-                state.sessions.listSessions(),
+                state.sessions
+                        .streamTopologyIds()
+                        .mapToObj(state.sessions::getSession)
+                        .toList(),
                 routes.streamRows()
                         .mapToObj(row -> new Topology.Route(
                                 state.accounts.getName(routes.getInt(row, RouteTable.ACCOUNT_ID)),

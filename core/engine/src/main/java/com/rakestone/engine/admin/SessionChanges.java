@@ -57,7 +57,7 @@ final class SessionChanges {
         Set<Integer> plannedIds =
                 planned.sessions().stream().map(Topology.Session::sessionId).collect(Collectors.toSet());
         Stream.concat(
-                        sessions.streamIds().boxed().filter(sessionId -> !plannedIds.contains(sessionId)),
+                        sessions.streamTopologyIds().boxed().filter(sessionId -> !plannedIds.contains(sessionId)),
                         current.routes().stream()
                                 .filter(route -> !plannedRoutes.contains(route))
                                 .map(Topology.Route::sessionId))

@@ -38,6 +38,7 @@ final class TopologyCommands {
     private final LogonHandler logons;
     private final Queries queries;
     private final Allocations allocations;
+    private final SessionRetirement retirement;
 
     TopologyCommands(EngineServices services, LogonHandler logons, Queries queries) {
         this.logons = logons;
@@ -45,6 +46,7 @@ final class TopologyCommands {
         state = services.state();
         output = services.output();
         allocations = services.allocations();
+        retirement = new SessionRetirement(services);
     }
 
     long applyTopology(boolean isDryRun) {
@@ -100,7 +102,10 @@ final class TopologyCommands {
     }
 
     private void replaceSessions(List<Topology.Session> sessions) {
-        state.sessions.streamIds().forEach(state.sessions::removeId);
+        state.sessions
+                .streamIds()
+                .filter(sessionId -> sessions.stream().noneMatch(session -> session.sessionId() == sessionId))
+                .forEach(retirement::omitSession);
         sessions.forEach(session -> state.sessions.addSession(session, state.group.getTradingDay() == 0));
     }
 

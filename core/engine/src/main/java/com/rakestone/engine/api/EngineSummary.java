@@ -9,6 +9,9 @@ import java.util.Map;
  *
  * @param tradingDay 0 until the first day opens
  * @param isEveryOrderHalted whether the halts cover every symbol, or every strategy with each of its accounts
+ * @param registeredGroupIds see {@link Command.RegisterGroup}
+ * @param releasedAccounts the accounts that have lost their last route here, and that no group has taken over yet
+ * @param retiredSessionIds the {@code sessions} that were removed, and only receive busts
  */
 public record EngineSummary(
         long appliedIndex,
@@ -22,7 +25,10 @@ public record EngineSummary(
         boolean isEveryOrderHalted,
         List<Alarm> alarms,
         List<String> overLimitAccounts,
-        AllocationSummary allocations) {
+        AllocationSummary allocations,
+        List<Integer> registeredGroupIds,
+        List<String> releasedAccounts,
+        List<Integer> retiredSessionIds) {
     public enum DayState {
         OPEN,
         /** New orders are denied, and a venue has not confirmed the end of the day yet. */

@@ -36,6 +36,7 @@ public sealed interface ResultData {
      *
      * @param unroutedAccounts the accounts that the group knows and does not route
      * @param registeredGroupIds see {@link Command.RegisterGroup}
+     * @param retiredSessions the removed sessions that are still logged on, to receive busts
      */
     record GroupState(
             int tradingDay,
@@ -45,7 +46,8 @@ public sealed interface ResultData {
             List<Command.RevokeKeys> revocations,
             List<UnroutedAccount> unroutedAccounts,
             List<Integer> registeredGroupIds,
-            int limitRevision)
+            int limitRevision,
+            List<Topology.Session> retiredSessions)
             implements ResultData {
         public boolean isDayOpen() {
             return dayState == EngineSummary.DayState.OPEN;

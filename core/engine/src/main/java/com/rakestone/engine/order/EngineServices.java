@@ -27,8 +27,8 @@ public record EngineServices(
         EntryContext context = new EntryContext();
         Alarms alarms = new Alarms(state, context, output);
         StateImages images = new StateImages(state, output);
-        Exposure exposure =
-                new Exposure(state.accounts, state.positions, state.limits, alarms, images::preservePosition);
+        Exposure exposure = new Exposure(
+                state.group, state.accounts, state.positions, state.limits, alarms, images::preservePosition);
         EventPublisher events = new EventPublisher(state.strategies, state.group, context, history, output);
 
         OrderLifecycle lifecycle = new OrderLifecycle(state, exposure, events, images);

@@ -8,14 +8,17 @@ import static com.rakestone.engine.state.Strides.POSITIONS;
 
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.Alarms;
+import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.Limits;
 import com.rakestone.engine.state.PositionTable;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.reference.LimitType;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /** Keeps the working and filled totals of accounts and positions equal to the sums over orders and executions. */
 public final class Exposure {
+    private final GroupTable group;
     private final AccountTable accounts;
     private final PositionTable positions;
     private final Limits limits;
@@ -24,8 +27,14 @@ public final class Exposure {
 
     /** {@code beforeExecution} gets each position that a fill or bust is about to change. */
     public Exposure(
-            AccountTable accounts, PositionTable positions, Limits limits, Alarms alarms, IntConsumer beforeExecution) {
+            GroupTable group,
+            AccountTable accounts,
+            PositionTable positions,
+            Limits limits,
+            Alarms alarms,
+            IntConsumer beforeExecution) {
         this.beforeExecution = beforeExecution;
+        this.group = group;
         this.accounts = accounts;
         this.positions = positions;
         this.limits = limits;
@@ -91,9 +100,8 @@ public final class Exposure {
 
     /** Updates whether the account exceeds any limit, and raises an alarm when it starts to. */
     public void reviewAccount(int accountId) {
-        boolean isOverLimit = accounts.isSet(accountId, AccountTable.EXCEEDED_LIMIT_COUNT)
-                || isExcess(
-                        getGrossNotional(accountId), limits.getAccountLimit(accountId, LimitType.MAX_GROSS_NOTIONAL));
+        boolean isOverLimit =
+                accounts.isSet(accountId, AccountTable.EXCEEDED_LIMIT_COUNT) || exceedsNotionalLimit(accountId);
         if (isOverLimit != accounts.isSet(accountId, AccountTable.IS_OVER_LIMIT)) {
             accounts.setFlag(accountId, AccountTable.IS_OVER_LIMIT, isOverLimit);
             if (isOverLimit) {
@@ -104,6 +112,12 @@ public final class Exposure {
 
     public void reviewAllAccounts() {
         IntStream.range(0, accounts.size()).forEach(this::reviewAccount);
+    }
+
+    /** An account's limits leave the group with it, but the closed day's filled notional stays. */
+    private boolean exceedsNotionalLimit(int accountId) {
+        return isExcess(getGrossNotional(accountId), limits.getAccountLimit(accountId, LimitType.MAX_GROSS_NOTIONAL))
+                && !(accounts.hasLeftGroup(accountId) && group.isActive(Rule.FORMER_ACCOUNT_NOTIONAL));
     }
 
     /** A fill in another group can offset a position, so only the home group's allocations show a shared excess. */

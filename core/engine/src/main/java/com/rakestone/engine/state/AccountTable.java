@@ -59,6 +59,10 @@ public final class AccountTable extends NamedTable {
         super(LAYOUT, NAME, NAME_HASH, initialCapacity);
     }
 
+    public boolean hasLeftGroup(int accountId) {
+        return isSet(accountId, IS_RELEASED) || isSet(accountId, IS_EXPORTED);
+    }
+
     public void addWorkingNotional(int accountId, long notional) {
         preserveRow(accountId);
         endWrite(accountId, WORKING_NOTIONAL.add(getWords(), ACCOUNTS.getOffset(accountId), notional));

@@ -80,7 +80,9 @@ public final class Alarms {
                 Alarm.Kind.MOVED_ACCOUNT_EXECUTION,
                 "account " + state.accounts.getName(accountId) + " has left this group; change its position in "
                         + state.symbols.getName(symbolId) + " by " + positionChange
-                        + " with 'positions load --partial'");
+                        + (state.group.isActive(Rule.POSITIONS_SET_IN_ALARM)
+                                ? " with 'positions set'"
+                                : " with 'positions load --partial'"));
         state.alarms.latchAlarm(alarm, 0);
         output.onAlarm(alarm);
     }
@@ -166,6 +168,12 @@ public final class Alarms {
     }
 
     private Alarm createSessionDownAlarm(int sessionId) {
+        if (state.sessions.isRetired(sessionId)) {
+            return new Alarm(
+                    Alarm.Kind.SESSION_DOWN,
+                    state.sessions.describeSession(sessionId)
+                            + " was removed and is down, so its busts are not booked; 'clear-breaks' stops waiting for them");
+        }
         String condition = state.sessions.isSet(sessionId, SessionTable.IS_DETACHED)
                 ? " is detached; its exposure stays reserved until the venue answers"
                 : " is down";

@@ -52,10 +52,27 @@ public final class SessionTable extends TopologyTable {
     /** The first request number that the journal lacked at a cold start; 0 once the venue has answered. */
     public static final Column FIRST_UNKNOWN_NUMBER = LAYOUT.addLong("first_unknown_number");
 
+    /** The trading day after whose close the topology omitted the session; 0 unless it is retired. */
+    public static final Column RETIREMENT_DAY = LAYOUT.addBits("retirement_day", Integer.SIZE);
+
     public final SessionAddressTable addresses = new SessionAddressTable();
 
     SessionTable() {
         super(LAYOUT, 0);
+    }
+
+    /** A retired session has left the topology. It stays logged on to receive busts, and gets no request. */
+    public boolean isRetired(int sessionId) {
+        return isSet(sessionId, RETIREMENT_DAY);
+    }
+
+    public IntStream streamRetiredIds() {
+        return streamIds().filter(this::isRetired);
+    }
+
+    /** Omits the retired sessions. */
+    public IntStream streamTopologyIds() {
+        return streamIds().filter(sessionId -> !isRetired(sessionId));
     }
 
     public IntStream streamUncheckedIds() {
@@ -75,12 +92,13 @@ public final class SessionTable extends TopologyTable {
 
     public void addSession(Topology.Session session, boolean isInitialTopology) {
         addId(session.sessionId());
+        set(session.sessionId(), RETIREMENT_DAY, 0);
         set(session.sessionId(), VENUE_ID, session.venueId());
         setText(session.sessionId(), VENUE_NAME, session.venue());
         addresses.storeAddress(session, isInitialTopology);
     }
 
-    private Topology.Session getSession(int sessionId) {
+    public Topology.Session getSession(int sessionId) {
         return new Topology.Session(
                 sessionId,
                 getInt(sessionId, VENUE_ID),

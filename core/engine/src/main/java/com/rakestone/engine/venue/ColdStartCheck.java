@@ -39,7 +39,7 @@ public final class ColdStartCheck {
     /** The limit is fixed now, since a later request, such as a kill's cancel, would take the number of a lost one. */
     void applyColdStart() {
         group.set(GroupTable.HISTORY_CHECK_EPOCH, context.epoch);
-        sessions.streamIds()
+        sessions.streamTopologyIds()
                 .filter(sessionId -> !sessions.isSet(sessionId, FIRST_UNKNOWN_NUMBER))
                 .forEach(sessionId -> sessions.set(
                         sessionId,

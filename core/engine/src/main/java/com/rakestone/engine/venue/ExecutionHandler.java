@@ -144,7 +144,10 @@ public final class ExecutionHandler {
 
     private void publishExecution(VenueReport report, Reason reason) {
         if (state.strategies.isConfigured(report.strategyId)) {
-            Event event = services.events().prepareEvent(report.getType(), report.clientOrderId, reason);
+            // Client order IDs restart each day and are positive, so no order of the current day has the negated one.
+            boolean isNegated = reason == Reason.PREVIOUS_DAY && state.group.isActive(Rule.NEGATED_PREVIOUS_DAY_ID);
+            Event event = services.events()
+                    .prepareEvent(report.getType(), isNegated ? -report.clientOrderId : report.clientOrderId, reason);
             event.executionId = report.executionId;
             event.quantity = report.quantity;
             event.price = report.price;

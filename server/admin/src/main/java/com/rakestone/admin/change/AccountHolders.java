@@ -35,6 +35,11 @@ final class AccountHolders {
         return Optional.ofNullable(routingGroupIds.getOrDefault(account, releasingGroupIds.get(account)));
     }
 
+    /** Returns whether the group holds the account's state, or a part of it. */
+    boolean isHeldBy(String account, int groupId) {
+        return findHolderId(account).equals(Optional.of(groupId)) || isSharedWith(account, groupId);
+    }
+
     boolean isRouted(String account) {
         return routingGroupIds.containsKey(account);
     }

@@ -3,6 +3,7 @@ package com.rakestone.admin.change;
 import com.rakestone.admin.AdminException;
 import com.rakestone.admin.GroupCommands;
 import com.rakestone.admin.GroupRequests;
+import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.Outcome;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.EngineSummary;
@@ -10,6 +11,7 @@ import com.rakestone.engine.api.Topology;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Refuses a configuration before any group has applied a part of it. */
 record ConfigurationChecks(GroupRequests requests, GroupStates states) {
@@ -31,9 +33,9 @@ record ConfigurationChecks(GroupRequests requests, GroupStates states) {
         abandonedGroupIds.stream()
                 .filter(states.getGroupIds()::contains)
                 .forEach(groupId -> refuseChange("--abandon-group " + groupId + " names a group of the file"));
-        states.streamStates()
-                .flatMap(state -> state.registeredGroupIds().stream())
-                .filter(groupId -> !states.getGroupIds().contains(groupId) && !abandonedGroupIds.contains(groupId))
+        states.listOmittedGroups().stream()
+                .map(GroupResult::groupId)
+                .filter(groupId -> !abandonedGroupIds.contains(groupId))
                 .forEach(groupId -> refuseChange("the file omits group " + groupId
                         + ", which holds accounts; move them while it is in the file, or give up their halts, limits and positions with --abandon-group "
                         + groupId));
@@ -41,7 +43,8 @@ record ConfigurationChecks(GroupRequests requests, GroupStates states) {
 
     /** A session's request numbers and report sequence are in its group's journal. */
     private void requireSessionsStay(int groupId, TopologyChange change) {
-        Set<Integer> sessionIds = change.current().sessions().stream()
+        Set<Integer> sessionIds = Stream.concat(
+                        change.current().sessions().stream(), states.getState(groupId).retiredSessions().stream())
                 .map(Topology.Session::sessionId)
                 .collect(Collectors.toSet());
         requests.configuration().sessions().stream()

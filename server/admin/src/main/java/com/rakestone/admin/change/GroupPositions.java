@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** One group's positions. A load replaces the opening quantities while its day is open, and the net ones after that. */
 record GroupPositions(GroupState state, List<BookedPosition> rows) {
@@ -28,6 +29,10 @@ record GroupPositions(GroupState state, List<BookedPosition> rows) {
                 .filter(row -> getLoadedQuantity(row) != 0)
                 .forEach(row -> quantities.put(PositionKey.of(row), getLoadedQuantity(row)));
         return quantities;
+    }
+
+    Map<PositionKey, Long> mapNetQuantities() {
+        return rows.stream().collect(Collectors.toMap(PositionKey::of, BookedPosition::netQuantity, Long::sum));
     }
 
     /** Returns the quantities whose load leaves {@code accounts} flat. */

@@ -4,38 +4,71 @@ import com.rakestone.admin.AdminException;
 import com.rakestone.admin.GroupRequests;
 import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.Outcome;
+import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.GroupConfiguration;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.ResultData.GroupState;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * The journaled state of the groups that answered.
  *
- * @param failures the results of the other groups
+ * @param configuredIds the groups of the configuration file
+ * @param failures the results of the groups that were asked and gave no state
  */
-record GroupStates(Map<Integer, GroupState> statesByGroupId, List<GroupResult> failures) {
+record GroupStates(Set<Integer> configuredIds, Map<Integer, GroupState> statesByGroupId, List<GroupResult> failures) {
     static GroupStates read(GroupRequests requests) {
-        List<Integer> groupIds = requests.configuration().groups().stream()
-                .map(GroupConfiguration::id)
+        GroupStates states = createEmpty(requests.configuration());
+        states.readGroups(requests, states.configuredIds);
+        return states;
+    }
+
+    static GroupStates createEmpty(ClusterConfiguration configuration) {
+        return new GroupStates(
+                configuration.groups().stream()
+                        .map(GroupConfiguration::id)
+                        .collect(Collectors.toCollection(TreeSet::new)),
+                new TreeMap<>(),
+                new ArrayList<>());
+    }
+
+    /** Adds the state or the failure of each of {@code groupIds} that has no state yet. */
+    void readGroups(GroupRequests requests, Collection<Integer> groupIds) {
+        List<Integer> missingIds = groupIds.stream()
+                .filter(groupId -> !statesByGroupId.containsKey(groupId))
                 .toList();
-        GroupStates states = new GroupStates(new TreeMap<>(), new ArrayList<>());
-        for (GroupResult result : requests.queryGroups(groupIds, new Command.QueryGroupState())) {
+        failures.removeIf(failure -> missingIds.contains(failure.groupId()));
+        for (GroupResult result : requests.queryGroups(missingIds, new Command.QueryGroupState())) {
             if (result.outcome() == Outcome.DONE) {
-                states.statesByGroupId.put(result.groupId(), result.getData(GroupState.class));
+                statesByGroupId.put(result.groupId(), result.getData(GroupState.class));
             } else {
-                states.failures.add(result);
+                failures.add(result);
             }
         }
-        return states;
+    }
+
+    /** Returns a refusal for each group that a journal lists and the configuration file omits. */
+    List<GroupResult> listOmittedGroups() {
+        return streamStates()
+                .flatMap(state -> state.registeredGroupIds().stream())
+                .distinct()
+                .filter(groupId -> !configuredIds.contains(groupId))
+                .map(
+                        groupId -> GroupResult.ofMessage(
+                                groupId,
+                                Outcome.REFUSED,
+                                "NOT REACHED: the journal lists this group, but the configuration file omits it; repeat the command with the current file"))
+                .toList();
     }
 
     /** Throws {@link AdminException} unless every group has answered. */
@@ -78,9 +111,10 @@ record GroupStates(Map<Integer, GroupState> statesByGroupId, List<GroupResult> f
         return statesByGroupId.values().stream();
     }
 
-    /** Returns {@code results} and the failures, by group ID. */
+    /** Returns {@code results}, the failures and the omitted groups, by group ID. */
     List<GroupResult> mergeFailures(List<GroupResult> results) {
-        return Stream.concat(results.stream(), failures.stream())
+        return Stream.of(results, failures, listOmittedGroups())
+                .flatMap(List::stream)
                 .sorted(Comparator.comparingInt(GroupResult::groupId))
                 .toList();
     }

@@ -7,8 +7,11 @@ import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.Outcome;
 import com.rakestone.config.Routes;
 import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.ResultData;
+import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.OpeningPosition;
+import com.rakestone.protocol.reference.SymbolLimits;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -16,13 +19,31 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.Stream;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
 
 /**
  * Loads firm-wide positions. For an account that spans groups, the members keep their parts and the home group books
  * the rest, so the firm-wide position changes at one journal index. See journal/position-load.md.
  */
 public final class PositionLoad {
+    /**
+     * A firm-wide position before and after the change.
+     *
+     * @param filledQuantity the part of both that the open day's fills had added when the groups were read
+     */
+    public record Change(String account, String symbol, long oldPosition, long newPosition, long filledQuantity) {}
+
+    /** What the quantities of the rows mean, and what becomes of a position without a row. */
+    public enum Mode {
+        /** Opening positions while the day is open, and closing ones after that. Every other position becomes flat. */
+        LOAD,
+        /** As {@link #LOAD}, and keeps the other positions. */
+        PARTIAL_LOAD,
+        /** Current positions, which include the day's fills. Keeps the other positions. */
+        SET
+    }
+
     private final GroupRequests requests;
     private final GroupStates states;
     private final AccountHolders holders;
@@ -35,6 +56,7 @@ public final class PositionLoad {
         this.requests = requests;
         routes = requests.configuration().buildRoutes();
         states = GroupStates.read(requests);
+        states.listOmittedGroups().forEach(GroupResult::requireDone);
         holders = new AccountHolders(states);
         states.getGroupIds()
                 .forEach(groupId -> positionsByGroupId.put(groupId, GroupPositions.read(requests, states, groupId)));
@@ -45,11 +67,7 @@ public final class PositionLoad {
 
     /** Returns the firm-wide positions that are not flat and have no row in {@code positions}. */
     public List<OpeningPosition> listOmittedPositions(List<OpeningPosition> positions) {
-        Map<PositionKey, Long> sums = new LinkedHashMap<>();
-        positionsByGroupId
-                .values()
-                .forEach(group ->
-                        group.mapLoadedQuantities().forEach((key, quantity) -> sums.merge(key, quantity, Long::sum)));
+        Map<PositionKey, Long> sums = sumQuantities(GroupPositions::mapLoadedQuantities);
         positions.forEach(position -> sums.remove(new PositionKey(position.account(), position.symbol())));
         return sums.entrySet().stream()
                 .filter(sum -> sum.getValue() != 0)
@@ -57,22 +75,64 @@ public final class PositionLoad {
                 .toList();
     }
 
-    /** As {@link #updatePositions}, and makes every other position flat. */
-    public List<GroupResult> replacePositions(List<OpeningPosition> positions, CommandOrigin origin, boolean isRetry) {
-        Stream<OpeningPosition> flatPositions = positionsByGroupId.values().stream()
-                .flatMap(group -> group.mapLoadedQuantities().keySet().stream())
-                .map(key -> key.toPosition(0));
-        return updatePositions(Stream.concat(flatPositions, positions.stream()).toList(), origin, isRetry);
+    /** Computes each group's new quantities from {@code positions}, and returns the effect in the groups that answered. An instance serves one call. */
+    public List<Change> planChanges(List<OpeningPosition> positions, Mode mode) {
+        Map<PositionKey, Long> oldPositions = sumQuantities(GroupPositions::mapNetQuantities);
+        Map<PositionKey, Long> oldLoadedQuantities = sumQuantities(GroupPositions::mapLoadedQuantities);
+        ToLongFunction<PositionKey> getFilledQuantity =
+                key -> oldPositions.getOrDefault(key, 0L) - oldLoadedQuantities.getOrDefault(key, 0L);
+        Map<PositionKey, Long> quantities = new LinkedHashMap<>();
+        for (OpeningPosition position : positions) {
+            PositionKey key = new PositionKey(position.account(), position.symbol());
+            quantities.put(key, position.position() - (mode == Mode.SET ? getFilledQuantity.applyAsLong(key) : 0));
+        }
+        if (mode == Mode.LOAD) {
+            oldLoadedQuantities.keySet().forEach(key -> quantities.putIfAbsent(key, 0L));
+        }
+        assignQuantities(quantities);
+        return quantities.entrySet().stream()
+                .filter(entry -> findHolderId(entry.getKey().account())
+                        .filter(positionsByGroupId::containsKey)
+                        .isPresent())
+                .map(entry -> new Change(
+                        entry.getKey().account(),
+                        entry.getKey().symbol(),
+                        oldPositions.getOrDefault(entry.getKey(), 0L),
+                        entry.getValue() + getFilledQuantity.applyAsLong(entry.getKey()),
+                        getFilledQuantity.applyAsLong(entry.getKey())))
+                .toList();
+    }
+
+    /** Returns, without changing anything, whether each group would accept the planned changes. */
+    public List<GroupResult> validateChanges() {
+        states.statesByGroupId().forEach((groupId, state) -> {
+            if (state.dayState() == EngineSummary.DayState.CLOSING) {
+                throw states.createDayRefusal("positions need the trading day to be OPEN or CLOSED");
+            }
+        });
+        // A preview of position limits has the checks of a load: known symbols, and the capacity for position rows.
+        List<GroupResult> results = requests.executeInGroups(
+                states.getGroupIds(),
+                requests.originFactory().get(),
+                groupId -> new Command.ApplyLimits(
+                        new LimitTable(
+                                List.of(),
+                                getNewQuantities(groupId).keySet().stream()
+                                        .map(key -> new SymbolLimits(key.account(), key.symbol(), 0, 0))
+                                        .toList()),
+                        true));
+        return states.mergeFailures(results.stream()
+                .map(result -> GroupResult.ofMessage(result.groupId(), result.outcome(), result.message()))
+                .toList());
     }
 
     /**
-     * Sets each position to its last row in {@code positions}, and keeps the others. An instance serves one call.
+     * Applies the planned changes. A fill of the current day since the groups were read stays booked on top of them.
      *
      * @param isRetry whether {@code origin} may have been applied. Its rows can differ now, so a group that has them all
      *     is not asked again.
      */
-    public List<GroupResult> updatePositions(List<OpeningPosition> positions, CommandOrigin origin, boolean isRetry) {
-        assignQuantities(positions);
+    public List<GroupResult> applyChanges(CommandOrigin origin, boolean isRetry) {
         List<GroupResult> results = new ArrayList<>();
         Map<Integer, Command> commands = new TreeMap<>();
         positionsByGroupId.forEach((groupId, group) -> {
@@ -100,15 +160,21 @@ public final class PositionLoad {
         }
     }
 
-    private void assignQuantities(List<OpeningPosition> positions) {
+    private Map<PositionKey, Long> sumQuantities(Function<GroupPositions, Map<PositionKey, Long>> selector) {
+        Map<PositionKey, Long> sums = new LinkedHashMap<>();
+        positionsByGroupId
+                .values()
+                .forEach(group ->
+                        selector.apply(group).forEach((key, quantity) -> sums.merge(key, quantity, Long::sum)));
+        return sums;
+    }
+
+    private void assignQuantities(Map<PositionKey, Long> firmQuantities) {
         Map<PositionKey, Integer> holderIds = new HashMap<>();
-        for (OpeningPosition position : positions) {
-            PositionKey key = new PositionKey(position.account(), position.symbol());
-            findHolderId(position.account()).ifPresent(holderId -> {
-                holderIds.put(key, holderId);
-                getNewQuantities(holderId).put(key, position.position());
-            });
-        }
+        firmQuantities.forEach((key, quantity) -> findHolderId(key.account()).ifPresent(holderId -> {
+            holderIds.put(key, holderId);
+            getNewQuantities(holderId).put(key, quantity);
+        }));
         positionsByGroupId.forEach((groupId, group) -> group.mapLoadedQuantities()
                 .forEach((key, quantity) -> {
                     int holderId = holderIds.getOrDefault(key, groupId);

@@ -33,6 +33,30 @@ public record ClusterStatus(
                 groups);
     }
 
+    /** Adds the problems that only a comparison with the operator's file shows. An omitted group may be trading. */
+    public ClusterStatus withConfigurationProblems(ClusterConfiguration configuration) {
+        List<Problem> added = ConfigurationProblems.listProblems(this, configuration);
+        boolean isDegraded = !listOmittedGroupIds().isEmpty() || (state == TradingState.TRADING && !added.isEmpty());
+        return new ClusterStatus(
+                isDegraded ? TradingState.DEGRADED : state,
+                Stream.concat(added.stream(), problems.stream())
+                        .sorted(Comparator.comparing(Problem::severity))
+                        .toList(),
+                layout,
+                durability,
+                groups);
+    }
+
+    /** Returns the groups that a journal lists and {@code groups} lacks. */
+    public List<Integer> listOmittedGroupIds() {
+        return groups.stream()
+                .flatMap(group -> group.findCurrentEngine().stream())
+                .flatMap(engine -> engine.registeredGroupIds().stream())
+                .distinct()
+                .filter(groupId -> groups.stream().noneMatch(group -> group.groupId() == groupId))
+                .toList();
+    }
+
     public List<String> reasons() {
         return problems.stream().map(Problem::description).toList();
     }

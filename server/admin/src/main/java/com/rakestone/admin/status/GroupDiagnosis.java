@@ -109,6 +109,7 @@ record GroupDiagnosis(List<ReplicaStatus> replicas, Optional<ReplicaStatus> refe
 
     private static Optional<Problem> findSessionOutage(ReplicaStatus source) {
         Map<SessionState, Long> countsByState = source.getVenuesBySessionId().keySet().stream()
+                .filter(sessionId -> !source.isRetired(sessionId))
                 .collect(Collectors.groupingBy(source::getSessionState, TreeMap::new, Collectors.counting()));
         if (countsByState.containsKey(SessionState.UP)) {
             return Optional.empty();

@@ -71,6 +71,12 @@ public record ReplicaStatus(
                 .orElse(SessionState.UNKNOWN);
     }
 
+    /** A retired session takes no orders, so trading does not depend on it. */
+    boolean isRetired(int sessionId) {
+        return engine.filter(summary -> summary.retiredSessionIds().contains(sessionId))
+                .isPresent();
+    }
+
     /** A session can be journaled without a connection, or the reverse. */
     Map<Integer, String> getVenuesBySessionId() {
         Map<Integer, String> venues = new TreeMap<>();

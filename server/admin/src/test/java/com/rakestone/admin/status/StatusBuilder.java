@@ -80,7 +80,10 @@ public final class StatusBuilder {
                 isEveryOrderHalted,
                 alarms,
                 List.of(),
-                AllocationSummary.EMPTY);
+                AllocationSummary.EMPTY,
+                List.of(),
+                List.of(),
+                List.of());
         return new ReplicaStatus(
                 replicaId,
                 role,

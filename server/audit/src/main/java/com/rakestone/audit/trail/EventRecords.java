@@ -30,6 +30,7 @@ final class EventRecords {
             record.symbol = report.getSymbol(referenceData.symbols());
             record.side = report.getSide().name();
             if (event.reason == Reason.PREVIOUS_DAY) {
+                record.clientOrderId = report.clientOrderId;
                 record.orderDay = report.tradingDay;
                 record.detail = "order of trading day " + record.orderDay;
             }

@@ -3,15 +3,14 @@ package com.rakestone.cli.admin;
 import com.rakestone.admin.AdminClient;
 import com.rakestone.admin.AdminRequest;
 import com.rakestone.admin.CommandOrigin;
-import com.rakestone.admin.GroupCommands;
 import com.rakestone.admin.GroupRequests;
 import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.Outcome;
+import com.rakestone.admin.change.ScopedRequests;
 import com.rakestone.admin.status.ClusterStatus;
 import com.rakestone.admin.status.GroupStatus;
 import com.rakestone.cli.Report;
 import com.rakestone.config.ClusterConfiguration;
-import com.rakestone.config.GroupConfiguration;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.Routes;
 import com.rakestone.engine.CommandEncoder;
@@ -20,34 +19,44 @@ import com.rakestone.engine.api.HaltTarget;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Sends each command to the groups that it concerns. */
-public record AdminSession(ClusterConfiguration configuration, AdminClient client, Duration timeout) {
+public record AdminSession(
+        ClusterConfiguration configuration, AdminClient client, Duration timeout, ScopedRequests scopedRequests) {
     /** A frozen replica delays a status by this long. */
     static final Duration STATUS_TIMEOUT = Duration.ofMillis(700);
+
+    /** Exceeds a failover. A group that is down delays the result of a command for other groups by this long. */
+    private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(2);
 
     /** A group may have no primary after a force-join, until a second replica has joined too. */
     private static final Duration RECORD_TIMEOUT = Duration.ofSeconds(3);
 
-    /** Executes the command that {@code commandFactory} builds in each group that serves {@code target}. */
-    public GroupResults execute(
-            HaltTarget target, CommandOrigin origin, Function<GroupCommands, Command> commandFactory) {
-        Map<Integer, Command> requests = new LinkedHashMap<>();
-        for (GroupConfiguration group : configuration.groups()) {
-            GroupCommands commands = new GroupCommands(configuration, group.id());
-            if (commands.servesTarget(target)) {
-                requests.put(group.id(), commandFactory.apply(commands));
-            }
-        }
-        if (requests.isEmpty()) {
+    AdminSession(ClusterConfiguration configuration, AdminClient client, Duration timeout) {
+        this(
+                configuration,
+                client,
+                timeout,
+                new ScopedRequests(
+                        new GroupRequests(
+                                configuration,
+                                client,
+                                timeout,
+                                AdminSession::createQueryOrigin,
+                                AdminSession::packFile),
+                        LOOKUP_TIMEOUT));
+    }
+
+    /** Executes {@code command} in each group that serves {@code target}. A group that it may have missed is a failure. */
+    public GroupResults execute(HaltTarget target, CommandOrigin origin, Command command) {
+        List<GroupResult> results = scopedRequests.executeCommand(target, origin, command);
+        if (results.isEmpty()) {
             throw new InvalidInputException("no group serves " + GroupStatus.describeTarget(target));
         }
-        return new GroupResults(createRequests(origin).executeCommands(requests, origin));
+        return new GroupResults(results);
     }
 
     /** Returns the sender of a change's steps, each of which has the author and the reason of {@code origin}. */
@@ -70,7 +79,11 @@ public record AdminSession(ClusterConfiguration configuration, AdminClient clien
 
     /** Executes a query in each group that serves {@code target}. */
     public GroupResults query(HaltTarget target, Command query) {
-        return execute(target, CommandOrigin.generate(new SecureRandom(), "", ""), group -> query);
+        return execute(target, createQueryOrigin(), query);
+    }
+
+    private static CommandOrigin createQueryOrigin() {
+        return CommandOrigin.generate(new SecureRandom(), "", "");
     }
 
     /** Journals the author and the reason of an action that {@code results} show as done, and reports both. */

@@ -41,6 +41,6 @@ abstract class ChangeCommand extends AdminCommand {
 
     /** Executes {@code command} in the groups that serve {@code target}, and returns the exit code. */
     final int executeAndReport(AdminSession session, HaltTarget target, Command command, Report report) {
-        return session.execute(target, createOrigin(report), group -> command).reportOutcomes(report);
+        return session.execute(target, createOrigin(report), command).reportOutcomes(report);
     }
 }

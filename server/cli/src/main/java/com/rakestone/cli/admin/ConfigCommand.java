@@ -43,7 +43,7 @@ public final class ConfigCommand {
             if (results.getExitCode() == ExitCodes.DONE) {
                 // The command is idempotent, so it needs no stable command ID.
                 Command applyKeys = new Command.ApplyKeys(GroupCommands.listKeys(configuration.get()));
-                GroupResults keyResults = session.execute(HaltTarget.FIRM, generateOrigin(), group -> applyKeys);
+                GroupResults keyResults = session.execute(HaltTarget.FIRM, generateOrigin(), applyKeys);
                 if (keyResults.getExitCode() != ExitCodes.DONE) {
                     return keyResults.reportOutcomes(report);
                 }

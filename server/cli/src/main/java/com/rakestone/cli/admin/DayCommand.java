@@ -45,8 +45,7 @@ public final class DayCommand {
             if (!isConfirmed) {
                 confirmClose(session);
             }
-            GroupResults results =
-                    session.execute(HaltTarget.FIRM, createOrigin(report), group -> new Command.CloseDay());
+            GroupResults results = session.execute(HaltTarget.FIRM, createOrigin(report), new Command.CloseDay());
             if (results.getExitCode() != ExitCodes.DONE) {
                 return results.reportOutcomes(report);
             }

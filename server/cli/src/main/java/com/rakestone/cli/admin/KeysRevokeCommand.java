@@ -54,8 +54,8 @@ final class KeysRevokeCommand extends ChangeCommand {
     protected int runRequests(AdminSession session, Report report) {
         LocalKey localKey = findLocalKey(configuration.get());
         KeyIdentity identity = localKey.identity();
-        GroupResults results =
-                session.execute(HaltTarget.FIRM, createOrigin(report), group -> new Command.ReplaceKey(identity));
+        session.scopedRequests().readJournals();
+        GroupResults results = session.execute(HaltTarget.FIRM, createOrigin(report), new Command.ReplaceKey(identity));
         // The new key is valid whether or not the old one was revoked, so it is also written if the outcome is unknown.
         OptionalInt newGeneration = results.results().stream()
                 .filter(result -> result.outcome() != Outcome.REFUSED)

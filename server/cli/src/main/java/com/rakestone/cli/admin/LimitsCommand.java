@@ -1,11 +1,12 @@
 package com.rakestone.cli.admin;
 
+import com.rakestone.admin.CommandOrigin;
+import com.rakestone.admin.change.LimitLoad;
 import com.rakestone.cli.Report;
 import com.rakestone.config.AdminRole;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.LimitsFile;
 import com.rakestone.engine.api.Command;
-import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.LimitTable;
 import java.nio.file.Path;
@@ -65,10 +66,9 @@ public final class LimitsCommand {
             }
             session.requireRoutes(file, limits.accounts().stream().map(AccountLimits::account));
             report.addValue("dry_run", isDryRun);
-            GroupResults results = session.execute(
-                    HaltTarget.FIRM,
-                    createOrigin(report),
-                    group -> new Command.ApplyLimits(group.selectLimits(limits), isDryRun));
+            CommandOrigin origin = createOrigin(report);
+            GroupResults results =
+                    new GroupResults(LimitLoad.replaceLimits(session.createRequests(origin), limits, isDryRun, origin));
             LimitTables.addFileChanges(results, report);
             return isDryRun ? results.reportOutcomes(report) : AllocationTables.awaitCut(session, results, report);
         }

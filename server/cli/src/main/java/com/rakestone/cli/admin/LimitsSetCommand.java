@@ -50,7 +50,7 @@ final class LimitsSetCommand extends ChangeCommand {
             throw new InvalidInputException("at least one --max option is required");
         }
         Command command = new Command.SetLimits(LimitValues.of(account, symbol, this::getLimit));
-        GroupResults results = session.execute(HaltTarget.ofAccount(account), createOrigin(report), group -> command);
+        GroupResults results = session.execute(HaltTarget.ofAccount(account), createOrigin(report), command);
         LimitTables.addChanges(results, report);
         return AllocationTables.awaitCut(session, results, report);
     }

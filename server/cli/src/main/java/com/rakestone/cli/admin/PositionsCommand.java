@@ -1,15 +1,18 @@
 package com.rakestone.cli.admin;
 
 import com.rakestone.admin.CommandOrigin;
-import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.change.PositionLoad;
+import com.rakestone.cli.ExitCodes;
 import com.rakestone.cli.Report;
 import com.rakestone.cli.Table;
 import com.rakestone.config.AdminRole;
+import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.PositionsFile;
 import com.rakestone.protocol.reference.OpeningPosition;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -17,44 +20,120 @@ import picocli.CommandLine.Parameters;
 /** {@code rakestone positions}. */
 @CommandLine.Command(
         name = "positions",
-        description = "Set opening positions.",
-        subcommands = PositionsCommand.Load.class)
+        description = "Load opening positions, or correct current ones.",
+        subcommands = {PositionsCommand.Load.class, PositionsCommand.SetCurrent.class})
 public final class PositionsCommand {
+    private abstract static class PositionChange extends ChangeCommand {
+        @Option(names = "--dry-run", description = "Print the resulting positions without changing them.")
+        boolean isDryRun;
 
-    @CommandLine.Command(
-            name = "load",
-            description = {
-                "Replace every position by those of a file. A position that it omits becomes flat.",
-                "While the day is open, the file has its opening positions, and its fills stay booked on top of them. After 'day close', the file includes those fills."
-            })
-    static final class Load extends ChangeCommand {
-        @Parameters(paramLabel = "FILE", description = "A positions.csv file.")
-        Path file = Path.of("");
-
-        @Option(names = "--partial", description = "Keep the positions that the file omits.")
-        boolean isPartial;
-
-        Load() {
+        PositionChange() {
             super(AdminRole.RISK);
         }
 
-        @Override
-        protected int runRequests(AdminSession session, Report report) {
-            List<OpeningPosition> positions = PositionsFile.read(file);
-            session.requireRoutes(file, positions.stream().map(OpeningPosition::account));
+        final int changePositions(
+                AdminSession session, List<OpeningPosition> positions, PositionLoad.Mode mode, Report report) {
+            report.addValue("dry_run", isDryRun);
             CommandOrigin origin = createOrigin(report);
             PositionLoad load = new PositionLoad(session.createRequests(origin));
-            boolean isRetry = commandId != null;
-            List<GroupResult> results = isPartial
-                    ? load.updatePositions(positions, origin, isRetry)
-                    : load.replacePositions(positions, origin, isRetry);
-            int exitCode = AllocationTables.awaitCut(session, new GroupResults(results), report);
-            if (!isPartial) {
+            List<PositionLoad.Change> changes = load.planChanges(positions, mode);
+            GroupResults results =
+                    new GroupResults(isDryRun ? load.validateChanges() : load.applyChanges(origin, commandId != null));
+            int exitCode =
+                    isDryRun ? results.reportOutcomes(report) : AllocationTables.awaitCut(session, results, report);
+            if (results.getExitCode() == ExitCodes.DONE) {
+                reportChanges(changes, report);
+                if (mode != PositionLoad.Mode.SET
+                        && changes.stream().anyMatch(change -> change.filledQuantity() != 0)) {
+                    report.addValue(
+                            "note",
+                            "new_position is the file's opening position plus the day's fills; to correct a current position, use 'positions set'");
+                }
+            }
+            if (mode == PositionLoad.Mode.LOAD) {
                 Table table = report.addTable("omitted_positions", "account", "symbol", "old_position");
                 load.listOmittedPositions(positions)
                         .forEach(row -> table.addRow(row.account(), row.symbol(), row.position()));
             }
             return exitCode;
         }
+
+        private static void reportChanges(List<PositionLoad.Change> changes, Report report) {
+            Table table = report.addTable("positions", "account", "symbol", "old_position", "new_position");
+            changes.forEach(row -> table.addRow(row.account(), row.symbol(), row.oldPosition(), row.newPosition()));
+        }
+    }
+
+    @CommandLine.Command(
+            name = "load",
+            description = {
+                "Replace every position by those of a file. A position that it omits becomes flat.",
+                "While the day is open, the file has its opening positions, and its fills stay booked on top of them. After 'day close', the file includes those fills. To correct a current position, use 'positions set'."
+            })
+    static final class Load extends PositionChange {
+        @Parameters(paramLabel = "FILE", description = "A positions.csv file.")
+        Path file = Path.of("");
+
+        @Option(names = "--partial", description = "Keep the positions that the file omits.")
+        boolean isPartial;
+
+        @Override
+        protected int runRequests(AdminSession session, Report report) {
+            return changePositions(
+                    session,
+                    readFile(session, file),
+                    isPartial ? PositionLoad.Mode.PARTIAL_LOAD : PositionLoad.Mode.LOAD,
+                    report);
+        }
+    }
+
+    @CommandLine.Command(
+            name = "set",
+            description = "Set current positions, which include the day's fills so far, and keep the others.")
+    static final class SetCurrent extends PositionChange {
+        static final class RowOptions {
+            @Option(names = "--account", required = true, paramLabel = "NAME")
+            String account = "";
+
+            @Option(names = "--symbol", required = true, paramLabel = "NAME")
+            String symbol = "";
+
+            @Option(
+                    names = "--position",
+                    required = true,
+                    paramLabel = "N",
+                    description = "Negative for a short position.")
+            long position;
+        }
+
+        @Parameters(paramLabel = "FILE", arity = "0..1", description = "A positions.csv file.")
+        @Nullable
+        Path file;
+
+        @CommandLine.ArgGroup(exclusive = false, heading = "One position, instead of FILE:%n")
+        @Nullable
+        RowOptions row;
+
+        @Override
+        protected int runRequests(AdminSession session, Report report) {
+            return changePositions(session, readPositions(session), PositionLoad.Mode.SET, report);
+        }
+
+        private List<OpeningPosition> readPositions(AdminSession session) {
+            if (file != null && row == null) {
+                return readFile(session, file);
+            }
+            if (file != null || row == null) {
+                throw new InvalidInputException("expected either FILE, or --account, --symbol and --position");
+            }
+            session.requireRoutes(configuration.getFile(), Stream.of(row.account));
+            return List.of(new OpeningPosition(row.account, row.symbol, row.position));
+        }
+    }
+
+    private static List<OpeningPosition> readFile(AdminSession session, Path file) {
+        List<OpeningPosition> positions = PositionsFile.read(file);
+        session.requireRoutes(file, positions.stream().map(OpeningPosition::account));
+        return positions;
     }
 }

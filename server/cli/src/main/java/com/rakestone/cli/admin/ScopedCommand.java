@@ -26,6 +26,6 @@ abstract class ScopedCommand extends ChangeCommand {
 
     final GroupResults executeInScope(AdminSession session, Report report) {
         HaltTarget target = scope.toTarget(configuration.get());
-        return session.execute(target, createOrigin(report), group -> commandFactory.apply(target));
+        return session.execute(target, createOrigin(report), commandFactory.apply(target));
     }
 }

@@ -39,8 +39,7 @@ public final class SessionCommand {
 
         final GroupResults executeForVenue(AdminSession session, IntFunction<Command> commandFactory, Report report) {
             int venueId = configuration.get().getVenue(venue).id();
-            return session.execute(
-                    HaltTarget.ofVenue(venueId), createOrigin(report), group -> commandFactory.apply(venueId));
+            return session.execute(HaltTarget.ofVenue(venueId), createOrigin(report), commandFactory.apply(venueId));
         }
     }
 

@@ -52,6 +52,9 @@ public final class StatusCommand extends AdminCommand {
             addTakeovers(status, report);
             AllocationTables.addPeers(status, report);
         }
+        if (!status.listOmittedGroupIds().isEmpty()) {
+            return ExitCodes.REFUSED;
+        }
         if (status.state() != TradingState.NOT_TRADING) {
             return ExitCodes.DONE;
         }

@@ -38,7 +38,7 @@ public final class SymbolsCommand {
         protected int runRequests(AdminSession session, Report report) {
             List<SymbolDefinition> symbols = SymbolsFile.read(file);
             Command command = new Command.ApplySymbols(symbols);
-            GroupResults results = session.execute(HaltTarget.FIRM, createOrigin(report), group -> command);
+            GroupResults results = session.execute(HaltTarget.FIRM, createOrigin(report), command);
             warnIfVenuesDiffer(symbols);
             return AllocationTables.awaitCut(session, results, report);
         }

@@ -2,10 +2,10 @@ package com.rakestone.simulation.cluster;
 
 import com.rakestone.admin.AdminClient;
 import com.rakestone.admin.CommandOrigin;
-import com.rakestone.admin.GroupCommands;
 import com.rakestone.admin.GroupRequests;
 import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.Outcome;
+import com.rakestone.admin.change.ScopedRequests;
 import com.rakestone.config.AdminKeyConfiguration;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.Layout;
@@ -67,7 +67,10 @@ public final class Operator {
 
     /** Executes a command in one group, retrying across failovers. Throws unless it is done. */
     public GroupResult executeCommand(int groupId, Command command) {
-        GroupResult result = client.execute(groupId, command, COMMAND_TIMEOUT);
+        return requireDone(command, client.execute(groupId, command, COMMAND_TIMEOUT));
+    }
+
+    private GroupResult requireDone(Command command, GroupResult result) {
         if (result.outcome() != Outcome.DONE) {
             throw new AssertionError(
                     "ADMIN_COMMAND: " + command + " ended with " + result + "\n" + cluster.describeState());
@@ -95,14 +98,21 @@ public final class Operator {
     }
 
     public List<GroupResult> executeInEveryGroup(Command command) {
-        return executeInScope(HaltTarget.FIRM, command);
+        return cluster.getGroups().stream()
+                .map(group -> executeCommand(group.id(), command))
+                .toList();
+    }
+
+    /** Executes a command as the command line does with {@code file} as its configuration, which may be outdated. */
+    public List<GroupResult> executeWithFile(ClusterConfiguration file, HaltTarget target, Command command) {
+        return new ScopedRequests(createRequests(file), COMMAND_TIMEOUT)
+                .executeCommand(target, createOrigin(), command);
     }
 
     /** Executes a command in each group that serves {@code target}. */
     public List<GroupResult> executeInScope(HaltTarget target, Command command) {
-        return cluster.getGroups().stream()
-                .filter(group -> new GroupCommands(cluster.getConfiguration(), group.id()).servesTarget(target))
-                .map(group -> executeCommand(group.id(), command))
+        return executeWithFile(cluster.getConfiguration(), target, command).stream()
+                .map(result -> requireDone(command, result))
                 .toList();
     }
 

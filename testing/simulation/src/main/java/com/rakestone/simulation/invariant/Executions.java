@@ -4,6 +4,7 @@ import com.rakestone.checker.history.EventRow;
 import com.rakestone.checker.history.TraceRow;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.simulation.cluster.SimulatedCluster;
 import com.rakestone.simulation.cluster.VenueNode;
@@ -117,7 +118,8 @@ final class Executions implements Invariant {
 
     private static Identity getIdentity(EventRow row) {
         Event event = row.event;
-        return new Identity(
-                row.strategyId, event.clientOrderId, event.type, event.executionId, event.quantity, event.price);
+        // An ID that is not negated in an event of a later day would name an order of that day.
+        long clientOrderId = event.reason == Reason.PREVIOUS_DAY ? -event.clientOrderId : event.clientOrderId;
+        return new Identity(row.strategyId, clientOrderId, event.type, event.executionId, event.quantity, event.price);
     }
 }

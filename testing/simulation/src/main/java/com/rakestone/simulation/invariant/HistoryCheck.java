@@ -75,9 +75,7 @@ public final class HistoryCheck implements Invariant {
 
     @Override
     public void onLedgerRestored(VenueNode venue) {
-        cluster.getConfiguration().sessions().stream()
-                .filter(session -> session.venue().equals(venue.getName()))
-                .forEach(session -> reportSequencesBySession.remove(session.id()));
+        resets.listSessionIds(venue).forEach(sessionId -> reportSequencesBySession.remove(sessionId.longValue()));
         venue.getRows().forEach(row -> onLedgerRow(venue, row));
     }
 

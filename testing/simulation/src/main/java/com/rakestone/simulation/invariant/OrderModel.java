@@ -68,7 +68,7 @@ final class OrderModel {
         Order order = ordersByAnyId.get(event.clientOrderId);
         if (event.isOutcome()) {
             log.findRequest(event.clientOrderId).ifPresent(request -> applyOutcome(request, event));
-        } else if (order != null && event.reason != Reason.PREVIOUS_DAY) {
+        } else if (order != null) {
             applyReport(order, event);
         }
     }

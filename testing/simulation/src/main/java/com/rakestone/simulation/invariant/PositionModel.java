@@ -11,17 +11,18 @@ public final class PositionModel {
     /**
      * A loaded position. It includes the executions of closed days that were booked before it.
      *
+     * @param includesCurrentDay whether it includes those of {@code tradingDay} too: after its close, or in a correction
      * @param before indexes before the command read the positions
      * @param after the indexes of the load
      */
     public record Load(
             OpeningPosition position,
             int tradingDay,
-            boolean isDayClosed,
+            boolean includesCurrentDay,
             JournalIndexes before,
             JournalIndexes after) {
         boolean includesDay(int executionDay) {
-            return executionDay < tradingDay || (executionDay == tradingDay && isDayClosed);
+            return executionDay < tradingDay || (executionDay == tradingDay && includesCurrentDay);
         }
     }
 

@@ -1,17 +1,24 @@
 package com.rakestone.simulation.invariant;
 
+import com.rakestone.config.SessionConfiguration;
 import com.rakestone.simulation.cluster.SimulatedCluster;
 import com.rakestone.simulation.cluster.VenueNode;
 import com.rakestone.venue.ledger.LedgerRow;
 import com.rakestone.venue.ledger.LedgerRowType;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Knows the venues whose orders may end without a report, because they lost ledger rows or were detached. */
 public final class VenueResets implements Invariant {
     private final SimulatedCluster cluster;
     private final Set<String> venueNames = new HashSet<>();
     private final Set<Integer> sessionIdsWithoutLogon = new HashSet<>();
+
+    private final Map<Integer, String> venuesBySessionId = new TreeMap<>();
 
     VenueResets(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -23,8 +30,20 @@ public final class VenueResets implements Invariant {
 
     /** Returns whether every session has logged on since its venue last lost rows. */
     public boolean isEverySessionLoggedOn() {
-        return cluster.getConfiguration().sessions().stream()
-                .noneMatch(session -> sessionIdsWithoutLogon.contains(session.id()));
+        Stream<Integer> retiredIds = cluster.getGroups().stream()
+                .flatMap(group -> group.findPrimary().stream())
+                .flatMap(primary -> primary.getEngine().getSummary().retiredSessionIds().stream());
+        return Stream.concat(cluster.getConfiguration().sessions().stream().map(SessionConfiguration::id), retiredIds)
+                .noneMatch(sessionIdsWithoutLogon::contains);
+    }
+
+    /** Returns the venue's configured sessions, and those that have ever logged on to it. */
+    List<Integer> listSessionIds(VenueNode venue) {
+        return Stream.concat(
+                        cluster.getConfiguration().listSessionIds(venue.getName()).stream(),
+                        venuesBySessionId.keySet().stream()
+                                .filter(sessionId -> venue.getName().equals(venuesBySessionId.get(sessionId))))
+                .toList();
     }
 
     boolean containsVenue(String venueName) {
@@ -38,15 +57,14 @@ public final class VenueResets implements Invariant {
     @Override
     public void onLedgerRestored(VenueNode venue) {
         venueNames.add(venue.getName());
-        cluster.getConfiguration().sessions().stream()
-                .filter(session -> session.venue().equals(venue.getName()))
-                .forEach(session -> sessionIdsWithoutLogon.add(session.id()));
+        sessionIdsWithoutLogon.addAll(listSessionIds(venue));
     }
 
     @Override
     public void onLedgerRow(VenueNode venue, LedgerRow row) {
         if (row.getType() == LedgerRowType.LOGON) {
             sessionIdsWithoutLogon.remove(row.getSessionId());
+            venuesBySessionId.put(row.getSessionId(), venue.getName());
         }
     }
 }

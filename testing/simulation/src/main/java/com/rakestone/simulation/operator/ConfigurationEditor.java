@@ -4,11 +4,14 @@ import com.rakestone.config.Address;
 import com.rakestone.config.AdminKeyConfiguration;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.GroupConfiguration;
+import com.rakestone.config.Routes;
 import com.rakestone.config.SessionConfiguration;
 import com.rakestone.config.StrategyConfiguration;
 import com.rakestone.config.VenueConfiguration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
 
 /** A mutable copy of the tables of cluster.toml. */
 final class ConfigurationEditor {
@@ -30,6 +33,28 @@ final class ConfigurationEditor {
         strategies = new ArrayList<>(original.strategies());
         lastSessionId =
                 sessions.stream().mapToInt(SessionConfiguration::id).max().orElseThrow();
+    }
+
+    /** Returns a file from before one of the groups was added, or from before two groups exchanged their sessions. */
+    static ClusterConfiguration createOutdatedFile(ClusterConfiguration current, RandomGenerator random) {
+        ConfigurationEditor editor = new ConfigurationEditor(current);
+        int groupId = editor.groups.get(editor.groups.size() - 1).id();
+        int otherId = editor.groups.get(0).id();
+        if (random.nextBoolean()) {
+            editor.groups.removeIf(group -> group.id() == groupId);
+            editor.sessions.removeIf(session -> session.group() == groupId);
+            Routes routes = current.buildRoutes();
+            editor.strategies.replaceAll(old -> new StrategyConfiguration(
+                    old.id(),
+                    old.accounts().stream()
+                            .filter(account -> !routes.getGroupIds(account).equals(List.of(groupId)))
+                            .toList()));
+        } else {
+            Map<Integer, Integer> exchangedIds = Map.of(groupId, otherId, otherId, groupId);
+            editor.sessions.replaceAll(old -> new SessionConfiguration(
+                    old.id(), old.venue(), exchangedIds.getOrDefault(old.group(), old.group()), old.accounts()));
+        }
+        return editor.buildConfiguration();
     }
 
     int allocateSessionId() {

@@ -3,6 +3,7 @@ package com.rakestone.simulation.operator;
 import com.rakestone.admin.AdminException;
 import com.rakestone.admin.AdminRequest;
 import com.rakestone.admin.GroupCommands;
+import com.rakestone.admin.GroupRequests;
 import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.Outcome;
 import com.rakestone.admin.change.ConfigurationChange;
@@ -21,7 +22,10 @@ import com.rakestone.simulation.fault.FaultInjector;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -35,13 +39,18 @@ final class ConfigurationOperations {
     private static final Duration PEER_TIMEOUT = Duration.ofMillis(200);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(10);
 
+    private static final int MAX_MOVE_REQUEST_COUNT = 40;
+
     private final SimulatedCluster cluster;
     private final Operator operator;
     private final RandomGenerator random;
     private final FaultInjector faults;
+    private final RiskOperations risk;
     private final Consumer<String> counter;
 
-    ConfigurationOperations(SimulatedCluster cluster, FaultInjector faults, Consumer<String> counter) {
+    ConfigurationOperations(
+            SimulatedCluster cluster, FaultInjector faults, RiskOperations risk, Consumer<String> counter) {
+        this.risk = risk;
         this.cluster = cluster;
         this.faults = faults;
         this.counter = counter;
@@ -60,7 +69,9 @@ final class ConfigurationOperations {
         LOG.info("Applying {}", edit);
         ClusterConfiguration edited = edit.applyTo(cluster.getConfiguration(), random);
         List<ResultData.GroupState> states = queryStates();
-        List<GroupResult> results = Outcomes.listDoneResults(() -> applyOrRevert(edited));
+        List<Runnable> finalSteps = new ArrayList<>();
+        List<GroupResult> results = Outcomes.listDoneResults(() ->
+                applyOrRevert(edited, edit == ConfigurationEdit.MOVE_ACCOUNTS && random.nextBoolean(), finalSteps));
         if (!results.isEmpty()) {
             counter.accept(edited.equals(cluster.getConfiguration()) ? "UNCHANGED_CONFIGURATION" : edit.name());
             operator.executeInEveryGroup(new Command.ApplyKeys(GroupCommands.listKeys(edited)));
@@ -69,19 +80,52 @@ final class ConfigurationOperations {
             throw new AssertionError("ADMIN_COMMAND: " + edit + " was refused on an open trading day");
         }
         requireJournaledConfiguration(edit);
+        finalSteps.forEach(Runnable::run);
     }
 
     /** A cold start after the check makes a group refuse a later step. The old file then undoes the rest. */
-    private List<GroupResult> applyOrRevert(ClusterConfiguration edited) {
-        ConfigurationChange change = new ConfigurationChange(operator.createRequests(edited), Set.of());
+    private List<GroupResult> applyOrRevert(
+            ClusterConfiguration edited, boolean isInterrupted, List<Runnable> finalSteps) {
+        ColdStartDetector coldStarts = new ColdStartDetector(cluster);
+        cluster.addListener(coldStarts);
         try {
-            return change.applyChange(operator.createOrigin());
+            if (isInterrupted && interruptChange(edited)) {
+                counter.accept("INTERRUPTED_MOVE");
+                finalSteps.add(risk.beginLimitChange(random.nextBoolean() ? edited : cluster.getConfiguration()));
+            }
+            return applyFile(edited);
         } catch (AdminException failure) {
-            if (String.valueOf(failure.getMessage()).contains("has not confirmed the journal")) {
-                new ConfigurationChange(operator.createRequests(cluster.getConfiguration()), Set.of())
-                        .applyChange(operator.createOrigin());
+            if (coldStarts.hasColdStart() && findMismatch().isPresent()) {
+                applyFile(cluster.getConfiguration());
             }
             throw failure;
+        } finally {
+            cluster.removeListener(coldStarts);
+        }
+    }
+
+    private List<GroupResult> applyFile(ClusterConfiguration file) {
+        return new ConfigurationChange(operator.createRequests(file), Set.of()).applyChange(operator.createOrigin());
+    }
+
+    /** Ends the command before a random request, as the loss of its process does. Returns false if it finished first. */
+    private boolean interruptChange(ClusterConfiguration edited) {
+        AtomicInteger remainingCount = new AtomicInteger(Integer.MAX_VALUE);
+        GroupRequests requests = operator.createRequests(edited);
+        ConfigurationChange change = new ConfigurationChange(
+                new GroupRequests(edited, requests.client(), requests.timeout(), () -> {
+                    if (remainingCount.decrementAndGet() < 0) {
+                        throw new CancellationException();
+                    }
+                    return operator.createOrigin();
+                }),
+                Set.of());
+        remainingCount.set(random.nextInt(MAX_MOVE_REQUEST_COUNT));
+        try {
+            change.applyChange(operator.createOrigin());
+            return false;
+        } catch (CancellationException interruption) {
+            return true;
         }
     }
 
@@ -126,16 +170,22 @@ final class ConfigurationOperations {
 
     /** A change is complete in every group or, after a refusal, absent from every group. */
     private void requireJournaledConfiguration(ConfigurationEdit edit) {
+        findMismatch().ifPresent(mismatch -> {
+            throw new AssertionError("TOPOLOGY_MISMATCH: after " + edit + ", " + mismatch);
+        });
+    }
+
+    private Optional<String> findMismatch() {
         for (ResultData.GroupState state : queryStates()) {
             Topology actual = state.topology();
             Topology expected = new GroupCommands(
                             cluster.getConfiguration(), actual.sharing().groupId())
                     .buildTopology();
             if (!collectRows(actual).equals(collectRows(expected))) {
-                throw new AssertionError(
-                        "TOPOLOGY_MISMATCH: after " + edit + ", a group has " + actual + "; expected " + expected);
+                return Optional.of("a group has " + actual + "; expected " + expected);
             }
         }
+        return Optional.empty();
     }
 
     private List<ResultData.GroupState> queryStates() {

@@ -69,7 +69,7 @@ public final class RandomOperator {
         days = new DayOperations(cluster, counter);
         risk = new RiskOperations(cluster, invariants, days, limitsFactory);
         venues = new VenueOperations(cluster, invariants, faults, counter);
-        configuration = new ConfigurationOperations(cluster, faults, counter);
+        configuration = new ConfigurationOperations(cluster, faults, risk, counter);
         keys = new KeyOperations(cluster, invariants.getObservers());
         double probability = Choices.pickElement(random, List.of(0.0, 0.2, 0.5, 1.0));
         enabledOperations = Stream.of(Operation.values())

@@ -1,9 +1,13 @@
 package com.rakestone.simulation.operator;
 
 import com.rakestone.admin.GroupResult;
+import com.rakestone.admin.Outcome;
 import com.rakestone.admin.change.PositionLoad;
+import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.engine.api.LimitValues;
+import com.rakestone.engine.api.ResultData;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.reference.SymbolDefinition;
@@ -68,13 +72,24 @@ final class RiskOperations {
                         HaltTarget.ofVenue(
                                 Choices.pickElement(random, cluster.getVenues()).getId())));
         LOG.info("Halting {}", target);
-        List<GroupResult> results =
-                operator.executeInScope(target, isKill ? new Command.Kill(target) : new Command.Halt(target));
+        List<GroupResult> results = executeHalt(target, isKill ? new Command.Kill(target) : new Command.Halt(target));
         invariants.getHalts().recordHalt(target, isKill, results);
         haltedTargets.add(target);
         if (days.isEveryGroupTrading() && (target.equals(HaltTarget.FIRM) || random.nextInt(3) != 0)) {
             resumeAfterDelay(target);
         }
+    }
+
+    /** Sometimes tries an outdated file first. If that reports success, the halt must hold in the whole firm. */
+    private List<GroupResult> executeHalt(HaltTarget target, Command command) {
+        if (cluster.getGroups().size() > 1 && random.nextInt(3) == 0) {
+            ClusterConfiguration outdated = ConfigurationEditor.createOutdatedFile(cluster.getConfiguration(), random);
+            List<GroupResult> results = operator.executeWithFile(outdated, target, command);
+            if (!results.isEmpty() && results.stream().allMatch(result -> result.outcome() == Outcome.DONE)) {
+                return results;
+            }
+        }
+        return operator.executeInScope(target, command);
     }
 
     /** A failed attempt may have reached the venue. */
@@ -99,8 +114,37 @@ final class RiskOperations {
         invariants.getHistory().changeLimits(limitsFactory.apply(Choices.pickElement(random, cluster.listAccounts())));
     }
 
+    /** Changes limits during an interrupted account move. Returns the step that must run once the move has ended. */
+    Runnable beginLimitChange(ClusterConfiguration file) {
+        AccountLimits limits = limitsFactory.apply(Choices.pickElement(random, cluster.listAccounts()));
+        boolean isDone = operator
+                .executeWithFile(
+                        file,
+                        HaltTarget.ofAccount(limits.account()),
+                        new Command.SetLimits(LimitValues.ofAccount(limits)))
+                .stream()
+                .allMatch(result -> result.outcome() == Outcome.DONE);
+        return () -> {
+            if (isDone) {
+                requireLimitsInForce(limits);
+            }
+            invariants.getHistory().changeLimits(limits);
+        };
+    }
+
+    private void requireLimitsInForce(AccountLimits limits) {
+        for (GroupResult result : operator.executeInScope(
+                HaltTarget.ofAccount(limits.account()), new Command.QueryLimits(limits.account()))) {
+            List<LimitValues> rows = result.getData(ResultData.LimitRows.class).rows();
+            if (!rows.contains(LimitValues.ofAccount(limits))) {
+                throw new AssertionError(
+                        "LIMIT_CHANGE_LOST: group " + result.groupId() + " has " + rows + "; expected " + limits);
+            }
+        }
+    }
+
     void loadPositions() {
-        boolean isPartial = random.nextBoolean();
+        PositionLoad.Mode mode = Choices.pickElement(random, List.of(PositionLoad.Mode.values()));
         List<OpeningPosition> fileRows = new ArrayList<>();
         List<OpeningPosition> expectedPositions = new ArrayList<>();
         for (String account : cluster.listAccounts()) {
@@ -109,16 +153,16 @@ final class RiskOperations {
                     long quantity = Choices.drawLogUniform(random, 1, MAX_LOADED_QUANTITY);
                     fileRows.add(
                             new OpeningPosition(account, symbol.symbol(), random.nextBoolean() ? quantity : -quantity));
-                } else if (!isPartial) {
+                } else if (mode == PositionLoad.Mode.LOAD) {
                     expectedPositions.add(new OpeningPosition(account, symbol.symbol(), 0));
                 }
             }
         }
         expectedPositions.addAll(fileRows);
-        LOG.info("Loading {}", expectedPositions);
+        LOG.info("{} of {}", mode, expectedPositions);
         long requestTimeNs = cluster.getTimeNs();
         JournalIndexes before = JournalIndexes.of(operator.executeInEveryGroup(new Command.QueryTopology()));
-        List<GroupResult> results = Outcomes.listDoneResults(() -> loadFile(fileRows, isPartial));
+        List<GroupResult> results = Outcomes.listDoneResults(() -> loadFile(fileRows, mode));
         operator.awaitCutConfirmation();
         JournalIndexes after = JournalIndexes.of(results);
         for (OpeningPosition position : expectedPositions) {
@@ -131,7 +175,11 @@ final class RiskOperations {
                         .getHistory()
                         .recordLoad(
                                 new PositionModel.Load(
-                                        position, days.getDay(groupId), days.isClosed(groupId), before, after),
+                                        position,
+                                        days.getDay(groupId),
+                                        mode == PositionLoad.Mode.SET || days.isClosed(groupId),
+                                        before,
+                                        after),
                                 requestTimeNs);
             }
         }
@@ -144,11 +192,10 @@ final class RiskOperations {
                 .forEach(account -> invariants.getHistory().changeLimits(ClusterOptions.createAmpleLimits(account)));
     }
 
-    private List<GroupResult> loadFile(List<OpeningPosition> rows, boolean isPartial) {
+    private List<GroupResult> loadFile(List<OpeningPosition> rows, PositionLoad.Mode mode) {
         PositionLoad load = new PositionLoad(operator.createRequests(cluster.getConfiguration()));
-        return isPartial
-                ? load.updatePositions(rows, operator.createOrigin(), false)
-                : load.replacePositions(rows, operator.createOrigin(), false);
+        load.planChanges(rows, mode);
+        return load.applyChanges(operator.createOrigin(), false);
     }
 
     private void resumeAfterDelay(HaltTarget target) {

@@ -7,8 +7,8 @@ import com.rakestone.admin.GroupRequests;
 import com.rakestone.admin.Outcome;
 import com.rakestone.admin.change.ConfigurationChange;
 import com.rakestone.admin.change.DayRoll;
+import com.rakestone.admin.change.LimitLoad;
 import com.rakestone.config.ClusterConfiguration;
-import com.rakestone.config.GroupConfiguration;
 import com.rakestone.config.Layout;
 import com.rakestone.config.SessionConfiguration;
 import com.rakestone.engine.api.Command;
@@ -16,6 +16,7 @@ import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.ResultData.GroupState;
+import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.SymbolLimits;
 import com.rakestone.protocol.sbe.Role;
@@ -67,6 +68,38 @@ class AccountMoveScenarioTest extends GroupChangeScenario {
         }
     }
 
+    @Test
+    void interruptedMoveIsShownAndRefusesLimitChanges() {
+        startCluster();
+        fillOrder(venue);
+        closeDay();
+        for (int stepCount = 0; queryState(2).unroutedAccounts().isEmpty(); stepCount++) {
+            tryMove(2, stepCount);
+        }
+
+        assertThat(getStatus().reasons()).contains("group 1: the move of account ACCOUNT1 is unfinished");
+        for (int groupId : List.of(1, 2)) {
+            assertThatThrownBy(() -> createRequests().executeStep(groupId, new Command.SetLimits(OVERRIDE)))
+                    .hasMessageContaining("'config apply'");
+        }
+        moveAccount(2);
+        assertThat(getStatus().reasons()).allMatch(reason -> reason.endsWith("the trading day is not open"));
+    }
+
+    @Test
+    void outdatedFileDeliversLimitsToTheAccountsNewGroup() {
+        startCluster();
+        closeDay();
+        moveAccount(2);
+        AccountLimits cut = new AccountLimits("ACCOUNT1", 1, 2, 3, 4, 5, 6);
+
+        LimitLoad.replaceLimits(createRequests(), new LimitTable(List.of(cut), List.of()), false, createOrigin());
+
+        assertThat(queryGroup(2, new Command.QueryLimits("ACCOUNT1"), ResultData.LimitRows.class)
+                        .rows())
+                .containsExactly(LimitValues.ofAccount(cut));
+    }
+
     /** Before the last step of the move, the export erases the position that the bust has changed. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -83,8 +116,7 @@ class AccountMoveScenarioTest extends GroupChangeScenario {
 
         assertThat(queryPosition(2)).isEqualTo(QUANTITY);
         assertThat(primary.getEngine().getSummary().alarms())
-                .anySatisfy(alarm ->
-                        assertThat(alarm.detail()).contains("ACCOUNT1", "AAA", "-10", "positions load --partial"));
+                .anySatisfy(alarm -> assertThat(alarm.detail()).contains("ACCOUNT1", "AAA", "-10", "positions set"));
         executeCommand(new Command.ClearBreaks());
         assertThat(primary.getEngine().getSummary().alarms())
                 .noneMatch(alarm -> alarm.detail().contains("AAA"));
@@ -214,24 +246,5 @@ class AccountMoveScenarioTest extends GroupChangeScenario {
         } catch (CancellationException stopped) {
             return false;
         }
-    }
-
-    private ClusterConfiguration buildConfiguration(
-            List<GroupConfiguration> groups, List<SessionConfiguration> sessions) {
-        ClusterConfiguration base = cluster.getConfiguration();
-        return new ClusterConfiguration(
-                base.version(),
-                base.clusterId(),
-                base.keyDirectory(),
-                base.symbolsFile(),
-                base.limitsFile(),
-                base.durability(),
-                base.gateway(),
-                base.capacities(),
-                groups,
-                base.venues(),
-                sessions,
-                base.adminKeys(),
-                base.strategies());
     }
 }

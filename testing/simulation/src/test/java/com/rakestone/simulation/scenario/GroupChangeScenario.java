@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rakestone.admin.CommandOrigin;
 import com.rakestone.admin.GroupRequests;
 import com.rakestone.admin.change.DayRoll;
+import com.rakestone.admin.status.ClusterStatus;
 import com.rakestone.config.ClusterConfiguration;
+import com.rakestone.config.GroupConfiguration;
+import com.rakestone.config.SessionConfiguration;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.protocol.TradingDays;
@@ -15,6 +18,7 @@ import com.rakestone.simulation.cluster.ReplicaGroup;
 import com.rakestone.simulation.cluster.VenueNode;
 import com.rakestone.venue.ledger.LedgerRowType;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Supplier;
 
 /** The steps of a scenario in which the operator changes several groups. */
@@ -76,5 +80,27 @@ abstract class GroupChangeScenario extends ClusterScenario {
                 .filter(row -> row.account().equals("ACCOUNT1"))
                 .mapToLong(ResultData.BookedPosition::netQuantity)
                 .sum();
+    }
+
+    ClusterStatus getStatus() {
+        return cluster.getOperator().getClient().getStatus(Duration.ofMillis(100));
+    }
+
+    ClusterConfiguration buildConfiguration(List<GroupConfiguration> groups, List<SessionConfiguration> sessions) {
+        ClusterConfiguration base = cluster.getConfiguration();
+        return new ClusterConfiguration(
+                base.version(),
+                base.clusterId(),
+                base.keyDirectory(),
+                base.symbolsFile(),
+                base.limitsFile(),
+                base.durability(),
+                base.gateway(),
+                base.capacities(),
+                groups,
+                base.venues(),
+                sessions,
+                base.adminKeys(),
+                base.strategies());
     }
 }

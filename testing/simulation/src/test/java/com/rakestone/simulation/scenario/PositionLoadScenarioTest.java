@@ -7,10 +7,13 @@ import com.rakestone.admin.CommandOrigin;
 import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.Outcome;
 import com.rakestone.admin.change.PositionLoad;
+import com.rakestone.admin.change.PositionLoad.Mode;
 import com.rakestone.config.Layout;
 import com.rakestone.protocol.reference.OpeningPosition;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -29,14 +32,59 @@ class PositionLoadScenarioTest extends GroupChangeScenario {
         assertThat(queryFirmPosition()).isEqualTo(30);
         assertThat(loadAndQueryPosition(30)).isEqualTo(30);
 
-        new PositionLoad(createRequests()).updatePositions(List.of(), createOrigin(), false);
+        applyPositions(List.of(), Mode.PARTIAL_LOAD);
         PositionLoad load = new PositionLoad(createRequests());
         assertThat(load.listOmittedPositions(List.of())).isEqualTo(createPositions(30));
         CommandOrigin origin = createOrigin();
-        load.replacePositions(List.of(), origin, false);
+        load.planChanges(List.of(), Mode.LOAD);
+        load.applyChanges(origin, false);
         assertThat(queryFirmPosition()).isZero();
-        assertThat(new PositionLoad(createRequests()).replacePositions(List.of(), origin, true))
-                .allMatch(GroupResult::isRetry);
+        PositionLoad retry = new PositionLoad(createRequests());
+        retry.planChanges(List.of(), Mode.LOAD);
+        assertThat(retry.applyChanges(origin, true)).allMatch(GroupResult::isRetry);
+    }
+
+    @ParameterizedTest
+    @EnumSource(Layout.class)
+    void correctionIncludesTheDaysFills(Layout layout) {
+        startWithFills(layout);
+
+        assertThat(applyPositions(createPositions(15), Mode.SET))
+                .containsExactly(new PositionLoad.Change("ACCOUNT1", "AAA", 20, 15, 20));
+        assertThat(queryFirmPosition()).isEqualTo(15);
+        assertThat(applyPositions(createPositions(15), Mode.PARTIAL_LOAD))
+                .containsExactly(new PositionLoad.Change("ACCOUNT1", "AAA", 15, 35, 20));
+        closeDay();
+        applyPositions(createPositions(-5), Mode.SET);
+        assertThat(queryFirmPosition()).isEqualTo(-5);
+    }
+
+    @Test
+    void fillDuringCorrectionStaysBooked() {
+        startWithFills(Layout.SHARED);
+        PositionLoad load = new PositionLoad(createRequests());
+        load.planChanges(createPositions(15), Mode.SET);
+        fillOrder(venue);
+
+        load.applyChanges(createOrigin(), false);
+
+        assertThat(queryFirmPosition()).isEqualTo(15 + QUANTITY);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"AAA, DONE", "MISSPELT, REFUSED"})
+    void dryRunHasTheOutcomeOfTheChangeAndNoEffect(String symbol, Outcome expectedOutcome) {
+        startWithFills(Layout.SHARED);
+        PositionLoad load = new PositionLoad(createRequests());
+        load.planChanges(List.of(new OpeningPosition("ACCOUNT1", symbol, 15)), Mode.SET);
+
+        assertThat(load.validateChanges()).extracting(GroupResult::outcome).containsExactly(expectedOutcome);
+
+        assertThat(queryFirmPosition()).isEqualTo(20);
+        fillOrder(venue);
+        assertThat(load.applyChanges(createOrigin(), false))
+                .extracting(GroupResult::outcome)
+                .containsExactly(expectedOutcome);
     }
 
     @ParameterizedTest
@@ -66,10 +114,15 @@ class PositionLoadScenarioTest extends GroupChangeScenario {
     }
 
     private long loadAndQueryPosition(long quantity) {
-        new PositionLoad(createRequests())
-                .replacePositions(createPositions(quantity), createOrigin(), false)
-                .forEach(GroupResult::requireDone);
+        applyPositions(createPositions(quantity), Mode.LOAD);
         return queryFirmPosition();
+    }
+
+    private List<PositionLoad.Change> applyPositions(List<OpeningPosition> positions, Mode mode) {
+        PositionLoad load = new PositionLoad(createRequests());
+        List<PositionLoad.Change> changes = load.planChanges(positions, mode);
+        load.applyChanges(createOrigin(), false).forEach(GroupResult::requireDone);
+        return changes;
     }
 
     private long queryFirmPosition() {

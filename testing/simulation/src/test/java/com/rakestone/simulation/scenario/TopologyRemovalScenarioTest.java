@@ -7,6 +7,7 @@ import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.Outcome;
 import com.rakestone.admin.change.ConfigurationChange;
 import com.rakestone.admin.change.DayRoll;
+import com.rakestone.admin.status.TradingState;
 import com.rakestone.checker.history.TraceRow;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.Layout;
@@ -120,20 +121,34 @@ class TopologyRemovalScenarioTest extends GroupChangeScenario {
 
     /** A venue reports only to a session that is logged on. */
     @Test
-    void bustAfterTheRemovalOfItsSessionIsBookedWhenTheSessionReturns() {
+    void bustAfterTheRemovalOfItsSessionIsBooked() {
         startUncheckedCluster("bust_probability=1");
-        ClusterConfiguration original = cluster.getConfiguration();
+
         closeDayBeforeBust();
         applyEdit(ConfigurationEdit.MOVE_VENUES);
         venue.setPaused(false);
         cluster.runFor(Duration.ofSeconds(1));
         assertThat(venue.listRows(LedgerRowType.BUSTED)).hasSize(1);
-        assertThat(queryPosition(1)).isEqualTo(QUANTITY);
-
-        applyConfiguration(original);
-
-        cluster.runUntil(() -> primary.getEngine().getSummary().counters().bustCount() == 1);
         assertThat(queryPosition(1)).isZero();
+    }
+
+    @Test
+    void deadVenueOfRetiredSessionDelaysNeitherAColdStartNorTheClose() {
+        startUncheckedCluster();
+        closeDay();
+        ClusterConfiguration base = cluster.getConfiguration();
+        applyConfiguration(buildConfiguration(base.groups(), base.sessions().subList(0, 1)));
+        openNextDay();
+        otherVenue.kill();
+
+        group.replicas().forEach(GatewayNode::losePower);
+        group.replicas().forEach(GatewayNode::start);
+
+        cluster.runUntil(() ->
+                getStatus().isEveryNodeUp() && getStatus().reasons().toString().contains("was removed and is down"));
+        assertThat(getStatus().state()).isEqualTo(TradingState.DEGRADED);
+        executeCommand(new Command.CloseDay());
+        cluster.runUntil(group::isDayClosed);
     }
 
     private void applyEdit(ConfigurationEdit edit) {

@@ -128,8 +128,10 @@ class VenueBreakScenarioTest extends ClusterScenario {
         fillWithoutGateways();
         assertSessionTrades();
 
-        assertThat(listEvents(lateOrder))
-                .map(event -> event.type + " " + event.reason)
+        assertThat(listEvents(lateOrder)).isEmpty();
+        assertThat(strategy.getLog().getEvents())
+                .filteredOn(row -> row.event.clientOrderId == -lateOrder.clientOrderId)
+                .map(row -> row.event.type + " " + row.event.reason)
                 .containsExactly("FILLED PREVIOUS_DAY");
         assertThat(venue.listRows(LedgerRowType.CANCELED)).hasSize(1);
     }

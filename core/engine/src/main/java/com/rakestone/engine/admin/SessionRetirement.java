@@ -1,0 +1,61 @@
+package com.rakestone.engine.admin;
+
+import com.rakestone.engine.order.EngineServices;
+import com.rakestone.engine.state.SessionTable;
+import com.rakestone.engine.state.State;
+import com.rakestone.protocol.Rule;
+import java.util.function.IntPredicate;
+
+/**
+ * Keeps a session that the topology omits logged on through the next trading day, because a venue reports a bust only
+ * to the session of its fill. See journal/retired-sessions.md.
+ */
+final class SessionRetirement {
+    private final State state;
+    private final SessionTable sessions;
+    private final EngineServices services;
+
+    SessionRetirement(EngineServices services) {
+        this.services = services;
+        state = services.state();
+        sessions = state.sessions;
+    }
+
+    /** Retires or removes a session that the new topology omits. One that never had a report has no fill to bust. */
+    void omitSession(int sessionId) {
+        if (!state.group.isActive(Rule.RETIRED_SESSIONS)
+                || !sessions.isSet(sessionId, SessionTable.LAST_REPORT_SEQUENCE)) {
+            sessions.removeId(sessionId);
+        } else if (!sessions.isRetired(sessionId)) {
+            sessions.set(sessionId, SessionTable.RETIREMENT_DAY, state.group.getTradingDay());
+            sessions.set(sessionId, SessionTable.FIRST_UNKNOWN_NUMBER, 0);
+        }
+    }
+
+    /** Removes the sessions that were retired before the day that is ending, unless an alarm about them is active. */
+    void removeExpiredSessions() {
+        removeSessions(sessionId -> sessions.get(sessionId, SessionTable.RETIREMENT_DAY) != state.group.getTradingDay()
+                && !hasFailed(sessionId));
+    }
+
+    /** Removes the retired sessions that have an alarm, and returns their number. */
+    int removeFailedSessions() {
+        return removeSessions(this::hasFailed);
+    }
+
+    private boolean hasFailed(int sessionId) {
+        return sessions.isSet(sessionId, SessionTable.IS_DOWN) || sessions.isSet(sessionId, SessionTable.HAS_BREAK);
+    }
+
+    private int removeSessions(IntPredicate filter) {
+        int[] sessionIds = sessions.streamRetiredIds().filter(filter).toArray();
+        for (int sessionId : sessionIds) {
+            services.alarms().endBreak(sessionId);
+            sessions.removeId(sessionId);
+        }
+        if (sessionIds.length > 0) {
+            services.output().onReferenceDataChanged(state.copyReferenceData());
+        }
+        return sessionIds.length;
+    }
+}
