@@ -24,3 +24,19 @@ late execution, the audit replay's end of day, and allocation messages, where on
 The event store keeps the event trees of one more day, but not its ID index, so event files need twice the disk. A logon for that day uses the existing
 messages. A day without trading does not displace it, since a correction rolls twice. The order commands find a repeated ID by replaying that day, which is slow
 for a busy strategy; `--day` with the current day avoids it. IDs that contain the date were rejected: they would put a strategy's own IDs below its highest one.
+
+## Correcting a current position
+
+The runbooks corrected a position with `positions load --partial`, which on an open day adds the day's fills: an agreed 100 became 200.
+
+| Option | Assessment |
+|---|---|
+| A journaled command that sets the net quantity | Needs version 3, and erases a fill that is booked while the command travels. In `per-venue` it would still have to read the members' parts. |
+| The command reads the day's fills, and loads the opening quantity that gives the requested position | Chosen. It works under version 2, and a concurrent fill stays on top. |
+
+`--dry-run` validates with a preview of position limits for the same rows, which has the same checks of symbols and capacity, so it needs no new command either.
+
+## An execution of an earlier day
+
+Its event had the order's ID, which an order of the current day can have too. An ID of 0 would lose the attribution, and a new event type or a longer frame is
+fatal to released clients. Valid IDs are positive, so the event has the negated ID from version 3, for every client.
