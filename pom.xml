@@ -172,7 +172,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <argLine>--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED -XX:+UseSerialGC -Xmn128m -XX:TieredStopAtLevel=${test.compilation.level}</argLine>
+            <argLine>--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED --add-opens=java.base/sun.nio.ch=ALL-UNNAMED -XX:+UseSerialGC -Xmn128m -XX:TieredStopAtLevel=${test.compilation.level}</argLine>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           </configuration>
         </plugin>

@@ -2,12 +2,16 @@
 
 import selectors
 import socket
+import sys
 from collections.abc import Iterator
 from contextlib import suppress
 
 from ._wire import BODY_LENGTH_MASK, HEADER, TYPE_SHIFT
 
 BUFFER_SIZE = 64 * 1024
+TCP_RTO_MIN_US = 45
+MIN_RETRANSMISSION_TIMEOUT_US = 20_000
+"""With TCP's default of 200 ms, a lost packet looks like a failed replica."""
 
 
 class FrameSocket:
@@ -20,6 +24,9 @@ class FrameSocket:
         self._selector = selector
         tcp_socket.setblocking(False)
         tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if sys.platform == "linux":
+            with suppress(OSError):  # Before Linux 6.15, the host's setting applies.
+                tcp_socket.setsockopt(socket.IPPROTO_TCP, TCP_RTO_MIN_US, MIN_RETRANSMISSION_TIMEOUT_US)
         self._key = selector.register(tcp_socket, selectors.EVENT_READ, selector_data)
 
     def connect(self, address: tuple[str, int]) -> None:

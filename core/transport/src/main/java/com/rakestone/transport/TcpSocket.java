@@ -30,6 +30,7 @@ final class TcpSocket implements Socket {
     static void configureChannel(SocketChannel channel) throws IOException {
         channel.configureBlocking(false);
         channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
+        RetransmissionTimeout.tryLowerMinimum(channel);
     }
 
     @Override
