@@ -106,9 +106,14 @@ public final class GatewayProcess implements AutoCloseable {
         }
     }
 
-    /** Returns whether this replica is the primary and has a strategy connected. Any thread may call it. */
-    public boolean isServingStrategies() {
-        return gateway.getPipeline().servingEpoch != 0 && gateway.getPipeline().areStrategiesReachable();
+    /** Any thread may call it. */
+    public boolean isPrimary() {
+        return gateway.getPipeline().servingEpoch != 0;
+    }
+
+    /** Any thread may call it. */
+    public long getAppliedIndex() {
+        return gateway.getPipeline().appliedPosition.getIndex();
     }
 
     /** Hands over if this replica is the primary, syncs the journal, and stops. */

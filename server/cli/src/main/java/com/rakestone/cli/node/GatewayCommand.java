@@ -5,6 +5,8 @@ import com.rakestone.config.Address;
 import com.rakestone.config.GroupConfiguration;
 import com.rakestone.gateway.GatewayProcess;
 import com.rakestone.gateway.adapters.simulated.SimulatedAdapter;
+import com.rakestone.warmup.LoadDetector;
+import org.agrona.concurrent.SystemNanoClock;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -31,7 +33,7 @@ public final class GatewayCommand extends NodeCommand {
         int groupId = groupOption.selectGroup(configuration.get()).id();
         GatewayProcess gateway = GatewayProcess.start(
                 configuration.get(), groupId, GroupConfiguration.checkReplicaId(replicaId), SimulatedAdapter.PROTOCOL);
-        return new RunningNode(
-                gateway::awaitCatchUp, gateway::isServingStrategies, gateway::awaitTermination, gateway::close);
+        LoadDetector load = new LoadDetector(gateway::isPrimary, gateway::getAppliedIndex, SystemNanoClock.INSTANCE);
+        return new RunningNode(gateway::awaitCatchUp, load::isUnderLoad, gateway::awaitTermination, gateway::close);
     }
 }

@@ -24,8 +24,7 @@ abstract class NodeCommand extends BaseCommand {
     private static final Duration STARTUP_WARM_UP_DURATION = Duration.ofSeconds(1);
 
     /** A started node. {@code awaitTermination} throws if the node fails. */
-    record RunningNode(
-            Runnable awaitCatchUp, BooleanSupplier isServingStrategies, Runnable awaitTermination, Runnable close) {}
+    record RunningNode(Runnable awaitCatchUp, BooleanSupplier isUnderLoad, Runnable awaitTermination, Runnable close) {}
 
     @Mixin
     final ConfigurationOption configuration = new ConfigurationOption();
@@ -70,7 +69,7 @@ abstract class NodeCommand extends BaseCommand {
         if (!isWarmUpFirst) {
             // The full warm-up and its compilations would slow the replay. See journal/restart-time.md.
             var unused = CompletableFuture.runAsync(node.awaitCatchUp())
-                    .thenCompose(caughtUp -> startWarmUp(warmUpDuration, node.isServingStrategies()));
+                    .thenCompose(caughtUp -> startWarmUp(warmUpDuration, node.isUnderLoad()));
         }
         Runtime.getRuntime().addShutdownHook(new Thread(() -> closeNode(node), "shutdown"));
         try {
