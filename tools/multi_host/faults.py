@@ -11,17 +11,22 @@ from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import NamedTuple
 
+from . import disk
 from .plan import Gateway, Plan, RunError
 from .processes import NodeProcess
 
-PROCESS_ACTIONS = ("KILL", "TERMINATE", "PAUSE", "WIPE_DISK")
+PROCESS_ACTIONS = ("KILL", "TERMINATE", "PAUSE", "WIPE_DISK", "COLD_SLOW_DISK")
 LOSS_ACTIONS = ("PACKET_LOSS", "PACKET_LOSS_ALL")
+SECOND_ACTIONS = {"RELAY_THEN_PAUSE": "PAUSE", "RELAY_THEN_PARTITION": "PARTITION"}
+"""Every second load host reaches only the last standby. After half of the duration, the primary gets a second fault."""
+
 NETWORK_ACTIONS = (
     "PARTITION",
     "ISOLATE_FROM_STRATEGIES",
     "ISOLATE_FROM_VENUE",
     "ISOLATE_EACH_FROM_VENUE",
     *LOSS_ACTIONS,
+    *SECOND_ACTIONS,
 )
 ACTIONS = PROCESS_ACTIONS + NETWORK_ACTIONS
 LOSS_PERCENT = 5
@@ -52,8 +57,14 @@ def find_primary(plan: Plan, group_id: int) -> Gateway | None:
 
 def select_links(plan: Plan, action: str, primary: Gateway) -> list[Link]:
     venues = [venue for venue in plan.venues if primary.group_id in venue.group_ids]
-    if action == "ISOLATE_FROM_STRATEGIES":
-        return [Link(load.host, primary.host, primary.get_port("strategy")) for load in plan.loads[::2]]
+    if action == "ISOLATE_FROM_STRATEGIES" or action in SECOND_ACTIONS:
+        first_standby = next(replica for replica in plan.get_replicas(primary.group_id) if replica != primary)
+        replicas = [primary, first_standby] if action in SECOND_ACTIONS else [primary]
+        return [
+            Link(load.host, replica.host, replica.get_port("strategy"))
+            for load in plan.loads[::2]
+            for replica in replicas
+        ]
     if action in ("ISOLATE_FROM_VENUE", "ISOLATE_EACH_FROM_VENUE"):
         affects_standbys = action == "ISOLATE_EACH_FROM_VENUE" and len(venues) > 1
         replicas = plan.get_replicas(primary.group_id) if affects_standbys else [primary]
@@ -97,7 +108,7 @@ def run_nft(script: str) -> None:
 
 @contextmanager
 def drop_packets(plan: Plan, host: str, action: str, primary: Gateway) -> Iterator[None]:
-    table = f"table ip rakestone_faults_{plan.gateways[0].first_port}"
+    table = f"table ip rakestone_faults_{plan.gateways[0].first_port}_{action.lower()}"
     rules = format_rules(select_links(plan, action, primary), host, action in LOSS_ACTIONS)
     run_nft(f"{table} {{\nchain input {{\ntype filter hook input priority 0\n{rules}}}\n}}\n")
     try:
@@ -107,7 +118,12 @@ def drop_packets(plan: Plan, host: str, action: str, primary: Gateway) -> Iterat
 
 
 @contextmanager
-def interrupt_process(process: NodeProcess, action: str, data_directory: Path) -> Iterator[None]:
+def interrupt_process(process: NodeProcess, action: str, data_directory: Path, disk_iops: int) -> Iterator[None]:
+    if action == "COLD_SLOW_DISK":
+        with disk.limit_disk_operations(process.get_pid(), data_directory, disk_iops):
+            disk.evict_page_cache(process.get_pid(), data_directory)
+            yield
+        return
     if action == "PAUSE":
         process.send_signal(signal.SIGSTOP)
         try:

@@ -4,20 +4,23 @@ import argparse
 import json
 import shutil
 import signal
+import socket
 import sys
 import tempfile
 import threading
 import time
 import tomllib
-from contextlib import ExitStack
+from contextlib import AbstractContextManager, ExitStack, nullcontext, suppress
 from datetime import UTC, datetime
 from pathlib import Path
 
-from . import faults
+from . import faults, idle_strategy
 from .plan import (
     CONFIGURATION_FILE,
     RECORD_FILE,
     Fault,
+    Gateway,
+    Load,
     Plan,
     RunError,
     create_empty_directory,
@@ -29,11 +32,17 @@ from .processes import NodeProcess
 TARGET_QUERY_LEAD_S = 1
 """Every host identifies the primary this long before a fault, so that none takes the successor for the target."""
 
-DRAIN_DURATION_S = 15
-"""The venues stop this long after the last request is due."""
+FIRST_QUERY_LEAD_S = 3
+"""A gateway's first answer loads classes, and takes longer than the query before a fault may."""
+
+IDLE_STRATEGY_LEAD_S = 1
+"""The idle strategy disconnects this long before the load starts, so that it is sent none of the load's events."""
 
 GATEWAY_STOP_DELAY_S = 3
-CHECK_TIMEOUT_S = 300
+LOAD_QUERY_TIMEOUT_S = 5
+LOAD_QUERY_INTERVAL_S = 0.5
+LOAD_TIMEOUT_S = 300
+"""The time after the last request is due in which every load must get its answers and check them."""
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -72,6 +81,22 @@ def read_cpu_ticks() -> tuple[int, int, int]:
     return sum(ticks), ticks[3] + ticks[4], ticks[7]
 
 
+def is_load_running(load: Load) -> bool:
+    """A host that does not answer is lost, and the report states that."""
+    try:
+        socket.create_connection((load.host, load.port), LOAD_QUERY_TIMEOUT_S).close()
+    except OSError:
+        return False
+    return True
+
+
+def close_connections(listener: socket.socket) -> None:
+    """Return when `listener` is shut down."""
+    with suppress(OSError):
+        while True:
+            listener.accept()[0].close()
+
+
 class HostRun:
     def __init__(self, plan: Plan, arguments: argparse.Namespace, cluster_directory: Path) -> None:
         self._plan = plan
@@ -81,6 +106,7 @@ class HostRun:
         self._cluster_directory = cluster_directory
         self._venue_names = [venue.name for venue in plan.venues if venue.host == self._host]
         self._cleanup = ExitStack()
+        self._load_cleanup = self._cleanup.enter_context(ExitStack())
         self._nodes: dict[str, NodeProcess] = {}
         self._errors: list[str] = []
         self._takeover_count = 0
@@ -96,6 +122,7 @@ class HostRun:
                 self._start_nodes()
                 load = self._start_load()
                 self._run_schedule()
+                self._wait_for_loads(load)
                 self._stop_nodes()
                 self._collect_results(load)
         except (RunError, OSError, KeyboardInterrupt) as error:
@@ -122,41 +149,46 @@ class HostRun:
             self._sleep_until(second)
             self._cpu_ticks.append(read_cpu_ticks())
 
-    def _start_process(self, name: str, arguments: list[str], *first_options: str) -> NodeProcess:
-        process = NodeProcess(
-            self._cluster_directory, self._output_directory / f"{name}.log", arguments, *first_options
-        )
+    def _start_process(self, name: str, arguments: list[str]) -> NodeProcess:
+        process = NodeProcess(self._cluster_directory, self._output_directory / f"{name}.log", arguments)
         self._cleanup.callback(process.stop_process)
         return process
 
     def _start_nodes(self) -> None:
+        """The nodes get the same options as in deploy/systemd."""
         for name in self._venue_names:
-            self._nodes[name] = self._start_process(name, ["venue", f"--venue={name}"], "--warm-up-first")
+            self._nodes[name] = self._start_process(name, ["venue", f"--venue={name}"])
         for gateway in self._plan.gateways:
             if gateway.host == self._host:
                 run_rakestone(self._cluster_directory, "format", *gateway.options)
-                self._nodes[gateway.name] = self._start_process(
-                    gateway.name, ["gateway", *gateway.options], "--warm-up-first"
-                )
+                self._nodes[gateway.name] = self._start_process(gateway.name, ["gateway", *gateway.options])
 
     def _start_load(self) -> NodeProcess | None:
         load = next((load for load in self._plan.loads if load.host == self._host), None)
         if load is None:
             return None
-        for group_id in {gateway.group_id for gateway in self._plan.gateways}:
-            while faults.find_primary(self._plan, group_id) is None:
-                if self._get_time_s() > 0:
-                    raise RunError(f"group {group_id} has no primary at --start-at")
-                time.sleep(0.5)
+        listener = self._load_cleanup.enter_context(socket.create_server((load.host, load.port)))
+        threading.Thread(target=close_connections, args=(listener,), daemon=True).start()
+        self._load_cleanup.callback(listener.shutdown, socket.SHUT_RDWR)
         options = [
             f"--first-strategy={load.first_strategy_id}",
             f"--last-strategy={load.last_strategy_id}",
             f"--start-at={datetime.fromtimestamp(self._start_time_s, UTC):%Y-%m-%dT%H:%M:%SZ}",
             f"--output={self._output_directory / 'load'}",
         ]
-        return self._start_process("load", ["load", "--id-offset=0", *options, *self._plan.load_options])
+        process = self._start_process("load", ["load", "--id-offset=0", *options, *self._plan.load_options])
+        idle_strategy.observe_until(
+            self._cluster_directory / CONFIGURATION_FILE,
+            load.first_strategy_id,
+            self._start_time_s - IDLE_STRATEGY_LEAD_S,
+        )
+        return process
 
     def _run_schedule(self) -> None:
+        self._sleep_until(-FIRST_QUERY_LEAD_S)
+        for gateway in self._plan.gateways:
+            if gateway.host == self._host:
+                faults.query_role(gateway)
         self._sleep_until(0)
         initial_count = self._count_takeovers()
         try:
@@ -179,22 +211,34 @@ class HostRun:
             return
         self._sleep_until(fault.time_s)
         self._injections.append({"index": index, "target": primary.name, "time_s": self._get_time_s()})
-        with (
-            faults.drop_packets(self._plan, self._host, fault.action, primary)
-            if is_network_fault
-            else faults.interrupt_process(
-                self._nodes[primary.name], fault.action, self._cluster_directory / "data" / primary.name
-            )
-        ):
+        with self._apply_action(fault.action, primary), ExitStack() as second_fault:
+            if second_action := faults.SECOND_ACTIONS.get(fault.action):
+                self._sleep_until(fault.time_s + fault.duration_s / 2)
+                second_fault.enter_context(self._apply_action(second_action, primary))
             self._sleep_until(fault.time_s + fault.duration_s)
+
+    def _apply_action(self, action: str, primary: Gateway) -> AbstractContextManager[None]:
+        if action in faults.NETWORK_ACTIONS:
+            return faults.drop_packets(self._plan, self._host, action, primary)
+        if primary.host != self._host:
+            return nullcontext()
+        data_directory = self._cluster_directory / "data" / primary.name
+        return faults.interrupt_process(self._nodes[primary.name], action, data_directory, self._plan.disk_iops)
 
     def _require_running_nodes(self) -> None:
         for node in self._nodes.values():
             if node.get_exit_code() is not None:
                 raise RunError(node.describe_exit())
 
+    def _wait_for_loads(self, own_load: NodeProcess | None) -> None:
+        while running_hosts := [load.host for load in self._plan.loads if is_load_running(load)]:
+            if self._get_time_s() > self._plan.duration_s + LOAD_TIMEOUT_S:
+                raise RunError(f"the load of {', '.join(running_hosts)} still runs {LOAD_TIMEOUT_S} s after its end")
+            if own_load and own_load.get_exit_code() is not None:
+                self._load_cleanup.close()
+            time.sleep(LOAD_QUERY_INTERVAL_S)
+
     def _stop_nodes(self) -> None:
-        self._sleep_until(self._plan.duration_s + DRAIN_DURATION_S)
         self._require_running_nodes()
         for name in self._venue_names:
             self._nodes[name].send_signal(signal.SIGTERM)
@@ -206,11 +250,6 @@ class HostRun:
         if self._venue_names and self._plan.has_history:
             options = [f"--venue={','.join(self._venue_names)}", f"--output={self._output_directory / 'ledger'}"]
             run_rakestone(self._cluster_directory, "export-ledger", *options)
-        deadline_s = self._get_time_s() + CHECK_TIMEOUT_S
-        while load and load.get_exit_code() is None:
-            if self._get_time_s() > deadline_s:
-                raise RunError(f"load is still running {CHECK_TIMEOUT_S} s after the nodes stopped")
-            time.sleep(0.2)
         if load and load.get_exit_code() != 0:
             raise RunError(load.describe_exit())
 

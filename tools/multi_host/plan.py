@@ -47,6 +47,8 @@ class Venue:
 @dataclass(frozen=True)
 class Load:
     host: str
+    port: int
+    """Open while the host's load runs. It carries no data, and only shows the others when to stop."""
     first_strategy_id: int
     last_strategy_id: int
 
@@ -64,6 +66,7 @@ class Plan:
     description: str
     duration_s: int
     load_options: list[str]
+    disk_iops: int
     gateways: list[Gateway]
     venues: list[Venue]
     loads: list[Load]

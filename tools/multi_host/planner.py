@@ -57,6 +57,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         ("--seed", 1, "seed of the requests and the fault schedule"),
         ("--fault-interval", 15, "seconds between the starts of two faults, and before the first"),
         ("--fault-duration", 3, "seconds until a fault is undone"),
+        ("--disk-iops", 1000, "reads, and writes, per second during COLD_SLOW_DISK"),
         ("--first-port", 7000, "lowest port"),
     ):
         parser.add_argument(option, type=parse_count, default=default, metavar="N", help=description)
@@ -120,14 +121,15 @@ def create_plan(arguments: argparse.Namespace) -> Plan:
         f" strategies={arguments.strategies} symbols={arguments.symbols} rate={arguments.rate} seed={arguments.seed}",
         arguments.duration,
         load_options + arguments.load_option + (["--history"] if arguments.history else []),
+        arguments.disk_iops,
         gateways,
         venues,
-        split_strategies(arguments.load_hosts, arguments.strategies),
+        split_strategies(arguments.load_hosts, next(ports), arguments.strategies),
         draw_faults(arguments, group_ids),
     )
 
 
-def split_strategies(hosts: list[str], strategy_count: int) -> list[Load]:
+def split_strategies(hosts: list[str], port: int, strategy_count: int) -> list[Load]:
     """Balance the requests over ranges of IDs. The rate of strategy N is proportional to 1 / N."""
     cumulative_weights = list(itertools.accumulate(1 / number for number in range(1, strategy_count + 1)))
     loads = []
@@ -135,8 +137,8 @@ def split_strategies(hosts: list[str], strategy_count: int) -> list[Load]:
     for number, host in enumerate(hosts[:-1], start=1):
         first_id = last_id + 1
         last_id = max(first_id, bisect.bisect(cumulative_weights, cumulative_weights[-1] * number / len(hosts)))
-        loads.append(Load(host, first_id, last_id))
-    return [*loads, Load(hosts[-1], last_id + 1, strategy_count)]
+        loads.append(Load(host, port, first_id, last_id))
+    return [*loads, Load(hosts[-1], port, last_id + 1, strategy_count)]
 
 
 def draw_faults(arguments: argparse.Namespace, group_ids: list[int]) -> list[Fault]:

@@ -12,16 +12,17 @@ STOP_TIMEOUT_S = 10
 class NodeProcess:
     """Starts when it is constructed, and can be started again after it exits."""
 
-    def __init__(self, cluster_directory: Path, log_path: Path, arguments: list[str], *first_options: str) -> None:
+    def __init__(self, cluster_directory: Path, log_path: Path, arguments: list[str]) -> None:
         self.log_path = log_path
         self._command = [str(LAUNCHER), *arguments, f"--config={cluster_directory / CONFIGURATION_FILE}"]
-        self.start_process(*first_options)
+        self.start_process()
 
-    def start_process(self, *options: str) -> None:
+    def start_process(self) -> None:
         with self.log_path.open("a") as log:
-            self._process = subprocess.Popen(
-                [*self._command, *options], stdin=subprocess.DEVNULL, stdout=log, stderr=log
-            )
+            self._process = subprocess.Popen(self._command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+
+    def get_pid(self) -> int:
+        return self._process.pid
 
     def get_exit_code(self) -> int | None:
         return self._process.poll()
