@@ -23,6 +23,7 @@ class FakeReplica:
         self.highest_client_order_id = 0
         self.is_silent = False
         self.connection_count = 0
+        self.relay_request_count = 0
         self.heartbeat_count = 0
         self.stated_generations: list[int] = []
         self.logons: list[tuple[int, ...]] = []
@@ -100,6 +101,7 @@ class FakeReplica:
             self._socket = FrameSocket(accepted_socket, self._selector, None)
             self.connection_count += 1
         else:
+            self.relay_request_count += header.endswith(bytes([MessageType.RELAY_REQUEST]))
             accepted_socket.close()
 
     def _handle_frame(self, message_type: int, body: bytes) -> None:

@@ -7,6 +7,7 @@ from unittest import mock
 from rakestone import Key
 from rakestone._connection import ReplicaConnection
 from rakestone._paths import PathSelector
+from session_fixture import SessionTestCase
 from support import KEY_TEXT
 
 
@@ -45,3 +46,19 @@ class PathSelectorTest(unittest.TestCase):
         self.assertIs(self.paths.select_connection(self.relayed, self.direct), self.relayed)
         self.wait_for_answer(self.relayed, 350)
         self.assertIs(self.paths.select_connection(self.relayed, self.direct), self.direct)
+
+
+class RelayDialTest(SessionTestCase):
+    def test_client_backs_off_from_failing_relays_and_never_dials_that_of_primary(self) -> None:
+        primary = self.connect_client()
+        standby = self.replicas[1]
+        self.wait_for_round_trip(primary)
+        primary.is_silent = True
+        self.wait_until(lambda _: standby.relay_request_count)
+        primary.is_silent = False
+
+        heartbeats_in_three_seconds = standby.heartbeat_count + 60
+        self.wait_until(lambda _: standby.heartbeat_count >= heartbeats_in_three_seconds)
+
+        self.assertEqual(primary.relay_request_count, 0)
+        self.assertIn(standby.relay_request_count, range(4, 7))

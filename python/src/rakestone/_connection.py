@@ -15,6 +15,10 @@ from ._wire import MessageType, encode_frame
 from .key import Key
 
 RECONNECT_INTERVAL_S = 0.1
+MAX_URGENT_BACKOFF_S = 0.4
+MAX_BACKOFF_S = 3.2
+"""The longest time between two attempts of a relayed connection while the client waits for a path, and otherwise."""
+
 HEARTBEAT_INTERVAL_S = 0.05
 SILENCE_TIMEOUT_S = 1.0
 SEND_SUSPENSION_TIMEOUT_S = 0.1
@@ -50,6 +54,8 @@ class ReplicaConnection:
         self.is_abandoned = False
         """Whether the logon has moved to another connection. This one cannot carry a second logon in the epoch."""
         self.is_silent = self.is_stable = False
+        self.last_announced_epoch = 0
+        """It outlasts the connection."""
         self.refusal: str | None = None
         """The detail of the last handshake refusal, until a handshake succeeds."""
         self._host, self._port = address
@@ -64,7 +70,9 @@ class ReplicaConnection:
         self._is_opening_tunnel = False
         self._stable_time_s = math.inf
         self._status = "connecting"
-        self._reconnect_time_s = self._receive_time_s = self._heartbeat_time_s = -math.inf
+        self._backoff_s = 0.0
+        """Doubles with each relayed attempt, until a connection is stable or the primary changes."""
+        self._dial_time_s = self._receive_time_s = self._heartbeat_time_s = -math.inf
 
     def __str__(self) -> str:
         return f"{self._host}:{self._port} {self._status}"
@@ -84,15 +92,21 @@ class ReplicaConnection:
             except OSError as error:
                 self.disconnect(str(error))
 
-    def run_timers(self, now_s: float) -> None:
+    def reset_backoff(self) -> None:
+        self._backoff_s = 0.0
+
+    def run_timers(self, now_s: float, *, is_dial_allowed: bool, is_urgent: bool) -> None:
         """`now_s` must precede the last read, so that a pause of this process does not count as silence."""
         self._is_send_suspended = now_s - self._receive_time_s > SEND_SUSPENSION_TIMEOUT_S
         self.is_silent = now_s - self._receive_time_s > STALL_TIMEOUT_S
         if self.is_silent or not self._is_authenticated:
             self._stable_time_s = now_s + STABLE_DURATION_S
         self.is_stable = now_s >= self._stable_time_s
+        if self.is_stable:
+            self.reset_backoff()
         if self._socket is None:
-            if now_s >= self._reconnect_time_s:
+            delay_s = min(self._backoff_s, MAX_URGENT_BACKOFF_S) if is_urgent else self._backoff_s
+            if is_dial_allowed and now_s - self._dial_time_s >= delay_s:
                 self._connect(now_s)
         elif now_s - self._receive_time_s > SILENCE_TIMEOUT_S:
             self.disconnect(f"no data for {SILENCE_TIMEOUT_S} s")
@@ -128,8 +142,9 @@ class ReplicaConnection:
             self._listener.handle_disconnect(self)
 
     def _connect(self, now_s: float) -> None:
-        self._reconnect_time_s = now_s + RECONNECT_INTERVAL_S
-        self._receive_time_s = now_s
+        max_backoff_s = MAX_BACKOFF_S if self.is_relayed else RECONNECT_INTERVAL_S
+        self._backoff_s = min(max(2 * self._backoff_s, RECONNECT_INTERVAL_S), max_backoff_s)
+        self._dial_time_s = self._receive_time_s = now_s
         try:
             family, ip_address = self._resolver.select_address()
             self._socket = FrameSocket(socket.socket(family), self._selector, self)

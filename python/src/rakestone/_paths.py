@@ -18,6 +18,7 @@ MAX_POLL_INTERVAL_S = 0.1
 
 class PathSelector:
     def __init__(self, is_observer: bool) -> None:
+        self.is_waiting_for_path = False
         self._is_observer = is_observer
         self._has_seen_primary = False
         self._poll_time_s = -math.inf
@@ -44,9 +45,9 @@ class PathSelector:
         self._unreachable_s = 0.0 if current else self._unreachable_s + elapsed_s
         self._unanswered_s = self._unanswered_s + elapsed_s if current and is_answer_due else 0.0
         timeout_s = STALL_TIMEOUT_S if self._has_seen_primary else STARTUP_TIMEOUT_S
-        needs_relay = max(self._unreachable_s, self._unanswered_s) > timeout_s or (
-            current is not None and (current.is_relayed or current.is_silent)
-        )
+        is_silent = current is not None and current.is_silent
+        self.is_waiting_for_path = is_silent or max(self._unreachable_s, self._unanswered_s) > timeout_s
+        needs_relay = self.is_waiting_for_path or (current is not None and current.is_relayed)
         self._remaining_retention_s = RELAY_RETENTION_S if needs_relay else self._remaining_retention_s - elapsed_s
 
     def select_connection(

@@ -75,12 +75,14 @@ class GroupSession:
         )
         # Closing an abandoned connection before the next logon would start the grace period of cancel-on-disconnect.
         is_logging_on = current is not None and not current.is_silent and not self._is_logon_accepted
-        for connection in self._epochs:
+        for connection, direct in zip(self._epochs, self._direct_connections * 2, strict=True):
             is_disabled = connection.is_relayed and not self._paths.are_relays_enabled
             if is_disabled or (connection.is_abandoned and not is_logging_on):
                 connection.disconnect("the logon uses another connection")
             else:
-                connection.run_timers(now_s)
+                # The primary relays to nobody.
+                is_useful = connection is direct or not 0 < direct.last_announced_epoch == self._highest_epoch
+                connection.run_timers(now_s, is_dial_allowed=is_useful, is_urgent=self._paths.is_waiting_for_path)
         if self._paths.are_relays_enabled:
             self._follow_primary()
 
@@ -105,7 +107,8 @@ class GroupSession:
     def handle_frame(self, connection: ReplicaConnection, message_type: int, body: bytes) -> None:
         try:
             if message_type == MessageType.ROLE_ANNOUNCEMENT:
-                self._update_epoch(connection, *_wire.ROLE_ANNOUNCEMENT.unpack(body))
+                (connection.last_announced_epoch,) = _wire.ROLE_ANNOUNCEMENT.unpack(body)
+                self._update_epoch(connection, connection.last_announced_epoch)
             elif message_type == MessageType.LOGOUT:
                 self._handle_logout(connection, body)
             elif message_type == MessageType.REFUSAL:
@@ -154,6 +157,8 @@ class GroupSession:
         if is_new_epoch:
             self._highest_epoch = epoch
             self._paths.handle_new_epoch(connection)
+            for other in self._epochs:
+                other.reset_backoff()
         if is_new_epoch or connection is self._logon_connection:
             self._logon_connection = None
             self._is_logon_accepted = False

@@ -1,5 +1,6 @@
 package com.rakestone.client;
 
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,7 @@ final class PathSelector {
     private long unreachableNs;
     private long unansweredNs;
     private long remainingRetentionNs;
+    private boolean isWaitingForPath;
 
     /** Doubles with each change of link, so that a request that is slow on any link completes. */
     private long answerTimeoutNs = MIN_ANSWER_TIMEOUT_NS;
@@ -40,6 +42,7 @@ final class PathSelector {
             highestEpoch = epoch;
             remainingRetentionNs = link.isRelayed() ? RELAY_RETENTION_NS : 0;
             onAnswer();
+            Arrays.stream(links).forEach(ReplicaLink::resetBackoff);
         }
     }
 
@@ -74,9 +77,18 @@ final class PathSelector {
         unreachableNs = current == null ? unreachableNs + elapsedNs : 0;
         unansweredNs = isAnswerDue && !isObserver ? unansweredNs + elapsedNs : 0;
         long timeoutNs = highestEpoch == 0 ? STARTUP_TIMEOUT_NS : ReplicaLink.STALL_TIMEOUT_NS;
-        boolean needsRelay = Math.max(unreachableNs, unansweredNs) > timeoutNs
-                || (current != null && (current.isRelayed() || current.isSilent()));
+        isWaitingForPath = Math.max(unreachableNs, unansweredNs) > timeoutNs || (current != null && current.isSilent());
+        boolean needsRelay = isWaitingForPath || (current != null && current.isRelayed());
         remainingRetentionNs = needsRelay ? RELAY_RETENTION_NS : Math.max(0, remainingRetentionNs - elapsedNs);
+    }
+
+    /** The primary relays to nobody. */
+    boolean hasUsefulRelay(ReplicaLink directLink) {
+        return highestEpoch == 0 || directLink.getLastAnnouncedEpoch() != highestEpoch;
+    }
+
+    boolean isWaitingForPath() {
+        return isWaitingForPath;
     }
 
     boolean areRelaysEnabled() {

@@ -31,24 +31,35 @@ final class ReplicaLink implements AutoCloseable {
     /** A logon returns to a direct link after it has not stalled for this long. */
     private static final long STABLE_DURATION_NS = TimeUnit.SECONDS.toNanos(1);
 
+    /** The longest time between two attempts of a relayed link while the client waits for a path, and while it has one. */
+    private static final long MAX_URGENT_BACKOFF_NS = TimeUnit.MILLISECONDS.toNanos(400);
+
+    private static final long MAX_BACKOFF_NS = TimeUnit.MILLISECONDS.toNanos(3200);
+
     private final boolean isRelayed;
     private final InetSocketAddress address;
     private final Dialer dialer;
     private final StrategyHeartbeatEncoder heartbeat = new StrategyHeartbeatEncoder();
     private @Nullable Connection connection;
     private long primaryEpoch;
+    private long lastAnnouncedEpoch;
     private long lastPollTimeNs;
     private long receiveSilenceNs;
     private long responsiveDurationNs;
     private boolean isAbandoned;
     private long timeSinceHeartbeatNs;
+    private boolean isDialAllowed = true;
+    private long dialTimeNs;
+
+    /** Doubles with each attempt, until a connection is stable or the primary changes. */
+    private long backoffNs;
 
     ReplicaLink(TransportContext context, InetSocketAddress address, ClientOptions options, boolean isRelayed) {
         this.isRelayed = isRelayed;
         this.address = address;
         BufferSizes sizes = new BufferSizes(options.bufferCapacity(), options.bufferCapacity());
         Dialer directDialer = new Dialer(context, address, options.credential(), sizes, RECONNECT_INTERVAL_NS);
-        dialer = isRelayed ? directDialer.createRelayDialer(address, RECONNECT_INTERVAL_NS) : directDialer;
+        dialer = isRelayed ? directDialer.createRelayDialer(address, 0) : directDialer;
         lastPollTimeNs = context.clock().nanoTime();
     }
 
@@ -57,7 +68,7 @@ final class ReplicaLink implements AutoCloseable {
         // A long gap between polls is this process's own pause, so it does not count as the replica's silence.
         long elapsedNs = Math.min(nowNs - lastPollTimeNs, MAX_POLL_INTERVAL_NS);
         lastPollTimeNs = nowNs;
-        connection = dialer.poll(nowNs);
+        connection = pollDialer(nowNs);
         if (connection == null) {
             primaryEpoch = 0;
             responsiveDurationNs = 0;
@@ -67,6 +78,9 @@ final class ReplicaLink implements AutoCloseable {
             return;
         }
         responsiveDurationNs = isSilent() ? 0 : responsiveDurationNs + elapsedNs;
+        if (isStable()) {
+            resetBackoff();
+        }
         receiveSilenceNs += elapsedNs;
         timeSinceHeartbeatNs += elapsedNs;
         if (receiveSilenceNs > SILENCE_TIMEOUT_NS) {
@@ -74,6 +88,27 @@ final class ReplicaLink implements AutoCloseable {
         } else if (timeSinceHeartbeatNs >= HEARTBEAT_INTERVAL_NS) {
             offerHeartbeat(connection, nowNs);
         }
+    }
+
+    /** Decides whether this relayed link may start an attempt. It keeps an attempt or a connection that it has. */
+    void scheduleDial(long nowNs, boolean isUseful, boolean isUrgent) {
+        long delayNs = isUrgent ? Math.min(backoffNs, MAX_URGENT_BACKOFF_NS) : backoffNs;
+        isDialAllowed = isUseful && (delayNs == 0 || nowNs - dialTimeNs >= delayNs);
+    }
+
+    void resetBackoff() {
+        backoffNs = 0;
+    }
+
+    private @Nullable Connection pollDialer(long nowNs) {
+        if (isRelayed && dialer.isIdle()) {
+            if (!isDialAllowed) {
+                return null;
+            }
+            dialTimeNs = nowNs;
+            backoffNs = Math.min(Math.max(2 * backoffNs, RECONNECT_INTERVAL_NS), MAX_BACKOFF_NS);
+        }
+        return dialer.poll(nowNs);
     }
 
     /** Requests do not replace a heartbeat, because the replica takes the offset between the two clocks from it. */
@@ -136,6 +171,16 @@ final class ReplicaLink implements AutoCloseable {
 
     void setPrimaryEpoch(long primaryEpoch) {
         this.primaryEpoch = primaryEpoch;
+    }
+
+    void onRoleAnnouncement(long announcedEpoch) {
+        primaryEpoch = announcedEpoch;
+        lastAnnouncedEpoch = announcedEpoch;
+    }
+
+    /** As {@link #getPrimaryEpoch}, but it outlasts a logout and the connection. */
+    long getLastAnnouncedEpoch() {
+        return lastAnnouncedEpoch;
     }
 
     @Nullable

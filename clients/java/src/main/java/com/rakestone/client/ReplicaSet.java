@@ -35,7 +35,7 @@ final class ReplicaSet implements AutoCloseable {
     }
 
     void onRoleAnnouncement(ReplicaLink link, long primaryEpoch) {
-        link.setPrimaryEpoch(primaryEpoch);
+        link.onRoleAnnouncement(primaryEpoch);
         pathSelector.onPrimaryEpoch(link, primaryEpoch);
     }
 
@@ -63,6 +63,10 @@ final class ReplicaSet implements AutoCloseable {
                     || (link.isRelayed() && !pathSelector.areRelaysEnabled())) {
                 link.close();
             }
+        }
+        for (int index = directLinks.length; pathSelector.areRelaysEnabled() && index < allLinks.length; index++) {
+            boolean isUseful = pathSelector.hasUsefulRelay(directLinks[index - directLinks.length]);
+            allLinks[index].scheduleDial(nowNs, isUseful, pathSelector.isWaitingForPath());
         }
         if (pathSelector.areRelaysEnabled() != (enabledLinks == allLinks)) {
             enabledLinks = pathSelector.areRelaysEnabled() ? allLinks : directLinks;

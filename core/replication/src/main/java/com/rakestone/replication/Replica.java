@@ -124,6 +124,11 @@ public final class Replica implements AutoCloseable {
         return roles.getPrimaryRole() != null;
     }
 
+    /** Returns the replica that this one knows as primary, or {@link #NO_REPLICA}. */
+    public int getPrimaryId() {
+        return roles.getCurrent().getPrimaryId();
+    }
+
     /** Returns the epoch that this replica leads, or 0. */
     public long getPrimaryEpoch() {
         return roles.getPrimaryEpoch();

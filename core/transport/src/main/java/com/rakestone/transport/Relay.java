@@ -4,11 +4,11 @@ import com.rakestone.protocol.sbe.Role;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.OneToOneConcurrentArrayQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Forwards the bytes of authenticated initiators to targets that they cannot reach themselves. It parses nothing, and
@@ -17,11 +17,13 @@ import org.agrona.concurrent.OneToOneConcurrentArrayQueue;
 public final class Relay implements Agent, AutoCloseable {
     static final int MAX_TUNNELS_PER_STRATEGY = 16;
     private static final int MAX_TUNNELS_PER_ROLE = 2048;
+    static final long TARGET_CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(5);
 
-    /** Selects the target of a principal. */
+    /** Selects the target of a principal, without a call to another thread. */
     public interface TargetSource {
-        /** Completes with no address if the principal has no target or may not use the relay. */
-        CompletableFuture<Optional<InetSocketAddress>> findTarget(Principal principal);
+        /** Returns null while the principal has no target or may not use the relay. */
+        @Nullable
+        InetSocketAddress findTarget(Principal principal);
     }
 
     private record Arrival(Principal principal, Socket socket) {}
@@ -33,12 +35,15 @@ public final class Relay implements Agent, AutoCloseable {
     private final TargetSource targets;
     private final BufferPool bufferPool;
     private final Runnable wakeup;
+    private final IntervalTimer targetTimer;
 
     /** {@code bufferCapacity} is that of each direction of a tunnel. {@code wakeup} wakes this agent's thread. */
     public Relay(TransportContext context, TargetSource targets, int bufferCapacity, Runnable wakeup) {
         this.context = context;
         this.targets = targets;
         this.wakeup = wakeup;
+        targetTimer =
+                new IntervalTimer(TARGET_CHECK_INTERVAL_NS, context.clock().nanoTime());
         bufferPool = new BufferPool(context.network(), new BufferSizes(bufferCapacity, bufferCapacity));
     }
 
@@ -55,9 +60,14 @@ public final class Relay implements Agent, AutoCloseable {
     public int doWork() {
         int workCount = openTunnel();
         long nowNs = context.clock().nanoTime();
+        boolean isTargetCheckDue = targetTimer.pollTick(nowNs);
         for (int index = tunnels.size() - 1; index >= 0; index--) {
-            workCount += tunnels.get(index).forwardBytes(nowNs);
-            if (!tunnels.get(index).isOpen()) {
+            Tunnel tunnel = tunnels.get(index);
+            if (isTargetCheckDue) {
+                tunnel.updateTarget(targets.findTarget(tunnel.principal));
+            }
+            workCount += tunnel.forwardBytes(nowNs);
+            if (!tunnel.isOpen()) {
                 tunnels.remove(index).close();
             }
         }
@@ -82,7 +92,9 @@ public final class Relay implements Agent, AutoCloseable {
         }
         Principal principal = arrival.principal();
         if (hasCapacity(principal)) {
-            tunnels.add(new Tunnel(context, principal, arrival.socket(), targets.findTarget(principal), bufferPool));
+            Tunnel tunnel = new Tunnel(context, principal, arrival.socket(), bufferPool);
+            tunnel.updateTarget(targets.findTarget(principal));
+            tunnels.add(tunnel);
         } else {
             arrival.socket().close();
         }

@@ -3,8 +3,6 @@ package com.rakestone.transport;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
@@ -18,23 +16,17 @@ final class Tunnel implements AutoCloseable {
 
     private final TransportContext context;
     private final Socket initiator;
-    private final CompletableFuture<Optional<InetSocketAddress>> targetAddress;
     private final BufferPool bufferPool;
     private BufferPool.@Nullable Buffers buffers;
+    private @Nullable InetSocketAddress targetAddress;
     private @Nullable Socket target;
     private long deadlineNs;
     private boolean isOpen = true;
 
-    Tunnel(
-            TransportContext context,
-            Principal principal,
-            Socket initiator,
-            CompletableFuture<Optional<InetSocketAddress>> targetAddress,
-            BufferPool bufferPool) {
+    Tunnel(TransportContext context, Principal principal, Socket initiator, BufferPool bufferPool) {
         this.context = context;
         this.principal = principal;
         this.initiator = initiator;
-        this.targetAddress = targetAddress.exceptionally(failure -> Optional.empty());
         this.bufferPool = bufferPool;
         deadlineNs = context.clock().nanoTime() + Dialer.CONNECT_TIMEOUT_NS;
         initiator.attach(context.poller());
@@ -42,6 +34,18 @@ final class Tunnel implements AutoCloseable {
 
     boolean isOpen() {
         return isOpen;
+    }
+
+    /**
+     * A tunnel waits for its first target until the connect timeout, so an initiator that dials during an election
+     * neither redials nor misses the result. Another target ends it, because the previous one may never close.
+     */
+    void updateTarget(@Nullable InetSocketAddress address) {
+        if (targetAddress == null) {
+            targetAddress = address;
+        } else if (address != null && !address.equals(targetAddress)) {
+            isOpen = false;
+        }
     }
 
     /** Returns the number of bytes forwarded. */
@@ -78,13 +82,9 @@ final class Tunnel implements AutoCloseable {
     }
 
     private boolean tryConnect() throws IOException {
-        if (target == null && targetAddress.isDone()) {
-            Optional<InetSocketAddress> address = targetAddress.join();
-            isOpen = address.isPresent();
-            if (isOpen) {
-                target = context.network().connect(address.orElseThrow());
-                target.attach(context.poller());
-            }
+        if (target == null && targetAddress != null) {
+            target = context.network().connect(targetAddress);
+            target.attach(context.poller());
         }
         return target != null && target.finishConnect();
     }

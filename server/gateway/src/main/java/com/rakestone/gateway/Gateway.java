@@ -271,6 +271,7 @@ public final class Gateway implements AutoCloseable {
         AdminAgent agent = new AdminAgent(getTransport(Stage.ADMIN), adminOptions, control);
         resources.push(agent::onClose);
         addAgent(Stage.ADMIN, agent);
+        addAgent(Stage.ADMIN, pipeline.adminProgress.createAgent());
         return agent;
     }
 
@@ -288,14 +289,14 @@ public final class Gateway implements AutoCloseable {
         }
         InetSocketAddress address = identity.getBindAddress(ReplicaConfiguration::strategyAddress);
         StrategyAcceptor acceptor = addResource(new StrategyAcceptor(
-                getTransport(Stage.ADMIN), address, identity.secret(), options.strategyBuffers(), pipeline));
+                getTransport(Stage.ACCEPTOR), address, identity.secret(), options.strategyBuffers(), pipeline));
         acceptor.setRelay(createRelayStage());
-        addAgent(Stage.ADMIN, acceptor);
+        addAgent(Stage.ACCEPTOR, acceptor);
     }
 
     private Relay createRelayStage() {
-        RelayTargets targets =
-                new RelayTargets(identity.configuration().getGroup(identity.groupId()), pipeline, control, venueStage);
+        RelayTargets targets = new RelayTargets(
+                identity.configuration().getGroup(identity.groupId()), identity.replicaId(), pipeline, venueStage);
         Relay relay = addResource(new Relay(
                 getTransport(Stage.RELAY),
                 targets,

@@ -126,7 +126,7 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
     /** The other stages send heartbeats, or must show progress in most heartbeat intervals. */
     private boolean isIdleBackoffAllowed(Stage stage) {
         return switch (stage) {
-            case JOURNAL, STORAGE, RELAY, ADMIN -> true;
+            case JOURNAL, STORAGE, RELAY, ACCEPTOR, ADMIN -> true;
             case STRATEGY ->
                 tuning.getThreadLayout() != ThreadLayout.SINGLE
                         && tuning.getFailureTimeout().toMillis() >= AgentThread.IDLE_BLOCK_TIMEOUT_MS;

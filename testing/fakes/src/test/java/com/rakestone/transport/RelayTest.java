@@ -10,9 +10,7 @@ import com.rakestone.transport.memory.MemoryNetwork;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Random;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.CachedNanoClock;
 import org.junit.jupiter.api.Test;
@@ -29,15 +27,11 @@ class RelayTest {
     private final Acceptor targetAcceptor = createAcceptor(TARGET_ADDRESS);
     private final List<Connection> accepted = new ArrayList<>();
     private final Relay relay;
-    private Optional<InetSocketAddress> targetAddress = Optional.of(TARGET_ADDRESS);
+    private InetSocketAddress targetAddress = TARGET_ADDRESS;
     private Dialer dialer;
 
     RelayTest() {
-        relay = new Relay(
-                createContext("relay"),
-                principal -> CompletableFuture.completedFuture(targetAddress),
-                CAPACITY,
-                () -> {});
+        relay = new Relay(createContext("relay"), principal -> targetAddress, CAPACITY, () -> {});
         relayAcceptor.setRelay(relay, SECRET::deriveCredential);
     }
 
@@ -78,11 +72,39 @@ class RelayTest {
     }
 
     @Test
-    void principalWithoutTargetIsDisconnected() {
-        targetAddress = Optional.empty();
-
+    void principalWithoutTargetIsDisconnectedAfterConnectTimeout() {
+        targetAddress = null;
         assertThat(connect(RELAY_ADDRESS, SECRET)).isNull();
+        assertThat(dialer.hasFailed()).isFalse();
+
+        clock.advance(Dialer.CONNECT_TIMEOUT_NS + 1);
+
+        assertThat(runDutyCycles()).isNull();
         assertThat(dialer.hasFailed()).isTrue();
+    }
+
+    @Test
+    void tunnelWaitsForItsFirstTarget() {
+        targetAddress = null;
+        assertThat(connect(RELAY_ADDRESS, SECRET)).isNull();
+
+        changeTarget(TARGET_ADDRESS);
+
+        assertThat(runDutyCycles()).isNotNull();
+        assertThat(dialer.hasFailed()).isFalse();
+    }
+
+    @Test
+    void tunnelClosesOnlyWhenAnotherTargetIsKnown() {
+        Connection initiated = connect(RELAY_ADDRESS, SECRET);
+
+        changeTarget(null);
+        initiated.poll((type, buffer, offset, length) -> true);
+        assertThat(initiated.isOpen()).isTrue();
+
+        changeTarget(InetSocketAddress.createUnresolved("successor", 1));
+        initiated.poll((type, buffer, offset, length) -> true);
+        assertThat(initiated.isOpen()).isFalse();
     }
 
     @Test
@@ -100,6 +122,16 @@ class RelayTest {
     private Connection connect(InetSocketAddress address, ClusterSecret secret) {
         dialer = new Dialer(createContext("strategy"), address, secret.deriveCredential(STRATEGY), SIZES, 1)
                 .createRelayDialer(address, 1);
+        return runDutyCycles();
+    }
+
+    private void changeTarget(InetSocketAddress address) {
+        targetAddress = address;
+        clock.advance(Relay.TARGET_CHECK_INTERVAL_NS);
+        relay.doWork();
+    }
+
+    private Connection runDutyCycles() {
         for (int cycle = 0; cycle < 10; cycle++) {
             dialer.poll(clock.nanoTime());
             relayAcceptor.poll((principal, connection) -> connection.close());

@@ -26,6 +26,7 @@ public final class SeedRun implements ClusterListener {
 
     private final int phaseCount;
     private final boolean hasBulkCancel;
+    private final boolean hasRelaySchedule;
     private final SimulatedCluster cluster;
     private final RandomGenerator random;
     private final PathCounter paths = new PathCounter();
@@ -46,6 +47,7 @@ public final class SeedRun implements ClusterListener {
             RandomOptions.allowBulkOrders(options);
         }
         cluster = new SimulatedCluster(optionsRandom.nextLong(), options);
+        hasRelaySchedule = optionsRandom.nextInt(20) == 0 && !hasBulkCancel;
         random = cluster.getRandom();
         hash = new RunHash(cluster);
         invariants = new Invariants(cluster);
@@ -88,7 +90,9 @@ public final class SeedRun implements ClusterListener {
     }
 
     private void runPhases() {
-        if (phaseCount == 1 && !hasBulkCancel && random.nextInt(8) == 0) {
+        if (hasRelaySchedule) {
+            runRelaySchedule();
+        } else if (phaseCount == 1 && !hasBulkCancel && random.nextInt(8) == 0) {
             runSingleFault();
         } else {
             for (int phaseIndex = 0; phaseIndex < phaseCount; phaseIndex++) {
@@ -111,6 +115,21 @@ public final class SeedRun implements ClusterListener {
         faults.injectSingleFault(SINGLE_FAULT_DURATION);
         invariants.getHistory().exemptFromWaitLimit(cluster.getTimeNs(), "the start of the fault");
         cluster.runFor(SINGLE_FAULT_DURATION.plusMillis(200));
+        invariants.settleAndCheck();
+    }
+
+    private void runRelaySchedule() {
+        cluster.runUntilSettled();
+        trafficEndTimeNs = cluster.getTimeNs() + RelaySchedules.TRAFFIC_DURATION.toNanos();
+        RelaySchedules schedules = new RelaySchedules(cluster, invariants.getHistory());
+        if (random.nextBoolean()) {
+            paths.countPath("schedule", "SILENT_PRIMARY_BEHIND_RELAY");
+            schedules.silencePrimaryBehindRelay();
+        } else {
+            paths.countPath("schedule", "SHORT_STALL");
+            schedules.stallPrimary();
+        }
+        cluster.runUntil(() -> cluster.getTimeNs() >= trafficEndTimeNs);
         invariants.settleAndCheck();
     }
 

@@ -4,6 +4,7 @@ import com.rakestone.engine.api.CommandResult;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.eventstore.EventStore;
 import com.rakestone.gateway.lookup.DiskLookups;
+import com.rakestone.replication.Replica;
 import com.rakestone.transport.FrameQueue;
 import java.util.List;
 import java.util.Queue;
@@ -61,6 +62,10 @@ public final class Pipeline {
     public final ProgressFlag eventProgress = new ProgressFlag();
     public final ProgressFlag historyProgress = new ProgressFlag();
     public final ProgressFlag adminProgress = new ProgressFlag();
+    public final ProgressFlag acceptorProgress = new ProgressFlag();
+
+    /** The replica that the sequencer knows as primary, or {@link Replica#NO_REPLICA}. */
+    public volatile int primaryId = Replica.NO_REPLICA;
 
     /** Set by the sequencer while the engine stage's lag exceeds the limit. */
     public volatile boolean isLagging;

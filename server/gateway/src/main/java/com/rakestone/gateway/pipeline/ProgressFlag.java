@@ -1,6 +1,7 @@
 package com.rakestone.gateway.pipeline;
 
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.agrona.concurrent.Agent;
 
 /** Shows the sequencer that a stage still runs duty cycles. */
 public final class ProgressFlag {
@@ -11,6 +12,22 @@ public final class ProgressFlag {
         if (!hasProgressed.get()) {
             hasProgressed.set(true);
         }
+    }
+
+    /** Returns an agent that records the progress of the thread that runs it. */
+    public Agent createAgent() {
+        return new Agent() {
+            @Override
+            public int doWork() {
+                recordProgress();
+                return 0;
+            }
+
+            @Override
+            public String roleName() {
+                return "progress";
+            }
+        };
     }
 
     /** Returns whether the stage has run since the previous call. */

@@ -24,6 +24,8 @@ public enum Stage {
     DISK_LOOKUP,
     /** Forwards the connections of strategies to the primary, and those of the primary to venues. */
     RELAY,
-    /** Admin connections and the handshakes of strategies. */
+    /** The handshakes of strategies. They share no thread with {@link #ADMIN}, so that they never delay a kill. */
+    ACCEPTOR,
+    /** Admin connections. */
     ADMIN
 }

@@ -33,6 +33,7 @@ final class HealthMonitor {
     private final long adminStallTickCount;
     private final StallDetector historyStall;
     private long adminIdleTickCount;
+    private long acceptorIdleTickCount;
     private long holdDownEndTimeNs;
 
     HealthMonitor(Replica replica, ReplicaOptions options, Pipeline pipeline, Storage storage, NanoClock clock) {
@@ -61,11 +62,15 @@ final class HealthMonitor {
             if (pipeline.isLagging != replica.isLagging()) {
                 pipeline.isLagging = replica.isLagging();
             }
+            if (pipeline.primaryId != replica.getPrimaryId()) {
+                pipeline.primaryId = replica.getPrimaryId();
+            }
             historyStall.pollProgress(pipeline.historyProgress, nowNs);
             adminIdleTickCount = pipeline.adminProgress.consumeProgress() ? 0 : adminIdleTickCount + 1;
+            acceptorIdleTickCount = pipeline.acceptorProgress.consumeProgress() ? 0 : acceptorIdleTickCount + 1;
             replica.setImpaired(updateLookupHealth(nowNs)
                     || historyStall.isStalled()
-                    || adminIdleTickCount > adminStallTickCount
+                    || Math.max(adminIdleTickCount, acceptorIdleTickCount) > adminStallTickCount
                     || storage.isDiskSpaceLow());
         }
     }

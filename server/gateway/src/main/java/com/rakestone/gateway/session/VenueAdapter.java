@@ -27,9 +27,9 @@ public interface VenueAdapter extends AutoCloseable {
 
     boolean isReachable();
 
-    /** Returns whether the connection passes through a standby. Such a session does not prevent a handover. */
-    default boolean isRelayed() {
-        return false;
+    /** Returns whether the venue answers without a relay. A standby that reaches more venues directly gets a handover. */
+    default boolean isDirectlyReachable() {
+        return isReachable();
     }
 
     Phase getPhase();

@@ -7,14 +7,15 @@ import com.rakestone.replication.Takeover;
 import com.rakestone.transport.Principal;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeMap;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the adapters of the group's venue sessions. They advance independently, so an unreachable venue delays no other.
@@ -35,6 +36,7 @@ public final class VenueStage implements Agent, AutoCloseable {
     private final Map<Integer, Long> logonCountsBySession = new TreeMap<>();
 
     private VenueSession[] sessions = {};
+    private volatile Map<Principal, InetSocketAddress> addressesByPrincipal = Map.of();
     private long servingEpoch;
 
     public VenueStage(SessionContext context, VenueProtocol protocol, Pipeline pipeline) {
@@ -80,13 +82,9 @@ public final class VenueStage implements Agent, AutoCloseable {
         return takeoverLog.getReports();
     }
 
-    /** Returns the address of the venue whose current trading key is that of {@code principal}. */
-    public Optional<InetSocketAddress> findVenueAddress(Principal principal) {
-        return Arrays.stream(sessions)
-                .map(VenueSession::getEndpoint)
-                .filter(endpoint -> endpoint.credential().getPrincipal().equals(principal))
-                .findFirst()
-                .map(SessionEndpoint::address);
+    /** Returns the address of the venue whose current trading key is that of {@code principal}. Any thread may call it. */
+    public @Nullable InetSocketAddress findVenueAddress(Principal principal) {
+        return addressesByPrincipal.get(principal);
     }
 
     @Override
@@ -123,7 +121,7 @@ public final class VenueStage implements Agent, AutoCloseable {
                 session.close();
             }
         }
-        sessions = sessionsById.values().toArray(VenueSession[]::new);
+        publishSessions();
     }
 
     /** Adds a session, or updates its endpoint. */
@@ -131,7 +129,17 @@ public final class VenueStage implements Agent, AutoCloseable {
         sessionsById
                 .computeIfAbsent(endpoint.sessionId(), sessionId -> createSession(endpoint, channel))
                 .setEndpoint(endpoint);
+        publishSessions();
+    }
+
+    private void publishSessions() {
         sessions = sessionsById.values().toArray(VenueSession[]::new);
+        Map<Principal, InetSocketAddress> addresses = new HashMap<>();
+        for (VenueSession session : sessions) {
+            SessionEndpoint endpoint = session.getEndpoint();
+            addresses.putIfAbsent(endpoint.credential().getPrincipal(), endpoint.address());
+        }
+        addressesByPrincipal = addresses;
     }
 
     private VenueSession createSession(SessionEndpoint endpoint, SessionChannel channel) {
@@ -161,7 +169,7 @@ public final class VenueStage implements Agent, AutoCloseable {
         int reachableCount = 0;
         for (VenueSession session : sessions) {
             session.pollConnection(nowNs);
-            reachableCount += session.adapter.isReachable() && !session.adapter.isRelayed() ? 1 : 0;
+            reachableCount += session.adapter.isDirectlyReachable() ? 1 : 0;
         }
         if (pipeline.reachableVenueCount != reachableCount) {
             pipeline.reachableVenueCount = reachableCount;

@@ -32,7 +32,7 @@ public final class StrategyAcceptor implements Agent, AutoCloseable {
             BufferSizes bufferSizes,
             Pipeline pipeline) {
         this.secret = secret;
-        stageProgress = pipeline.adminProgress;
+        stageProgress = pipeline.acceptorProgress;
         // Whether the strategy exists and its key is current is decided by the state machine, at the logon.
         strategyKeys = principal ->
                 principal.role() == Role.STRATEGY && principal.id() > 0 && principal.id() <= ClusterConfiguration.MAX_ID

@@ -2,9 +2,15 @@ package com.rakestone.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rakestone.checker.history.TraceRow;
+import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.gateway.pipeline.Stage;
 import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.RelayRequestDecoder;
 import com.rakestone.simulation.cluster.GatewayNode;
 import com.rakestone.simulation.cluster.WireFrame;
+import com.rakestone.venue.ledger.LedgerRowType;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -78,6 +84,85 @@ class PartialPartitionScenarioTest extends ClusterScenario {
 
         assertThat(relayedFrameCount).hasValue(0);
         invariants.settleAndCheck();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0,true", "0,false", "1,true", "1,false"})
+    void relayedStrategyFollowsTakeoverFromSilentPrimary(int missedStandbyIndex, boolean isPause) {
+        cluster.setPartitioned(
+                strategy, List.of(primary, group.listPeers(primary).get(missedStandbyIndex)), true);
+        tradeFor(Duration.ofSeconds(3));
+
+        primary.setPaused(isPause);
+        cluster.setPartitioned(primary, group.listPeers(primary), !isPause);
+
+        assertThat(awaitEvent(sendOrder(strategy, venue, CROSSING_PRICE), EventType.FILLED))
+                .isLessThan(Duration.ofMillis(200));
+    }
+
+    @Test
+    void clientBacksOffFromFailingRelayAndNeverDialsThatOfPrimary() {
+        cluster.setPartitioned(primary, List.of(standbyA), true);
+        AtomicLong primaryDialCount = countRelayRequests(primary);
+        AtomicLong failedDialCount = countRelayRequests(standbyA);
+        AtomicLong successfulDialCount = countRelayRequests(standbyB);
+
+        primary.setStageStalled(Stage.STRATEGY, true);
+        cluster.runFor(Duration.ofMillis(200));
+        primary.setStageStalled(Stage.STRATEGY, false);
+        tradeFor(Duration.ofSeconds(10));
+
+        assertThat(primaryDialCount).hasValue(0);
+        assertThat(failedDialCount).hasValueBetween(2, 7);
+        assertThat(successfulDialCount).hasValue(1);
+    }
+
+    @Test
+    void killDoesNotWaitForHandshakesOfStrategies() {
+        TraceRow order = sendOrder();
+        awaitOutcome(order);
+        primary.setStageStalled(Stage.ACCEPTOR, true);
+        long startTimeNs = cluster.getTimeNs();
+
+        executeCommand(new Command.Kill(HaltTarget.FIRM));
+
+        awaitEvent(order, EventType.CANCELED);
+        assertThat(Duration.ofNanos(cluster.getTimeNs() - startTimeNs)).isLessThan(Duration.ofMillis(200));
+    }
+
+    @Test
+    void orderReachesVenueThroughRelayBeforeAnyHandover() {
+        cluster.setPartitioned(primary, List.of(venue), true);
+
+        assertThat(awaitEvent(sendOrder(strategy, venue, CROSSING_PRICE), EventType.FILLED))
+                .isLessThan(Duration.ofMillis(250));
+        assertThat(group.findPrimary()).contains(primary);
+    }
+
+    @Test
+    void venueConnectionReturnsToDirectPathOnlyOnceThatIsStable() {
+        isolateEachReplicaFromOneVenue();
+        tradeFor(Duration.ofSeconds(1));
+        int logonCount = venue.listRows(LedgerRowType.LOGON).size();
+
+        for (int flapCount = 0; flapCount < 4; flapCount++) {
+            cluster.setPartitioned(primary, List.of(venue), false);
+            tradeFor(Duration.ofMillis(600));
+            cluster.setPartitioned(primary, List.of(venue), true);
+            tradeFor(Duration.ofMillis(400));
+        }
+        assertThat(venue.listRows(LedgerRowType.LOGON)).hasSize(logonCount);
+
+        cluster.setPartitioned(primary, List.of(venue), false);
+        tradeFor(Duration.ofSeconds(2));
+        assertThat(venue.listRows(LedgerRowType.LOGON)).hasSize(logonCount + 1);
+        invariants.settleAndCheck();
+    }
+
+    private AtomicLong countRelayRequests(GatewayNode relay) {
+        return countFrames(frame -> frame.hasType(WireFrame.Schema.STRATEGY, RelayRequestDecoder.TEMPLATE_ID)
+                && frame.source().equals(strategy)
+                && frame.destination().equals(relay));
     }
 
     private void isolateEachReplicaFromOneVenue() {

@@ -124,8 +124,8 @@ public final class SimulatedAdapter implements VenueAdapter {
     }
 
     @Override
-    public boolean isRelayed() {
-        return connection != null && connection.isRelayed();
+    public boolean isDirectlyReachable() {
+        return link.isDirectlyReachable();
     }
 
     @Override
