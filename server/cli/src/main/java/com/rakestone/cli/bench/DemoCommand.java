@@ -13,8 +13,10 @@ import com.rakestone.bench.workload.TrafficOptions;
 import com.rakestone.bench.workload.Workload;
 import com.rakestone.config.ClusterBuilder;
 import com.rakestone.config.ClusterConfiguration;
+import com.rakestone.config.GatewaySettings;
 import com.rakestone.config.SessionConfiguration;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -44,7 +46,16 @@ public final class DemoCommand extends RunCommand {
     /** The rate is this times the square of the core count, because the nodes' fixed costs use up a small machine. */
     private static final int RATE_PER_SQUARED_CORE = 125;
 
+    /** Even an idle strategy exchanges 120 heartbeats a second with the replicas. */
+    private static final int STRATEGIES_PER_CORE = 6;
+
     private static final int MIN_CORE_COUNT = 2;
+
+    /** With fewer idle cores, the optimizing compilers of nine JVMs would starve a takeover. See journal/warm-up.md. */
+    private static final int MIN_CORES_FOR_OPTIMIZING_COMPILER = 8;
+
+    private static final Path MEMORY_DIRECTORY = Path.of("/dev/shm");
+    private static final long MIN_MEMORY_DIRECTORY_BYTES = 3L << 30;
 
     private static final int DURATION_SECONDS = 20;
     private static final long KILL_TIME_US = 4_000_000;
@@ -55,11 +66,15 @@ public final class DemoCommand extends RunCommand {
 
     private static final long PAUSE_DURATION_US = 2_000_000;
 
+    private final int idleCoreCount = countIdleCores();
+    private final boolean isMachineBusy = idleCoreCount < MIN_CORES_FOR_OPTIMIZING_COMPILER;
+    private final List<String> jvmOptions = isMachineBusy ? List.of("-XX:TieredStopAtLevel=1") : List.of();
+
     @Option(
             names = "--rate",
             paramLabel = "N",
             description = "Requests per second (default: by idle cores, at most 50000).")
-    double rate = computeDefaultRate();
+    double rate = Math.min(MAX_RATE, RATE_PER_SQUARED_CORE * idleCoreCount * idleCoreCount);
 
     @Option(names = "--output", paramLabel = "DIRECTORY", description = "Keep the report and the nodes' logs here.")
     @Nullable
@@ -72,9 +87,10 @@ public final class DemoCommand extends RunCommand {
     RunOptions createRunOptions() {
         Workload workload = Workload.generate(
                 TrafficOptions.createSteady(rate, DURATION_SECONDS, 1),
-                ClusterBuilder.DEFAULT_STRATEGY_COUNT,
+                Math.min(ClusterBuilder.DEFAULT_STRATEGY_COUNT, STRATEGIES_PER_CORE * idleCoreCount),
                 BenchCommand.DEFAULT_SYMBOL_COUNT);
-        return new RunOptions(workload, ProcessOptions.DEFAULTS, Optional.ofNullable(outputDirectory), false);
+        ProcessOptions processes = new ProcessOptions(0, 0, GatewaySettings.Toggle.AUTO, jvmOptions);
+        return new RunOptions(workload, processes, Optional.ofNullable(outputDirectory), false);
     }
 
     @Override
@@ -83,6 +99,14 @@ public final class DemoCommand extends RunCommand {
                 DURATION_SECONDS,
                 TimeUnit.MICROSECONDS.toSeconds(KILL_TIME_US),
                 TimeUnit.MICROSECONDS.toSeconds(PAUSE_TIME_US)));
+        cluster.gatewayJvmOptions.addAll(0, jvmOptions);
+        cluster.venueJvmOptions.addAll(0, jvmOptions);
+        // The three replicas would share one disk, where another program's writes stall all of them at once.
+        if (isMachineBusy && cluster.dataDirectory == null && hasMemoryDirectory()) {
+            cluster.dataDirectory = MEMORY_DIRECTORY;
+            progressOutput.accept("Few cores are idle, so the journals are kept in " + MEMORY_DIRECTORY
+                    + "; --data-dir selects a disk");
+        }
         return Bench.run(cluster.createBenchOptions(options, DemoCommand::createSchedule, List.of()), progressOutput);
     }
 
@@ -99,11 +123,14 @@ public final class DemoCommand extends RunCommand {
                 new Fault(PAUSE_TIME_US, FaultAction.PAUSE, primary, PAUSE_DURATION_US)));
     }
 
-    private static double computeDefaultRate() {
+    private static boolean hasMemoryDirectory() {
+        return Files.isWritable(MEMORY_DIRECTORY)
+                && MEMORY_DIRECTORY.toFile().getUsableSpace() >= MIN_MEMORY_DIRECTORY_BYTES;
+    }
+
+    private static int countIdleCores() {
         double busyCoreCount =
                 Math.max(0, ManagementFactory.getOperatingSystemMXBean().getSystemLoadAverage());
-        double idleCoreCount =
-                Math.max(MIN_CORE_COUNT, Math.floor(Runtime.getRuntime().availableProcessors() - busyCoreCount));
-        return Math.min(MAX_RATE, RATE_PER_SQUARED_CORE * idleCoreCount * idleCoreCount);
+        return (int) Math.max(MIN_CORE_COUNT, Runtime.getRuntime().availableProcessors() - busyCoreCount);
     }
 }
