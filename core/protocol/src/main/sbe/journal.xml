@@ -122,6 +122,15 @@
     <field name="origClientOrderId" id="4" type="int64"/>
   </sbe:message>
 
+  <!-- A ShedRun, from version 3. -->
+  <sbe:message name="ShedRunEntry" id="149">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="strategyId" id="2" type="uint16"/>
+    <field name="logonNumber" id="3" type="uint16"/>
+    <field name="firstClientOrderId" id="4" type="int64"/>
+    <field name="endsWithOrder" id="5" type="uint8"/>
+  </sbe:message>
+
   <!-- Changes the total quantity and the price of one order. -->
   <sbe:message name="ReplaceEntry" id="4">
     <field name="clientOrderId" id="1" type="int64"/>

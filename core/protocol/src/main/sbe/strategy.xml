@@ -62,6 +62,18 @@
     <field name="clientOrderId" id="1" type="int64"/>
   </sbe:message>
 
+  <!-- Strategy to primary, after a SendWindow. Denies clientOrderId, and every unused ID from firstClientOrderId up to it. -->
+  <sbe:message name="ShedRun" id="7">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="firstClientOrderId" id="2" type="int64"/>
+    <field name="endsWithOrder" id="3" type="uint8" description="0 if clientOrderId is a cancel or replace of a shed order"/>
+  </sbe:message>
+
+  <!-- Primary to an overloaded strategy, from protocol version 3. -->
+  <sbe:message name="SendWindow" id="41">
+    <field name="requestCount" id="1" type="int32" description="With this many unanswered requests, new orders may be shed; 0 for no limit"/>
+  </sbe:message>
+
   <!-- Strategy to every replica, after the handshake and then at least every 100 ms. -->
   <sbe:message name="StrategyHeartbeat" id="6">
     <field name="sendTimeNs" id="1" type="int64" description="The strategy's monotonic clock, with any origin; absent or 0 if unknown"/>

@@ -34,7 +34,7 @@ public final class GatewayClient implements AutoCloseable {
     private static final long MAX_CREATION_TIME_LEAD_NS = TimeUnit.SECONDS.toNanos(1);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
 
-    private record VenueRoute(int venueId, PendingRequests requests) {}
+    private record VenueRoute(int venueId, GroupSession session) {}
 
     private final Map<String, VenueRoute> venueRoutes = new HashMap<>();
     private final GroupSession[] sessions;
@@ -47,6 +47,8 @@ public final class GatewayClient implements AutoCloseable {
     private boolean ownsPoller;
     private boolean isClosed;
     private long highestClientOrderId;
+    private long highestSubmittedId;
+    private boolean hasIdGap;
 
     /** Creates a client on the caller's network. Clients can share a context; the caller polls and closes its poller. */
     public GatewayClient(ClientOptions options, ClientListener listener, TransportContext context) {
@@ -65,7 +67,7 @@ public final class GatewayClient implements AutoCloseable {
             GroupRoute route = options.routes().get(index);
             GroupSession session = new GroupSession(route, options, listener, context);
             route.venueIds()
-                    .forEach((name, id) -> venueRoutes.put(name, new VenueRoute(id, session.getPendingRequests())));
+                    .forEach((name, id) -> venueRoutes.put(name, new VenueRoute(id, session)));
             sessions[index] = session;
         }
     }
@@ -78,7 +80,8 @@ public final class GatewayClient implements AutoCloseable {
     }
 
     /**
-     * Queues a new order. Like every request, it leaves in a {@link #flush} or a {@link #poll}.
+     * Queues a new order. Like every request, it leaves in a {@link #flush} or a {@link #poll}. While the strategy
+     * exceeds its share of an overloaded gateway, it may be denied with ORDER_TOO_OLD and sequence 0 without being sent.
      *
      * @throws IllegalArgumentException if the venue has no route, a field cannot be encoded, or the creation time is in
      *     the future
@@ -87,14 +90,14 @@ public final class GatewayClient implements AutoCloseable {
         order.requireEncodable();
         VenueRoute route = getRoute(order.getVenue());
         long creationTimeNs = resolveCreationTime(order.getCreationTimeNs());
-        SendResult result = checkCapacity(route.requests());
-        if (result == SendResult.QUEUED) {
+        SendResult result = checkCapacity(route.session());
+        if (result == SendResult.QUEUED && (route.session().getShedder().hasRoomForOrder() || !tryShedRequest(route.session(), order.getClientOrderId(), true))) {
             int offset = addRequest(
-                    route.requests(),
+route.session(),
                     order.getClientOrderId(),
                     NewOrderEncoder.TEMPLATE_ID,
                     NewOrderEncoder.BLOCK_LENGTH);
-            byte[] bytes = route.requests().getFrameBytes();
+            byte[] bytes = route.session().getPendingRequests().getFrameBytes();
             order.encodeFields(bytes, offset, route.venueId());
             putLong(bytes, offset + NewOrderEncoder.creationTimeNsEncodingOffset(), creationTimeNs);
         }
@@ -103,13 +106,13 @@ public final class GatewayClient implements AutoCloseable {
 
     /** Queues a cancel of the order at {@code venue} that has, or has had, the ID {@code origClientOrderId}. */
     public SendResult cancelOrder(String venue, long clientOrderId, long origClientOrderId) {
-        PendingRequests requests = getRoute(venue).requests();
-        SendResult result = checkCapacity(requests);
-        if (result == SendResult.QUEUED) {
+        GroupSession session = getRoute(venue).session();
+        SendResult result = checkCapacity(session);
+        if (result == SendResult.QUEUED && !tryShedAmendment(session, clientOrderId, origClientOrderId)) {
             int offset = addRequest(
-                    requests, clientOrderId, CancelOrderEncoder.TEMPLATE_ID, CancelOrderEncoder.BLOCK_LENGTH);
+                    session, clientOrderId, CancelOrderEncoder.TEMPLATE_ID, CancelOrderEncoder.BLOCK_LENGTH);
             putLong(
-                    requests.getFrameBytes(),
+                    session.getPendingRequests().getFrameBytes(),
                     offset + CancelOrderEncoder.origClientOrderIdEncodingOffset(),
                     origClientOrderId);
         }
@@ -126,12 +129,12 @@ public final class GatewayClient implements AutoCloseable {
     public SendResult replaceOrder(
             String venue, long clientOrderId, long origClientOrderId, long quantity, long price, long creationTimeNs) {
         long resolvedTimeNs = resolveCreationTime(creationTimeNs);
-        PendingRequests requests = getRoute(venue).requests();
-        SendResult result = checkCapacity(requests);
-        if (result == SendResult.QUEUED) {
+        GroupSession session = getRoute(venue).session();
+        SendResult result = checkCapacity(session);
+        if (result == SendResult.QUEUED && !tryShedAmendment(session, clientOrderId, origClientOrderId)) {
             int offset = addRequest(
-                    requests, clientOrderId, ReplaceOrderEncoder.TEMPLATE_ID, ReplaceOrderEncoder.BLOCK_LENGTH);
-            byte[] bytes = requests.getFrameBytes();
+                    session, clientOrderId, ReplaceOrderEncoder.TEMPLATE_ID, ReplaceOrderEncoder.BLOCK_LENGTH);
+            byte[] bytes = session.getPendingRequests().getFrameBytes();
             putLong(bytes, offset + ReplaceOrderEncoder.origClientOrderIdEncodingOffset(), origClientOrderId);
             putLong(bytes, offset + ReplaceOrderEncoder.quantityEncodingOffset(), quantity);
             putLong(bytes, offset + ReplaceOrderEncoder.priceEncodingOffset(), price);
@@ -143,14 +146,14 @@ public final class GatewayClient implements AutoCloseable {
     /** Queues a cancel of all the strategy's orders, in every group or in none. Each group gives its own outcome. */
     public SendResult cancelAll(long clientOrderId) {
         for (GroupSession session : sessions) {
-            SendResult result = checkCapacity(session.getPendingRequests());
+            SendResult result = checkCapacity(session);
             if (result != SendResult.QUEUED) {
                 return result;
             }
         }
         for (GroupSession session : sessions) {
             addRequest(
-                    session.getPendingRequests(),
+session,
                     clientOrderId,
                     CancelAllEncoder.TEMPLATE_ID,
                     CancelAllEncoder.BLOCK_LENGTH);
@@ -277,7 +280,7 @@ public final class GatewayClient implements AutoCloseable {
     public int getPendingRequestCount() {
         int requestCount = 0;
         for (GroupSession session : sessions) {
-            requestCount += session.getPendingRequests().size();
+            requestCount += session.getPendingRequestCount();
         }
         return requestCount;
     }
@@ -408,14 +411,14 @@ public final class GatewayClient implements AutoCloseable {
         return route;
     }
 
-    private SendResult checkCapacity(PendingRequests requests) {
+    private SendResult checkCapacity(GroupSession session) {
         if (isObserver) {
             throw new IllegalStateException("an observer cannot send requests");
         }
         if (isClosed) {
             return SendResult.CLOSED;
         }
-        return requests.isFull() ? SendResult.BACK_PRESSURED : SendResult.QUEUED;
+        return session.isFull() ? SendResult.BACK_PRESSURED : SendResult.QUEUED;
     }
 
     private long resolveCreationTime(long creationTimeNs) {
@@ -428,8 +431,31 @@ public final class GatewayClient implements AutoCloseable {
         return nowNs - Math.max(0, ageNs);
     }
 
-    private int addRequest(PendingRequests requests, long clientOrderId, int type, int bodyLength) {
+    private int addRequest(GroupSession session, long clientOrderId, int type, int bodyLength) {
+        if (clientOrderId <= highestSubmittedId) {
+            session.getShedder().queueOpenRun();
+        }
+        recordId(clientOrderId);
+        return session.getPendingRequests().addRequest(clientOrderId, type, bodyLength);
+    }
+
+    private boolean tryShedAmendment(GroupSession session, long clientOrderId, long origClientOrderId) {
+        return session.getShedder().isShedOrder(origClientOrderId) && tryShedRequest(session, clientOrderId, false);
+    }
+
+    /** A shed run denies every unused ID in its range, so only consecutive IDs are shed. */
+    private boolean tryShedRequest(GroupSession session, long clientOrderId, boolean isOrder) {
+        boolean isShed = !hasIdGap && clientOrderId == highestSubmittedId + 1 && clientOrderId > session.getHighestClientOrderId();
+        if (isShed) {
+            recordId(clientOrderId);
+            session.getShedder().shedRequest(clientOrderId, isOrder);
+        }
+        return isShed;
+    }
+
+    private void recordId(long clientOrderId) {
+        hasIdGap |= highestSubmittedId != 0 && clientOrderId > highestSubmittedId + 1;
+        highestSubmittedId = Math.max(highestSubmittedId, clientOrderId);
         highestClientOrderId = Math.max(highestClientOrderId, clientOrderId);
-        return requests.addRequest(clientOrderId, type, bodyLength);
     }
 }

@@ -1,5 +1,6 @@
 package com.rakestone.client;
 
+import java.util.function.Consumer;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.TradingDays;
 import com.rakestone.protocol.sbe.EventType;
@@ -32,6 +33,8 @@ final class GroupSession implements AutoCloseable {
     private final ReplicaSet replicas;
     private final SessionIdentity identity;
     private final PendingRequests pendingRequests;
+    private final LoadShedder shedder;
+    private final Consumer<Event> eventConsumer = this::deliverEvent;
     private final WritePacer writePacer;
 
     private ClientListener listener;
@@ -53,6 +56,7 @@ final class GroupSession implements AutoCloseable {
         identity =
                 new SessionIdentity(options, route.groupId(), context.random().nextLong(1, Long.MAX_VALUE));
         pendingRequests = new PendingRequests(options.maxPendingRequests());
+        shedder = new LoadShedder(pendingRequests);
         writePacer = new WritePacer(context.clock());
     }
 
@@ -66,6 +70,7 @@ final class GroupSession implements AutoCloseable {
         }
         if (state != State.CLOSED) {
             followPrimary();
+            shedder.queueDueRun(nowNs);
             replicas.maintainLinks(nowNs, logonLink, state == State.LOGGING_ON, isReady() && isAwaitingAnswer());
         }
 
@@ -119,7 +124,20 @@ final class GroupSession implements AutoCloseable {
     }
 
     boolean isAwaitingAnswer() {
-        return state != State.CLOSED && pendingRequests.size() > 0;
+        return state != State.CLOSED && getPendingRequestCount() > 0;
+    }
+
+    int getPendingRequestCount() {
+        return pendingRequests.size() + shedder.getUnconfirmedCount();
+    }
+
+    /** The shed requests count too, which leaves a slot for the run that may have to precede a request. */
+    boolean isFull() {
+        return pendingRequests.isFull(shedder.getUnconfirmedCount());
+    }
+
+    LoadShedder getShedder() {
+        return shedder;
     }
 
     PendingRequests getPendingRequests() {
@@ -176,6 +194,7 @@ final class GroupSession implements AutoCloseable {
         state = State.AWAITING_PRIMARY;
         logonLink = null;
         imageBuilder = null;
+        shedder.setSendWindow(0);
     }
 
     private void followPrimary() {
@@ -221,6 +240,8 @@ final class GroupSession implements AutoCloseable {
             onImageFrame(imageBuilder);
         } else if (frame.getKind() == InboundFrame.Kind.EVENT) {
             onEvent(frame.event);
+        } else if (frame.getKind() == InboundFrame.Kind.SEND_WINDOW) {
+            shedder.setSendWindow(frame.sendWindow.requestCount());
         } else {
             onUnexpectedFrame();
         }
@@ -268,7 +289,12 @@ final class GroupSession implements AutoCloseable {
             pendingRequests.completeRequest(event.clientOrderId);
             writePacer.onAnswer();
             replicas.onAnswer();
+            shedder.deliverDenials(event, eventConsumer);
         }
+        deliverEvent(event);
+    }
+
+    private void deliverEvent(Event event) {
         listener.onEvent(route.groupId(), event);
     }
 

@@ -1,5 +1,6 @@
 package com.rakestone.client;
 
+import com.rakestone.protocol.sbe.SendWindowDecoder;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventCodec;
 import com.rakestone.protocol.sbe.ImageEndDecoder;
@@ -25,6 +26,7 @@ final class InboundFrame implements FrameHandler {
         JOURNAL_GENERATION,
         LOGON_ACCEPTED,
         LOGOUT,
+SEND_WINDOW,
         IMAGE_ORDER,
         IMAGE_POSITION,
         IMAGE_END,
@@ -35,6 +37,7 @@ final class InboundFrame implements FrameHandler {
     final RoleAnnouncementDecoder announcement = new RoleAnnouncementDecoder();
     final LogonAcceptedDecoder logonAccepted = new LogonAcceptedDecoder();
     final JournalGenerationDecoder generation = new JournalGenerationDecoder();
+    final SendWindowDecoder sendWindow = new SendWindowDecoder();
     final LogoutDecoder logout = new LogoutDecoder();
     final ImageOrderDecoder imageOrder = new ImageOrderDecoder();
     final ImagePositionDecoder imagePosition = new ImagePositionDecoder();
@@ -57,6 +60,7 @@ final class InboundFrame implements FrameHandler {
             case RoleAnnouncementDecoder.TEMPLATE_ID -> wrapBody(announcement, buffer, offset, Kind.ROLE_ANNOUNCEMENT);
             case LogonAcceptedDecoder.TEMPLATE_ID -> wrapBody(logonAccepted, buffer, offset, Kind.LOGON_ACCEPTED);
             case JournalGenerationDecoder.TEMPLATE_ID -> wrapBody(generation, buffer, offset, Kind.JOURNAL_GENERATION);
+            case SendWindowDecoder.TEMPLATE_ID -> wrapBody(sendWindow, buffer, offset, Kind.SEND_WINDOW);
             case LogoutDecoder.TEMPLATE_ID -> wrapLogout(buffer, offset);
             case ImageOrderDecoder.TEMPLATE_ID -> wrapBody(imageOrder, buffer, offset, Kind.IMAGE_ORDER);
             case ImagePositionDecoder.TEMPLATE_ID -> wrapBody(imagePosition, buffer, offset, Kind.IMAGE_POSITION);

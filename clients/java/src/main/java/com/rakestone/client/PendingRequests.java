@@ -52,8 +52,8 @@ final class PendingRequests {
         return size;
     }
 
-    boolean isFull() {
-        return endPosition - oldestPosition == maxRequestCount;
+    boolean isFull(int reservedCount) {
+        return endPosition - oldestPosition + reservedCount >= maxRequestCount;
     }
 
     /**

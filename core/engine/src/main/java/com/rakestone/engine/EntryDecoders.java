@@ -1,5 +1,6 @@
 package com.rakestone.engine;
 
+import com.rakestone.protocol.sbe.ShedRunEntryDecoder;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import com.rakestone.engine.state.StagedLimitsLayout;
@@ -103,7 +104,7 @@ final class EntryDecoders {
                         new ExpiredReplaceEntryDecoder(),
                         new CancelEntryDecoder(),
                         new ReplaceEntryDecoder(),
-                        new CancelAllEntryDecoder(),
+                        new CancelAllEntryDecoder(), new ShedRunEntryDecoder(),
                         new OrderReportEntryDecoder(),
                         new ReportRunEntryDecoder(),
                         new TickEntryDecoder(),

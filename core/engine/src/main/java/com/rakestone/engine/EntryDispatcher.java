@@ -1,5 +1,6 @@
 package com.rakestone.engine;
 
+import com.rakestone.protocol.sbe.ShedRunEntryDecoder;
 import com.rakestone.engine.admin.CommandHandler;
 import com.rakestone.engine.admin.Staging;
 import com.rakestone.engine.admin.VersionActivation;
@@ -218,6 +219,7 @@ final class EntryDispatcher implements RequestProcessor {
                 requests.applyReplace(request.decodeExpiredReplace(bytes, offset), false);
             case CancelAllEntryDecoder.TEMPLATE_ID ->
                 requests.applyCancelAll(request.decodeCommonFields(bytes, offset));
+            case ShedRunEntryDecoder.TEMPLATE_ID -> requests.applyShedRun(request.decodeCancel(bytes, offset), bytes[offset + ShedRunEntryDecoder.endsWithOrderEncodingOffset()] != 0);
             case OrderReportEntryDecoder.TEMPLATE_ID -> reports.applyOrderReport(bytes, offset);
             default -> {
                 return false;
@@ -290,7 +292,7 @@ final class EntryDispatcher implements RequestProcessor {
 
     private static boolean isRequest(int type) {
         return (type >= NewOrderEntryDecoder.TEMPLATE_ID && type <= CancelAllEntryDecoder.TEMPLATE_ID)
-                || type == ExpiredReplaceEntryDecoder.TEMPLATE_ID;
+                || type == ExpiredReplaceEntryDecoder.TEMPLATE_ID || type == ShedRunEntryDecoder.TEMPLATE_ID;
     }
 
     private void continueBulkCancels() {

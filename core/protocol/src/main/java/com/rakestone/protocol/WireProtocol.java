@@ -8,7 +8,7 @@ import java.util.Locale;
  * selects the protocol, and the handshake selects the highest version that both ends speak.
  */
 public enum WireProtocol {
-    STRATEGY(1, 2),
+    STRATEGY(1, 3),
     VENUE(2, 3),
     REPLICATION(2, 2),
     GROUP(2, 2),

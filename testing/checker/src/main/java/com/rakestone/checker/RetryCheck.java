@@ -1,5 +1,7 @@
 package com.rakestone.checker;
 
+import com.rakestone.checker.history.Action;
+import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.checker.history.EventRow;
 import com.rakestone.checker.result.Check;
 import com.rakestone.protocol.Event;
@@ -50,6 +52,9 @@ final class RetryCheck {
 
     /** A surplus answer is legal if it is correct: the client resends a request whose answer it has not yet read. */
     private void matchAnswers(Request original, Retries retries) {
+        if (!original.hasOutcome() && isShedDenial(original, retries.answers)) {
+            original.setOutcome(retries.answers.remove(0));
+        }
         boolean hasChangedRetry = !retries.changed.isEmpty();
         boolean hasSurplusOutcome = false;
         for (EventRow answer : retries.answers) {
@@ -71,6 +76,17 @@ final class RetryCheck {
         if (hasSurplusOutcome && !retries.changed.isEmpty()) {
             addViolation(original, "a retry with changed fields returned an outcome instead of ID_CONFLICT");
         }
+    }
+
+    /** A client denies an order that it sheds, and a cancel or replace of that order, without a sequence. */
+    private static boolean isShedDenial(Request original, List<EventRow> answers) {
+        if (answers.isEmpty() || answers.get(0).event.type != EventType.DENIED) {
+            return false;
+        }
+        Reason reason = answers.get(0).event.reason;
+        return original.action == Action.NEW
+                ? reason == Reason.ORDER_TOO_OLD
+                : reason == Reason.UNKNOWN_ORDER && original.order != null && !original.order.newRequest.isAcked();
     }
 
     /** Gives {@code answer} to the oldest unanswered retry, unless that was sent after the answer was received. */

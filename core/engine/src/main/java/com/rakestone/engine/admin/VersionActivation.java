@@ -1,5 +1,6 @@
 package com.rakestone.engine.admin;
 
+import com.rakestone.engine.api.EngineOutput;
 import com.rakestone.engine.api.UnsupportedJournalException;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.OrderLifecycle;
@@ -15,12 +16,14 @@ public final class VersionActivation {
     private final OrderLifecycle lifecycle;
     private final EntryContext context;
     private final Alarms alarms;
+    private final EngineOutput output;
 
     public VersionActivation(EngineServices services) {
         state = services.state();
         lifecycle = services.lifecycle();
         context = services.context();
         alarms = services.alarms();
+output = services.output();
     }
 
     public static void requireSupported(int version, int maxVersion, long journalIndex) {
@@ -51,6 +54,7 @@ public final class VersionActivation {
         if (previousVersion < Versions.V2) {
             migrateToVersion2();
         }
+ if (version >= Versions.V3) {output.onReferenceDataChanged(state.copyReferenceData());}
     }
 
     private void migrateToVersion2() {

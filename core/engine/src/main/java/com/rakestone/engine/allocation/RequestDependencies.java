@@ -1,5 +1,6 @@
 package com.rakestone.engine.allocation;
 
+import com.rakestone.protocol.sbe.ShedRunEntryDecoder;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.table.KeyedTable;
@@ -11,13 +12,13 @@ import com.rakestone.protocol.sbe.ReplaceEntryDecoder;
 import org.agrona.DirectBuffer;
 
 /**
- * Decides which requests must stay behind a waiting one: those that name one of its IDs or its order, a cancel-all of
- * its strategy, and everything after a waiting cancel-all. Unrelated requests proceed.
+ * Decides which requests must stay behind a waiting one: those that name one of its IDs or its order, a cancel-all or
+ * shed run of its strategy, and everything after one of these two. Unrelated requests proceed.
  */
 final class RequestDependencies {
     // Markers in the set of blocked IDs. A valid client order ID is positive.
     private static final long ANY_REQUEST = Long.MIN_VALUE;
-    private static final long CANCEL_ALL = Long.MIN_VALUE + 1;
+    private static final long BARRIER = Long.MIN_VALUE + 1;
 
     private final KeyedTable blockedIds;
     private final RequestProcessor processor;
@@ -47,15 +48,15 @@ final class RequestDependencies {
         if (!isBlocked(ANY_REQUEST)) {
             return false;
         }
-        return type == CancelAllEntryDecoder.TEMPLATE_ID
-                || isBlocked(CANCEL_ALL)
+        return isBarrier()
+                || isBlocked(BARRIER)
                 || isBlocked(fields.clientOrderId())
                 || (hasTarget() && (isBlocked(fields.origClientOrderId()) || isBlocked(resolveOrderId())));
     }
 
     void blockDependents() {
         blockId(ANY_REQUEST);
-        blockId(type == CancelAllEntryDecoder.TEMPLATE_ID ? CANCEL_ALL : fields.clientOrderId());
+        blockId(isBarrier() ? BARRIER : fields.clientOrderId());
         if (hasTarget()) {
             blockId(fields.origClientOrderId());
             blockId(resolveOrderId());
@@ -65,6 +66,10 @@ final class RequestDependencies {
     void unblockAll() {
         blockedIds.deleteAllRows();
     }
+
+    private boolean isBarrier() {
+ return type == CancelAllEntryDecoder.TEMPLATE_ID || type == ShedRunEntryDecoder.TEMPLATE_ID;
+}
 
     private boolean hasTarget() {
         return type == CancelEntryDecoder.TEMPLATE_ID

@@ -1,5 +1,6 @@
 package com.rakestone.engine.api;
 
+import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.NameTable;
 import com.rakestone.protocol.sbe.Role;
 import java.util.List;
@@ -21,7 +22,7 @@ public record ReferenceSnapshot(
         List<Command.RevokeKeys> revocations,
         List<KeyIdentity> adminKeys,
         long journalGeneration,
-        boolean hasStaleKeys) {
+        boolean hasStaleKeys, int activeVersion) {
     public static final ReferenceSnapshot EMPTY =
             new ReferenceSnapshot(0, new NameTable(), new NameTable(), List.of(), List.of(), List.of(), List.of());
 
@@ -34,7 +35,7 @@ public record ReferenceSnapshot(
             List<Integer> strategyIds,
             List<Command.RevokeKeys> revocations,
             List<KeyIdentity> adminKeys) {
-        this(tradingDay, accounts, symbols, sessions, strategyIds, revocations, adminKeys, 0, false);
+        this(tradingDay, accounts, symbols, sessions, strategyIds, revocations, adminKeys, 0, false, Versions.SUPPORTED.max());
     }
 
     /** Returns the lowest generation of this key that is still valid; 0 if none was revoked. */

@@ -1,5 +1,6 @@
 package com.rakestone.engine.strategy;
 
+import com.rakestone.protocol.sbe.ShedRunEntryDecoder;
 import static com.rakestone.engine.table.Hashes.combineHash;
 
 import com.rakestone.protocol.EventHistory;
@@ -16,6 +17,9 @@ import com.rakestone.protocol.sbe.ReplaceEntryDecoder;
  */
 public final class Fingerprints {
     public static final long CANCEL_ALL = hashType(CancelAllEntryDecoder.TEMPLATE_ID);
+
+    /** Of a request that its client has shed. Its fields are unknown, so every retry matches it. */
+    public static final long SHED_REQUEST = hashType(ShedRunEntryDecoder.TEMPLATE_ID);
 
     private Fingerprints() {}
 

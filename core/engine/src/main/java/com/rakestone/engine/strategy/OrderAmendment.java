@@ -61,6 +61,10 @@ final class OrderAmendment {
         }
     }
 
+    boolean hasTarget(RequestEntry entry) {
+        return findOrder(entry.strategyId, entry.origClientOrderId) != NO_ROW;
+    }
+
     long resolveOrderId(int strategyId, long targetId) {
         int order = findOrder(strategyId, targetId);
         return order == NO_ROW ? targetId : orders.get(order, OrderTable.ORDER_ID);

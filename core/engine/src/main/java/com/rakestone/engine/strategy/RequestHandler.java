@@ -39,6 +39,8 @@ public final class RequestHandler {
     /** Of the request between {@link #beginRequest} and {@link #publishOutcome}. */
     private long fingerprint;
 
+    private boolean isBelowHighestId;
+
     public RequestHandler(EngineServices services) {
         state = services.state();
         strategies = state.strategies;
@@ -53,14 +55,14 @@ public final class RequestHandler {
         int symbolId = OrderTerms.getSymbolId(entry.attributes);
         if (entry.accountId >= state.accounts.size() || symbolId >= state.symbols.size()) {
             alarms.raiseMalformedEntry("accountId " + entry.accountId + " or symbolId " + symbolId + " is unassigned");
-        } else if (beginRequest(entry, hashNewOrder(entry), isIdKnownUnused)) {
+        } else if (beginRequest(entry, hashNewOrder(entry), isIdKnownUnused) && !answerShedOrder(entry)) {
             admission.admitNewOrder(entry);
             publishOutcome(entry);
         }
     }
 
     public void applyCancel(RequestEntry entry) {
-        if (beginRequest(entry, Fingerprints.hashCancel(entry.origClientOrderId), false)) {
+        if (beginRequest(entry, Fingerprints.hashCancel(entry.origClientOrderId), false) && !answerShedAmendment(entry)) {
             amendment.cancelOrder(entry);
             publishOutcome(entry);
         }
@@ -68,7 +70,7 @@ public final class RequestHandler {
 
     public void applyReplace(RequestEntry entry, boolean isIdKnownUnused) {
         long hash = Fingerprints.hashReplace(entry.origClientOrderId, entry.quantity, entry.price);
-        if (beginRequest(entry, hash, isIdKnownUnused)) {
+        if (beginRequest(entry, hash, isIdKnownUnused) && !answerShedAmendment(entry)) {
             amendment.replaceOrder(entry);
             publishOutcome(entry);
         }
@@ -77,6 +79,15 @@ public final class RequestHandler {
     public void applyCancelAll(RequestEntry entry) {
         if (beginRequest(entry, Fingerprints.CANCEL_ALL, false)) {
             bulkCancels.startCancel(entry.strategyId, Reason.CANCEL_ALL);
+            publishOutcome(entry);
+        }
+    }
+
+    /** The run's first ID is in {@code entry.origClientOrderId}. */
+    public void applyShedRun(RequestEntry entry, boolean endsWithOrder) {
+        if (beginRequest(entry, Fingerprints.SHED_REQUEST, false)) {
+            strategies.addShedIds(entry.strategyId, Math.max(1, Math.min(entry.origClientOrderId, entry.clientOrderId)), entry.clientOrderId);
+            outcome.deny(endsWithOrder ? Reason.ORDER_TOO_OLD : Reason.UNKNOWN_ORDER);
             publishOutcome(entry);
         }
     }
@@ -108,7 +119,8 @@ public final class RequestHandler {
         long strategy = STRATEGIES.getOffset(strategyId);
         StrategyTable.IS_INSTANCE_CONFIRMED.set(words, strategy, 1);
         fingerprint = requestFingerprint;
-        if (clientOrderId > HIGHEST_CLIENT_ORDER_ID.get(words, strategy)) {
+        isBelowHighestId = clientOrderId <= HIGHEST_CLIENT_ORDER_ID.get(words, strategy);
+        if (!isBelowHighestId) {
             HIGHEST_CLIENT_ORDER_ID.set(words, strategy, clientOrderId);
         } else if (!isIdKnownUnused && answerUnusableId(strategyId, clientOrderId)) {
             return false;
@@ -138,6 +150,26 @@ public final class RequestHandler {
             publishConflict(strategyId, clientOrderId);
         }
         return isLive;
+    }
+
+    /** Answers the retry of an order that the client has shed, and returns whether {@code entry} is one. */
+    private boolean answerShedOrder(RequestEntry entry) {
+        return isBelowHighestId && isInShedRange(entry) && repeatShedDenial(entry, Reason.ORDER_TOO_OLD);
+    }
+
+    /** A shed cancel or replace named a shed order, so one that names an existing order is new. */
+    private boolean answerShedAmendment(RequestEntry entry) {
+        return isBelowHighestId && isInShedRange(entry) && !amendment.hasTarget(entry) && repeatShedDenial(entry, Reason.UNKNOWN_ORDER);
+    }
+
+    private boolean isInShedRange(RequestEntry entry) {
+        return strategies.isInShedRange(entry.strategyId, entry.clientOrderId);
+    }
+
+    private boolean repeatShedDenial(RequestEntry entry, Reason reason) {
+        state.counters.incrementCounter(CounterTable.RETRIES);
+        events.publishUnsequenced(entry.strategyId, events.prepareEvent(EventType.DENIED, entry.clientOrderId, reason));
+        return true;
     }
 
     private boolean answerFromHistory(int strategyId, long clientOrderId) {

@@ -1,5 +1,6 @@
 package com.rakestone.audit.trail;
 
+import com.rakestone.protocol.sbe.ShedRunEntryDecoder;
 import com.rakestone.audit.replay.Replay;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.protocol.Frame;
@@ -37,7 +38,7 @@ final class RequestRecords {
         return (entryType >= NewOrderEntryDecoder.TEMPLATE_ID && entryType <= CancelAllEntryDecoder.TEMPLATE_ID)
                 || entryType == UnknownNameOrderEntryDecoder.TEMPLATE_ID
                 || entryType == ExpiredOrderEntryDecoder.TEMPLATE_ID
-                || entryType == ExpiredReplaceEntryDecoder.TEMPLATE_ID;
+                || entryType == ExpiredReplaceEntryDecoder.TEMPLATE_ID || entryType == ShedRunEntryDecoder.TEMPLATE_ID;
     }
 
     int decodeStrategyId(DirectBuffer buffer, int frameOffset) {
@@ -51,6 +52,7 @@ final class RequestRecords {
             case ReplaceEntryDecoder.TEMPLATE_ID, ExpiredReplaceEntryDecoder.TEMPLATE_ID ->
                 decodeReplace(buffer, frameOffset);
             case CancelAllEntryDecoder.TEMPLATE_ID -> createRecord("CANCEL_ALL");
+            case ShedRunEntryDecoder.TEMPLATE_ID -> decodeShedRun(buffer, frameOffset);
             default -> decodeNewOrder(buffer, frameOffset);
         };
     }
@@ -88,6 +90,13 @@ final class RequestRecords {
         TrailRecord record = createRecord("CANCEL");
         record.origClientOrderId =
                 Replay.decodeEntry(cancel, buffer, frameOffset).origClientOrderId();
+        return record;
+    }
+
+    private TrailRecord decodeShedRun(DirectBuffer buffer, int frameOffset) {
+        TrailRecord record = createRecord("SHED");
+        record.detail = "never sent by its client, like each unused ID from "
+                + Replay.decodeEntry(new ShedRunEntryDecoder(), buffer, frameOffset).firstClientOrderId();
         return record;
     }
 

@@ -14,6 +14,8 @@ final class AdmissionWindow {
     /** An overloaded logon's orders wait for at most this fraction of the maximum age: 40 ms by default. */
     private static final int OVERLOAD_WAIT_DIVISOR = 25;
 
+    private static final int MIN_SEND_WINDOW = 64;
+
     private static final int TRADE = 0;
     private static final int DENIAL = 1;
 
@@ -24,6 +26,8 @@ final class AdmissionWindow {
     private final IntArrayQueue inFlightKinds = new IntArrayQueue();
 
     private int tradeCount;
+    private int answerCountSinceTick;
+    private boolean hasShedRunSinceTick;
 
     /** Set from the denial of an order until none has been denied for the maximum age. */
     private boolean isDenying;
@@ -33,9 +37,17 @@ final class AdmissionWindow {
 
     private long lastDenialTimeNs;
 
+    /** The last tick that followed neither a backlog nor a denial. A backlog in the client shows only as denials. */
+    private long lastNormalTickTimeNs;
+
+    private long lastTickTimeNs;
+
     AdmissionWindow(StageState stage, LogonScope scope) {
         this.stage = stage;
         this.scope = scope;
+        lastDenialTimeNs = stage.cycleTimeNs;
+        lastNormalTickTimeNs = stage.cycleTimeNs;
+        lastTickTimeNs = stage.cycleTimeNs;
     }
 
     boolean hasCapacity(Request request) {
@@ -49,12 +61,14 @@ final class AdmissionWindow {
         } else {
             stage.journal.appendRequest(scope, request);
         }
+        hasShedRunSinceTick |= request.isShedRun();
         inFlightKinds.addInt(isDenial ? DENIAL : TRADE);
         tradeCount += isDenial ? 0 : 1;
         stage.spareDenialCount -= isDenial ? 1 : 0;
     }
 
     void onAnswer() {
+        answerCountSinceTick++;
         int kind = inFlightKinds.pollInt();
         tradeCount -= kind == TRADE ? 1 : 0;
         stage.spareDenialCount += kind == DENIAL ? 1 : 0;
@@ -63,15 +77,29 @@ final class AdmissionWindow {
     /**
      * A backlog that has lasted for the maximum age and loses orders will not drain. Keeping it would make every admitted
      * order as old as the limit allows.
+     *
+     * @return the send window for the client: what was answered in half a tick, or 0 for none
      */
-    void checkOverload(long backlogDurationNs) {
+    int updateOverload(boolean hasBacklog) {
+        // Without saturation, shedding only shows that a burst has exceeded the send window.
+        if (hasShedRunSinceTick && (hasBacklog || stage.inFlightLimit.getLimit() < stage.inFlightLimit.getMaxLimit())) {
+            lastDenialTimeNs = stage.cycleTimeNs;
+        }
+        if (!hasBacklog && lastDenialTimeNs - lastTickTimeNs <= 0) {
+            lastNormalTickTimeNs = stage.cycleTimeNs;
+        }
+        lastTickTimeNs = stage.cycleTimeNs;
         isDenying &= stage.cycleTimeNs - lastDenialTimeNs <= stage.maxOrderAgeNs;
-        isOverloaded = isDenying && (isOverloaded || backlogDurationNs > stage.maxOrderAgeNs);
+        isOverloaded = isDenying && (isOverloaded || stage.cycleTimeNs - lastNormalTickTimeNs > stage.maxOrderAgeNs);
+        int sendWindow = isOverloaded && stage.supportsShedRuns() ? MIN_SEND_WINDOW + answerCountSinceTick / 2 : 0;
+        answerCountSinceTick = 0;
+        hasShedRunSinceTick = false;
+        return sendWindow;
     }
 
     /** The stage then holds more requests than it can journal within the maximum age. */
-    void onBacklogFull(long backlogDurationNs) {
-        if (backlogDurationNs > stage.maxOrderAgeNs / FULL_BACKLOG_AGE_DIVISOR) {
+    void onBacklogFull() {
+        if (stage.cycleTimeNs - lastNormalTickTimeNs > stage.maxOrderAgeNs / FULL_BACKLOG_AGE_DIVISOR) {
             isDenying = true;
             isOverloaded = true;
             lastDenialTimeNs = stage.cycleTimeNs;

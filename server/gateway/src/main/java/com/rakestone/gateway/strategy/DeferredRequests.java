@@ -41,7 +41,7 @@ final class DeferredRequests {
 
     /** Returns false if {@code request} keeps its position. A late cancel-all would cancel the orders that overtook it. */
     boolean tryDeferRequest(QueuedRequest request, long nowNs) {
-        if (request.type == CancelAllDecoder.TEMPLATE_ID || nowNs - request.lookupStartTimeNs < DEFERRAL_DELAY_NS) {
+        if (request.type == CancelAllDecoder.TEMPLATE_ID || request.isShedRun() || nowNs - request.lookupStartTimeNs < DEFERRAL_DELAY_NS) {
             return false;
         }
         requests.addLast(request);
@@ -54,6 +54,10 @@ final class DeferredRequests {
     boolean tryOvertake(Request request, long nowNs) {
         if (requests.isEmpty()) {
             return true;
+        }
+        if (request.isShedRun()) {
+            // Its range may include a deferred request's ID.
+            return false;
         }
         boolean isCancelAll = request.type == CancelAllDecoder.TEMPLATE_ID;
         QueuedRequest target = request.hasTarget() ? requestsById.get(request.getTargetId()) : null;

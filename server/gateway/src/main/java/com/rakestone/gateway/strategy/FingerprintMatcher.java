@@ -1,5 +1,6 @@
 package com.rakestone.gateway.strategy;
 
+import com.rakestone.protocol.sbe.ShedRunDecoder;
 import com.rakestone.engine.strategy.Fingerprints;
 import com.rakestone.engine.strategy.RequestEntry;
 import com.rakestone.protocol.NameTable;
@@ -18,7 +19,8 @@ final class FingerprintMatcher {
 
     /** {@code type} and {@code body} must satisfy {@link RequestJournal#isRequest}. */
     boolean matchesRequest(long fingerprint, int type, DirectBuffer body) {
-        return switch (type) {
+        return fingerprint == Fingerprints.SHED_REQUEST || switch (type) {
+ case ShedRunDecoder.TEMPLATE_ID -> false;
             case NewOrderDecoder.TEMPLATE_ID -> matchesNewOrder(fingerprint, body);
             case CancelOrderDecoder.TEMPLATE_ID -> {
                 cancel.wrap(body, 0, CancelOrderDecoder.BLOCK_LENGTH, 0);

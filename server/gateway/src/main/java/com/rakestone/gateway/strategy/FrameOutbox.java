@@ -1,5 +1,6 @@
 package com.rakestone.gateway.strategy;
 
+import com.rakestone.protocol.sbe.SendWindowEncoder;
 import com.rakestone.gateway.pipeline.RecordBacklog;
 import com.rakestone.protocol.Frame;
 import com.rakestone.transport.Connection;
@@ -13,6 +14,9 @@ import org.agrona.DirectBuffer;
 final class FrameOutbox {
     private static final int BACKLOG_BLOCK_CAPACITY = 8 * 1024;
 
+    private static final int MIN_SEND_WINDOW_VERSION = 3;
+
+    private final SendWindowEncoder sendWindow = new SendWindowEncoder();
     private final Connection connection;
     private final RecordBacklog backlog = new RecordBacklog(BACKLOG_BLOCK_CAPACITY);
     private final RecordBacklog.Handler backlogSender;
@@ -64,6 +68,18 @@ final class FrameOutbox {
         if (connection.isOpen() && (hasBacklog() || !connection.offerFrames(buffer, frameOffset, length))) {
             backlog.appendRecord(buffer, frameOffset, length);
         }
+    }
+
+    /** Returns false if the frame does not fit now. A client of an earlier protocol version is sent nothing. */
+    boolean offerSendWindow(int requestCount) {
+        if (connection.getProtocolVersion() < MIN_SEND_WINDOW_VERSION) {
+            return true;
+        }
+        boolean hasSpace = getSendSpace() >= Frame.HEADER_LENGTH + SendWindowEncoder.BLOCK_LENGTH;
+        if (hasSpace) {
+            connection.claimMessage(sendWindow).requestCount(requestCount);
+        }
+        return hasSpace;
     }
 
     int getUnsentByteCount() {

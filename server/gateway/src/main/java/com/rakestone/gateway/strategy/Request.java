@@ -1,5 +1,6 @@
 package com.rakestone.gateway.strategy;
 
+import com.rakestone.protocol.sbe.ShedRunDecoder;
 import com.rakestone.protocol.LittleEndian;
 import com.rakestone.protocol.sbe.CancelAllDecoder;
 import com.rakestone.protocol.sbe.CancelOrderDecoder;
@@ -35,6 +36,7 @@ class Request {
             case CancelOrderDecoder.TEMPLATE_ID -> bodyLength >= CancelOrderDecoder.BLOCK_LENGTH;
             case ReplaceOrderDecoder.TEMPLATE_ID -> bodyLength >= ReplaceOrderDecoder.creationTimeNsEncodingOffset();
             case CancelAllDecoder.TEMPLATE_ID -> bodyLength >= CancelAllDecoder.BLOCK_LENGTH;
+            case ShedRunDecoder.TEMPLATE_ID -> bodyLength >= ShedRunDecoder.BLOCK_LENGTH;
             default -> false;
         };
     }
@@ -54,12 +56,16 @@ class Request {
 
     /** Returns a length that covers the fields of its type. */
     final int getLength() {
-        return canExpire() ? bytes.length : CancelOrderDecoder.BLOCK_LENGTH;
+        return isCancel() ? CancelOrderDecoder.BLOCK_LENGTH : bytes.length;
     }
 
     final boolean isCancel() {
         return type == CancelOrderDecoder.TEMPLATE_ID;
     }
+
+    final boolean isShedRun() {
+ return type == ShedRunDecoder.TEMPLATE_ID;
+}
 
     final boolean hasTarget() {
         return isCancel() || type == ReplaceOrderDecoder.TEMPLATE_ID;

@@ -1,5 +1,7 @@
 package com.rakestone.gateway.strategy;
 
+import com.rakestone.protocol.sbe.ShedRunEntryEncoder;
+import com.rakestone.protocol.sbe.ShedRunDecoder;
 import static com.rakestone.protocol.LittleEndian.getInt;
 import static com.rakestone.protocol.LittleEndian.putInt;
 import static com.rakestone.protocol.LittleEndian.putLong;
@@ -54,6 +56,7 @@ final class RequestJournal {
                 putReplaceFields(
                         request,
                         claimEntry(scope, request, ReplaceEntryEncoder.TEMPLATE_ID, ReplaceEntryEncoder.BLOCK_LENGTH));
+            case ShedRunDecoder.TEMPLATE_ID -> appendShedRun(scope, request);
             default ->
                 claimEntry(scope, request, CancelAllEntryEncoder.TEMPLATE_ID, CancelAllEntryEncoder.BLOCK_LENGTH);
         }
@@ -154,6 +157,12 @@ final class RequestJournal {
                 request,
                 CancelOrderDecoder.origClientOrderIdEncodingOffset(),
                 offset + CancelEntryEncoder.origClientOrderIdEncodingOffset());
+    }
+
+    private void appendShedRun(LogonScope scope, Request request) {
+        int offset = claimEntry(scope, request, ShedRunEntryEncoder.TEMPLATE_ID, ShedRunEntryEncoder.BLOCK_LENGTH);
+        copyLong(request, ShedRunDecoder.firstClientOrderIdEncodingOffset(), offset + ShedRunEntryEncoder.firstClientOrderIdEncodingOffset());
+        entries.getBytes()[offset + ShedRunEntryEncoder.endsWithOrderEncodingOffset()] = request.bytes[ShedRunDecoder.endsWithOrderEncodingOffset()];
     }
 
     private void putReplaceFields(Request request, int offset) {

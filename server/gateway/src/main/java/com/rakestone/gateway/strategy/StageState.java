@@ -1,5 +1,6 @@
 package com.rakestone.gateway.strategy;
 
+import com.rakestone.protocol.Versions;
 import com.rakestone.gateway.pipeline.Notification;
 import com.rakestone.gateway.pipeline.RoleChange;
 import com.rakestone.gateway.pipeline.StrategyChannel;
@@ -53,6 +54,10 @@ final class StageState {
                 ? Long.MAX_VALUE
                 : options.maxOrderAge().toNanos();
         journal = new RequestJournal(context.referenceData(), channel.entries);
+    }
+
+    boolean supportsShedRuns() {
+        return context.referenceData().get().activeVersion() >= Versions.V3;
     }
 
     void applyRoleChange(RoleChange change) {

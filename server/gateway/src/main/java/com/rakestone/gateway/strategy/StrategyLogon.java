@@ -26,7 +26,7 @@ final class StrategyLogon implements RetryFilter.Journal {
     private final RequestBacklog backlog;
     private final Predicate<Request> backlogConsumer;
     private long tickCount;
-    private long backlogStartTimeNs;
+    private int sendWindow;
 
     /** A local high-water mark. Reading the event store's own would take its cache line from the event stage. */
     private long highestId;
@@ -76,11 +76,8 @@ final class StrategyLogon implements RetryFilter.Journal {
     /** Returns false if this strategy must wait. Its later requests stay in the socket, in order. */
     boolean offerRequest(Request request) {
         request.hasHighestId = request.getClientOrderId() > highestId;
-        if (backlog.isEmpty()) {
-            backlogStartTimeNs = stage.cycleTimeNs;
-        }
         if (!(backlog.isEmpty() && retryFilter.offerRequest(request)) && !backlog.tryAppendRequest(request)) {
-            window.onBacklogFull(stage.cycleTimeNs - backlogStartTimeNs);
+            window.onBacklogFull();
             return false;
         }
         highestId = Math.max(highestId, request.getClientOrderId());
@@ -126,7 +123,10 @@ final class StrategyLogon implements RetryFilter.Journal {
     }
 
     void onTick() {
-        window.checkOverload(backlog.isEmpty() ? 0 : stage.cycleTimeNs - backlogStartTimeNs);
+        int newSendWindow = window.updateOverload(!backlog.isEmpty());
+        if (newSendWindow != sendWindow && outbox.offerSendWindow(newSendWindow)) {
+            sendWindow = newSendWindow;
+        }
         if (++tickCount % TICKS_PER_RETRY_COUNTS_ENTRY == 0) {
             retryResponder.journalCounts();
         }

@@ -1,5 +1,6 @@
 package com.rakestone.gateway.strategy;
 
+import com.rakestone.protocol.sbe.ShedRunDecoder;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.gateway.pipeline.LogoutFrames;
 import com.rakestone.gateway.pipeline.Notification;
@@ -143,7 +144,7 @@ final class StrategySession implements FrameHandler, AutoCloseable {
             return true;
         }
         boolean isConsumed = true;
-        if (Request.isRequest(type, length)) {
+        if (Request.isRequest(type, length) && (type != ShedRunDecoder.TEMPLATE_ID || stage.supportsShedRuns())) {
             isConsumed = offerRequest(type, buffer, offset, length);
         } else if (type == LogonDecoder.TEMPLATE_ID && length >= LogonDecoder.BLOCK_LENGTH) {
             handleLogon(new LogonDecoder().wrap(buffer, offset, length, 0));

@@ -1,5 +1,6 @@
 package com.rakestone.simulation.invariant;
 
+import com.rakestone.protocol.sbe.ShedRunEntryDecoder;
 import com.rakestone.config.Durability;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.Frame;
@@ -46,7 +47,7 @@ final class TwoCopies implements Invariant {
             UnknownNameOrderEntryDecoder.TEMPLATE_ID,
             ExpiredOrderEntryDecoder.TEMPLATE_ID,
             ExpiredReplaceEntryDecoder.TEMPLATE_ID,
-            CancelEntryDecoder.TEMPLATE_ID,
+ShedRunEntryDecoder.TEMPLATE_ID, CancelEntryDecoder.TEMPLATE_ID,
             ReplaceEntryDecoder.TEMPLATE_ID,
             CancelAllEntryDecoder.TEMPLATE_ID);
     /** Each of these frames has its client order ID at the same offset. */

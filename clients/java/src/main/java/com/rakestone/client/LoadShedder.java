@@ -1,0 +1,129 @@
+package com.rakestone.client;
+
+import static com.rakestone.protocol.LittleEndian.putLong;
+
+import com.rakestone.protocol.Event;
+import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.protocol.sbe.ShedRunEncoder;
+import java.util.BitSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.agrona.collections.LongArrayQueue;
+import org.agrona.collections.LongHashSet;
+
+/**
+ * Keeps an overloaded strategy's excess orders from being sent. One ShedRun journals the denial of many IDs, and their
+ * events are delivered with its outcome, so each denial is final. See journal/overload.md.
+ */
+final class LoadShedder {
+    /** A cancel of an older shed order is sent, and denied by the gateway. */
+    private static final int TRACKED_ID_COUNT = 1 << 20;
+
+    /** A run that ends below the highest ID needs a lookup in the gateway, so it is sent only after this delay. */
+    private static final long MAX_RUN_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private static final long NO_ID = 0;
+
+    private final PendingRequests requests;
+
+    /** The shed IDs that await a denial, except those that end a run. A cancel's or a replace's ID is negated. */
+    private final LongArrayQueue unconfirmedIds = new LongArrayQueue();
+
+    private final LongHashSet unansweredRunIds = new LongHashSet();
+
+    /** Whether each of the IDs up to {@link #lastShedId} is that of a shed order, by its low bits. */
+    private final BitSet shedOrders = new BitSet();
+
+    private final Event denial = new Event();
+    private int sendWindow;
+    private long firstShedId;
+    private long lastShedId;
+
+    /** The end of the run that is not queued yet, with the sign of {@link #unconfirmedIds}. */
+    private long openRunId = NO_ID;
+
+    private long lastRunTimeNs;
+
+    LoadShedder(PendingRequests requests) {
+        this.requests = requests;
+    }
+
+    /** {@code requestCount} is 0 while the strategy is not overloaded. */
+    void setSendWindow(int requestCount) {
+        sendWindow = requestCount;
+    }
+
+    /** Returns the shed requests that have no answer and no slot in the pending requests. */
+    int getUnconfirmedCount() {
+        return unconfirmedIds.size() + (openRunId == NO_ID ? 0 : 1);
+    }
+
+    boolean hasRoomForOrder() {
+        return sendWindow == 0 || requests.size() < sendWindow;
+    }
+
+    boolean isShedOrder(long clientOrderId) {
+        return sendWindow != 0
+                && clientOrderId <= lastShedId
+                && clientOrderId > Math.max(0, lastShedId - TRACKED_ID_COUNT)
+                && shedOrders.get(toBitIndex(clientOrderId));
+    }
+
+    /** {@code clientOrderId} must be above every earlier ID. The pending requests must have a free slot. */
+    void shedRequest(long clientOrderId, boolean isOrder) {
+        firstShedId = firstShedId == NO_ID ? clientOrderId : firstShedId;
+        for (long id = Math.max(lastShedId, clientOrderId - TRACKED_ID_COUNT) + 1; id < clientOrderId; id++) {
+            shedOrders.clear(toBitIndex(id));
+        }
+        shedOrders.set(toBitIndex(clientOrderId), isOrder);
+        lastShedId = clientOrderId;
+        if (openRunId != NO_ID) {
+            unconfirmedIds.addLong(openRunId);
+        }
+        openRunId = isOrder ? clientOrderId : -clientOrderId;
+        if (unansweredRunIds.isEmpty()) {
+            queueOpenRun();
+        }
+    }
+
+    void queueDueRun(long nowNs) {
+        if (openRunId == NO_ID || !unansweredRunIds.isEmpty()) {
+            lastRunTimeNs = nowNs;
+        } else if (nowNs - lastRunTimeNs >= MAX_RUN_DELAY_NS && !requests.isFull(0)) {
+            queueOpenRun();
+        }
+    }
+
+    /** Must precede a retry, which may repeat a shed ID. The pending requests must have a free slot. */
+    void queueOpenRun() {
+        if (openRunId == NO_ID) {
+            return;
+        }
+        int offset = requests.addRequest(lastShedId, ShedRunEncoder.TEMPLATE_ID, ShedRunEncoder.BLOCK_LENGTH);
+        byte[] bytes = requests.getFrameBytes();
+        putLong(bytes, offset + ShedRunEncoder.firstClientOrderIdEncodingOffset(), firstShedId);
+        bytes[offset + ShedRunEncoder.endsWithOrderEncodingOffset()] = (byte) (openRunId > 0 ? 1 : 0);
+        unansweredRunIds.add(lastShedId);
+        openRunId = NO_ID;
+    }
+
+    /** If {@code outcome} is that of a run, passes the denials of the run's other requests to {@code listener}. */
+    void deliverDenials(Event outcome, Consumer<Event> listener) {
+        if (unansweredRunIds.isEmpty() || !unansweredRunIds.remove(outcome.clientOrderId)) {
+            return;
+        }
+        while (!unconfirmedIds.isEmpty() && Math.abs(unconfirmedIds.peekLong()) < outcome.clientOrderId) {
+            long id = unconfirmedIds.pollLong();
+            denial.reset(EventType.DENIED, Math.abs(id), id > 0 ? Reason.ORDER_TOO_OLD : Reason.UNKNOWN_ORDER);
+            denial.sequence = 0;
+            denial.journalIndex = outcome.journalIndex;
+            denial.journalTimeNs = outcome.journalTimeNs;
+            listener.accept(denial);
+        }
+    }
+
+    private static int toBitIndex(long clientOrderId) {
+        return (int) clientOrderId & (TRACKED_ID_COUNT - 1);
+    }
+}
