@@ -66,8 +66,7 @@ public final class GatewayClient implements AutoCloseable {
         for (int index = 0; index < sessions.length; index++) {
             GroupRoute route = options.routes().get(index);
             GroupSession session = new GroupSession(route, options, listener, context);
-            route.venueIds()
-                    .forEach((name, id) -> venueRoutes.put(name, new VenueRoute(id, session)));
+            route.venueIds().forEach((name, id) -> venueRoutes.put(name, new VenueRoute(id, session)));
             sessions[index] = session;
         }
     }
@@ -91,9 +90,11 @@ public final class GatewayClient implements AutoCloseable {
         VenueRoute route = getRoute(order.getVenue());
         long creationTimeNs = resolveCreationTime(order.getCreationTimeNs());
         SendResult result = checkCapacity(route.session());
-        if (result == SendResult.QUEUED && (route.session().getShedder().hasRoomForOrder() || !tryShedRequest(route.session(), order.getClientOrderId(), true))) {
+        if (result == SendResult.QUEUED
+                && (route.session().getShedder().hasRoomForOrder()
+                        || !tryShedRequest(route.session(), order.getClientOrderId(), true))) {
             int offset = addRequest(
-route.session(),
+                    route.session(),
                     order.getClientOrderId(),
                     NewOrderEncoder.TEMPLATE_ID,
                     NewOrderEncoder.BLOCK_LENGTH);
@@ -109,8 +110,8 @@ route.session(),
         GroupSession session = getRoute(venue).session();
         SendResult result = checkCapacity(session);
         if (result == SendResult.QUEUED && !tryShedAmendment(session, clientOrderId, origClientOrderId)) {
-            int offset = addRequest(
-                    session, clientOrderId, CancelOrderEncoder.TEMPLATE_ID, CancelOrderEncoder.BLOCK_LENGTH);
+            int offset =
+                    addRequest(session, clientOrderId, CancelOrderEncoder.TEMPLATE_ID, CancelOrderEncoder.BLOCK_LENGTH);
             putLong(
                     session.getPendingRequests().getFrameBytes(),
                     offset + CancelOrderEncoder.origClientOrderIdEncodingOffset(),
@@ -152,11 +153,7 @@ route.session(),
             }
         }
         for (GroupSession session : sessions) {
-            addRequest(
-session,
-                    clientOrderId,
-                    CancelAllEncoder.TEMPLATE_ID,
-                    CancelAllEncoder.BLOCK_LENGTH);
+            addRequest(session, clientOrderId, CancelAllEncoder.TEMPLATE_ID, CancelAllEncoder.BLOCK_LENGTH);
         }
         return SendResult.QUEUED;
     }
@@ -445,7 +442,9 @@ session,
 
     /** A shed run denies every unused ID in its range, so only consecutive IDs are shed. */
     private boolean tryShedRequest(GroupSession session, long clientOrderId, boolean isOrder) {
-        boolean isShed = !hasIdGap && clientOrderId == highestSubmittedId + 1 && clientOrderId > session.getHighestClientOrderId();
+        boolean isShed = !hasIdGap
+                && clientOrderId == highestSubmittedId + 1
+                && clientOrderId > session.getHighestClientOrderId();
         if (isShed) {
             recordId(clientOrderId);
             session.getShedder().shedRequest(clientOrderId, isOrder);

@@ -1,6 +1,5 @@
 package com.rakestone.client;
 
-import java.util.function.Consumer;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.TradingDays;
 import com.rakestone.protocol.sbe.EventType;
@@ -10,6 +9,7 @@ import com.rakestone.protocol.sbe.LogoutReason;
 import com.rakestone.protocol.sbe.RefusalReason;
 import com.rakestone.transport.TransportContext;
 import com.rakestone.transport.WritePacer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A strategy's session with one group. It follows the primary, delivers events in sequence and resends requests. */

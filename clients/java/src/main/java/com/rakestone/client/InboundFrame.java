@@ -1,6 +1,5 @@
 package com.rakestone.client;
 
-import com.rakestone.protocol.sbe.SendWindowDecoder;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventCodec;
 import com.rakestone.protocol.sbe.ImageEndDecoder;
@@ -10,6 +9,7 @@ import com.rakestone.protocol.sbe.JournalGenerationDecoder;
 import com.rakestone.protocol.sbe.LogonAcceptedDecoder;
 import com.rakestone.protocol.sbe.LogoutDecoder;
 import com.rakestone.protocol.sbe.RoleAnnouncementDecoder;
+import com.rakestone.protocol.sbe.SendWindowDecoder;
 import com.rakestone.transport.FrameHandler;
 import org.agrona.DirectBuffer;
 import org.agrona.sbe.MessageDecoderFlyweight;
@@ -26,7 +26,7 @@ final class InboundFrame implements FrameHandler {
         JOURNAL_GENERATION,
         LOGON_ACCEPTED,
         LOGOUT,
-SEND_WINDOW,
+        SEND_WINDOW,
         IMAGE_ORDER,
         IMAGE_POSITION,
         IMAGE_END,

@@ -1,6 +1,5 @@
 package com.rakestone.engine;
 
-import com.rakestone.protocol.sbe.ShedRunEntryDecoder;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import com.rakestone.engine.state.StagedLimitsLayout;
@@ -31,6 +30,7 @@ import com.rakestone.protocol.sbe.SessionBreakEntryDecoder;
 import com.rakestone.protocol.sbe.SessionDownEntryDecoder;
 import com.rakestone.protocol.sbe.SessionReconciledEntryDecoder;
 import com.rakestone.protocol.sbe.SessionResetEntryDecoder;
+import com.rakestone.protocol.sbe.ShedRunEntryDecoder;
 import com.rakestone.protocol.sbe.StageBeginEntryDecoder;
 import com.rakestone.protocol.sbe.StagePrepareEntryDecoder;
 import com.rakestone.protocol.sbe.StagedAccountGroupDecoder;
@@ -104,7 +104,8 @@ final class EntryDecoders {
                         new ExpiredReplaceEntryDecoder(),
                         new CancelEntryDecoder(),
                         new ReplaceEntryDecoder(),
-                        new CancelAllEntryDecoder(), new ShedRunEntryDecoder(),
+                        new CancelAllEntryDecoder(),
+                        new ShedRunEntryDecoder(),
                         new OrderReportEntryDecoder(),
                         new ReportRunEntryDecoder(),
                         new TickEntryDecoder(),

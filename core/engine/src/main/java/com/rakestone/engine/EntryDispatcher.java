@@ -1,6 +1,5 @@
 package com.rakestone.engine;
 
-import com.rakestone.protocol.sbe.ShedRunEntryDecoder;
 import com.rakestone.engine.admin.CommandHandler;
 import com.rakestone.engine.admin.Staging;
 import com.rakestone.engine.admin.VersionActivation;
@@ -50,6 +49,7 @@ import com.rakestone.protocol.sbe.SessionBreakEntryDecoder;
 import com.rakestone.protocol.sbe.SessionDownEntryDecoder;
 import com.rakestone.protocol.sbe.SessionReconciledEntryDecoder;
 import com.rakestone.protocol.sbe.SessionResetEntryDecoder;
+import com.rakestone.protocol.sbe.ShedRunEntryDecoder;
 import com.rakestone.protocol.sbe.StageBeginEntryDecoder;
 import com.rakestone.protocol.sbe.StagePrepareEntryDecoder;
 import com.rakestone.protocol.sbe.TickEntryDecoder;
@@ -219,7 +219,10 @@ final class EntryDispatcher implements RequestProcessor {
                 requests.applyReplace(request.decodeExpiredReplace(bytes, offset), false);
             case CancelAllEntryDecoder.TEMPLATE_ID ->
                 requests.applyCancelAll(request.decodeCommonFields(bytes, offset));
-            case ShedRunEntryDecoder.TEMPLATE_ID -> requests.applyShedRun(request.decodeCancel(bytes, offset), bytes[offset + ShedRunEntryDecoder.endsWithOrderEncodingOffset()] != 0);
+            case ShedRunEntryDecoder.TEMPLATE_ID ->
+                requests.applyShedRun(
+                        request.decodeCancel(bytes, offset),
+                        bytes[offset + ShedRunEntryDecoder.endsWithOrderEncodingOffset()] != 0);
             case OrderReportEntryDecoder.TEMPLATE_ID -> reports.applyOrderReport(bytes, offset);
             default -> {
                 return false;
@@ -292,7 +295,8 @@ final class EntryDispatcher implements RequestProcessor {
 
     private static boolean isRequest(int type) {
         return (type >= NewOrderEntryDecoder.TEMPLATE_ID && type <= CancelAllEntryDecoder.TEMPLATE_ID)
-                || type == ExpiredReplaceEntryDecoder.TEMPLATE_ID || type == ShedRunEntryDecoder.TEMPLATE_ID;
+                || type == ExpiredReplaceEntryDecoder.TEMPLATE_ID
+                || type == ShedRunEntryDecoder.TEMPLATE_ID;
     }
 
     private void continueBulkCancels() {

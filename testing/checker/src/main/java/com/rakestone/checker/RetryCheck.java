@@ -1,11 +1,11 @@
 package com.rakestone.checker;
 
 import com.rakestone.checker.history.Action;
-import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.checker.history.EventRow;
 import com.rakestone.checker.result.Check;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.Reason;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -23,7 +23,7 @@ public final class VersionActivation {
         lifecycle = services.lifecycle();
         context = services.context();
         alarms = services.alarms();
-output = services.output();
+        output = services.output();
     }
 
     public static void requireSupported(int version, int maxVersion, long journalIndex) {
@@ -54,7 +54,9 @@ output = services.output();
         if (previousVersion < Versions.V2) {
             migrateToVersion2();
         }
- if (version >= Versions.V3) {output.onReferenceDataChanged(state.copyReferenceData());}
+        if (version >= Versions.V3) {
+            output.onReferenceDataChanged(state.copyReferenceData());
+        }
     }
 
     private void migrateToVersion2() {

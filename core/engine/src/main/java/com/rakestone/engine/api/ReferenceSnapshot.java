@@ -1,7 +1,7 @@
 package com.rakestone.engine.api;
 
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.NameTable;
+import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.Role;
 import java.util.List;
 
@@ -22,7 +22,8 @@ public record ReferenceSnapshot(
         List<Command.RevokeKeys> revocations,
         List<KeyIdentity> adminKeys,
         long journalGeneration,
-        boolean hasStaleKeys, int activeVersion) {
+        boolean hasStaleKeys,
+        int activeVersion) {
     public static final ReferenceSnapshot EMPTY =
             new ReferenceSnapshot(0, new NameTable(), new NameTable(), List.of(), List.of(), List.of(), List.of());
 
@@ -35,7 +36,17 @@ public record ReferenceSnapshot(
             List<Integer> strategyIds,
             List<Command.RevokeKeys> revocations,
             List<KeyIdentity> adminKeys) {
-        this(tradingDay, accounts, symbols, sessions, strategyIds, revocations, adminKeys, 0, false, Versions.SUPPORTED.max());
+        this(
+                tradingDay,
+                accounts,
+                symbols,
+                sessions,
+                strategyIds,
+                revocations,
+                adminKeys,
+                0,
+                false,
+                Versions.SUPPORTED.max());
     }
 
     /** Returns the lowest generation of this key that is still valid; 0 if none was revoked. */

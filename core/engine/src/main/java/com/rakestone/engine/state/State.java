@@ -164,7 +164,8 @@ public final class State {
                 revocations.listRevocations(),
                 keys.listAdminKeys(),
                 group.get(GroupTable.JOURNAL_GENERATION),
-                group.isSet(GroupTable.HAS_STALE_KEYS), group.getActiveVersion());
+                group.isSet(GroupTable.HAS_STALE_KEYS),
+                group.getActiveVersion());
     }
 
     private void migrateFormat8Order(int order) {

@@ -123,8 +123,8 @@ public final class StrategyTable extends TopologyTable {
         set(strategyId, ADDED_POSITION_COUNT, 0);
         set(strategyId, HIGHEST_CLIENT_ORDER_ID, 0);
         set(strategyId, HIGHEST_LOST_ID, 0);
-set(strategyId, FIRST_SHED_ID, 0);
-set(strategyId, LAST_SHED_ID, 0);
+        set(strategyId, FIRST_SHED_ID, 0);
+        set(strategyId, LAST_SHED_ID, 0);
         setFlag(strategyId, HAS_UNINDEXED_ALIAS, false);
     }
 

@@ -1,6 +1,5 @@
 package com.rakestone.engine.strategy;
 
-import com.rakestone.protocol.sbe.ShedRunEntryDecoder;
 import static com.rakestone.engine.table.Hashes.combineHash;
 
 import com.rakestone.protocol.EventHistory;
@@ -10,6 +9,7 @@ import com.rakestone.protocol.sbe.CancelAllEntryDecoder;
 import com.rakestone.protocol.sbe.CancelEntryDecoder;
 import com.rakestone.protocol.sbe.NewOrderEntryDecoder;
 import com.rakestone.protocol.sbe.ReplaceEntryDecoder;
+import com.rakestone.protocol.sbe.ShedRunEntryDecoder;
 
 /**
  * The 64-bit hash of a request's fields, which tells a retry from an ID conflict. It is stored with each outcome, so it

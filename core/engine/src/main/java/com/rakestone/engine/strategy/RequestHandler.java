@@ -62,7 +62,8 @@ public final class RequestHandler {
     }
 
     public void applyCancel(RequestEntry entry) {
-        if (beginRequest(entry, Fingerprints.hashCancel(entry.origClientOrderId), false) && !answerShedAmendment(entry)) {
+        if (beginRequest(entry, Fingerprints.hashCancel(entry.origClientOrderId), false)
+                && !answerShedAmendment(entry)) {
             amendment.cancelOrder(entry);
             publishOutcome(entry);
         }
@@ -86,7 +87,10 @@ public final class RequestHandler {
     /** The run's first ID is in {@code entry.origClientOrderId}. */
     public void applyShedRun(RequestEntry entry, boolean endsWithOrder) {
         if (beginRequest(entry, Fingerprints.SHED_REQUEST, false)) {
-            strategies.addShedIds(entry.strategyId, Math.max(1, Math.min(entry.origClientOrderId, entry.clientOrderId)), entry.clientOrderId);
+            strategies.addShedIds(
+                    entry.strategyId,
+                    Math.max(1, Math.min(entry.origClientOrderId, entry.clientOrderId)),
+                    entry.clientOrderId);
             outcome.deny(endsWithOrder ? Reason.ORDER_TOO_OLD : Reason.UNKNOWN_ORDER);
             publishOutcome(entry);
         }
@@ -159,7 +163,10 @@ public final class RequestHandler {
 
     /** A shed cancel or replace named a shed order, so one that names an existing order is new. */
     private boolean answerShedAmendment(RequestEntry entry) {
-        return isBelowHighestId && isInShedRange(entry) && !amendment.hasTarget(entry) && repeatShedDenial(entry, Reason.UNKNOWN_ORDER);
+        return isBelowHighestId
+                && isInShedRange(entry)
+                && !amendment.hasTarget(entry)
+                && repeatShedDenial(entry, Reason.UNKNOWN_ORDER);
     }
 
     private boolean isInShedRange(RequestEntry entry) {

@@ -1,6 +1,5 @@
 package com.rakestone.audit.trail;
 
-import com.rakestone.protocol.sbe.ShedRunEntryDecoder;
 import com.rakestone.audit.replay.Replay;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.protocol.Frame;
@@ -11,6 +10,7 @@ import com.rakestone.protocol.sbe.ExpiredOrderEntryDecoder;
 import com.rakestone.protocol.sbe.ExpiredReplaceEntryDecoder;
 import com.rakestone.protocol.sbe.NewOrderEntryDecoder;
 import com.rakestone.protocol.sbe.ReplaceEntryDecoder;
+import com.rakestone.protocol.sbe.ShedRunEntryDecoder;
 import com.rakestone.protocol.sbe.UnknownNameOrderEntryDecoder;
 import java.time.Instant;
 import org.agrona.DirectBuffer;
@@ -38,7 +38,8 @@ final class RequestRecords {
         return (entryType >= NewOrderEntryDecoder.TEMPLATE_ID && entryType <= CancelAllEntryDecoder.TEMPLATE_ID)
                 || entryType == UnknownNameOrderEntryDecoder.TEMPLATE_ID
                 || entryType == ExpiredOrderEntryDecoder.TEMPLATE_ID
-                || entryType == ExpiredReplaceEntryDecoder.TEMPLATE_ID || entryType == ShedRunEntryDecoder.TEMPLATE_ID;
+                || entryType == ExpiredReplaceEntryDecoder.TEMPLATE_ID
+                || entryType == ShedRunEntryDecoder.TEMPLATE_ID;
     }
 
     int decodeStrategyId(DirectBuffer buffer, int frameOffset) {
@@ -96,7 +97,8 @@ final class RequestRecords {
     private TrailRecord decodeShedRun(DirectBuffer buffer, int frameOffset) {
         TrailRecord record = createRecord("SHED");
         record.detail = "never sent by its client, like each unused ID from "
-                + Replay.decodeEntry(new ShedRunEntryDecoder(), buffer, frameOffset).firstClientOrderId();
+                + Replay.decodeEntry(new ShedRunEntryDecoder(), buffer, frameOffset)
+                        .firstClientOrderId();
         return record;
     }
 

@@ -16,6 +16,12 @@ final class AdmissionWindow {
 
     private static final int MIN_SEND_WINDOW = 64;
 
+    /** Shedding in fewer consecutive ticks only shows that a burst has exceeded the send window. */
+    private static final int MIN_SHED_TICK_COUNT = 4;
+
+    /** Denials delay every answer, so a logon that causes none gets one more request in flight for this many of them. */
+    private static final int DENIALS_PER_EXTRA_REQUEST = 16;
+
     private static final int TRADE = 0;
     private static final int DENIAL = 1;
 
@@ -28,6 +34,7 @@ final class AdmissionWindow {
     private int tradeCount;
     private int answerCountSinceTick;
     private boolean hasShedRunSinceTick;
+    private long shedTickCount;
 
     /** Set from the denial of an order until none has been denied for the maximum age. */
     private boolean isDenying;
@@ -51,7 +58,10 @@ final class AdmissionWindow {
     }
 
     boolean hasCapacity(Request request) {
-        return isDenial(request) ? stage.spareDenialCount > 0 : tradeCount < stage.inFlightLimit.getLimit();
+        int extraCount = isDenying ? 0 : stage.inFlightDenialCount / DENIALS_PER_EXTRA_REQUEST;
+        return isDenial(request)
+                ? stage.inFlightDenialCount < stage.maxInFlightDenials
+                : tradeCount < stage.inFlightLimit.getLimit() + extraCount;
     }
 
     void appendRequest(Request request) {
@@ -64,14 +74,14 @@ final class AdmissionWindow {
         hasShedRunSinceTick |= request.isShedRun();
         inFlightKinds.addInt(isDenial ? DENIAL : TRADE);
         tradeCount += isDenial ? 0 : 1;
-        stage.spareDenialCount -= isDenial ? 1 : 0;
+        stage.inFlightDenialCount += isDenial ? 1 : 0;
     }
 
     void onAnswer() {
         answerCountSinceTick++;
         int kind = inFlightKinds.pollInt();
         tradeCount -= kind == TRADE ? 1 : 0;
-        stage.spareDenialCount += kind == DENIAL ? 1 : 0;
+        stage.inFlightDenialCount -= kind == DENIAL ? 1 : 0;
     }
 
     /**
@@ -81,8 +91,8 @@ final class AdmissionWindow {
      * @return the send window for the client: what was answered in half a tick, or 0 for none
      */
     int updateOverload(boolean hasBacklog) {
-        // Without saturation, shedding only shows that a burst has exceeded the send window.
-        if (hasShedRunSinceTick && (hasBacklog || stage.inFlightLimit.getLimit() < stage.inFlightLimit.getMaxLimit())) {
+        shedTickCount = hasShedRunSinceTick ? shedTickCount + 1 : 0;
+        if (shedTickCount >= MIN_SHED_TICK_COUNT) {
             lastDenialTimeNs = stage.cycleTimeNs;
         }
         if (!hasBacklog && lastDenialTimeNs - lastTickTimeNs <= 0) {
@@ -107,7 +117,7 @@ final class AdmissionWindow {
     }
 
     void close() {
-        stage.spareDenialCount += inFlightKinds.size() - tradeCount;
+        stage.inFlightDenialCount -= inFlightKinds.size() - tradeCount;
         inFlightKinds.clear();
         tradeCount = 0;
     }

@@ -41,7 +41,9 @@ final class DeferredRequests {
 
     /** Returns false if {@code request} keeps its position. A late cancel-all would cancel the orders that overtook it. */
     boolean tryDeferRequest(QueuedRequest request, long nowNs) {
-        if (request.type == CancelAllDecoder.TEMPLATE_ID || request.isShedRun() || nowNs - request.lookupStartTimeNs < DEFERRAL_DELAY_NS) {
+        if (request.type == CancelAllDecoder.TEMPLATE_ID
+                || request.isShedRun()
+                || nowNs - request.lookupStartTimeNs < DEFERRAL_DELAY_NS) {
             return false;
         }
         requests.addLast(request);

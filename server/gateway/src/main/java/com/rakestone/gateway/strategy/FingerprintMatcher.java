@@ -1,12 +1,12 @@
 package com.rakestone.gateway.strategy;
 
-import com.rakestone.protocol.sbe.ShedRunDecoder;
 import com.rakestone.engine.strategy.Fingerprints;
 import com.rakestone.engine.strategy.RequestEntry;
 import com.rakestone.protocol.NameTable;
 import com.rakestone.protocol.sbe.CancelOrderDecoder;
 import com.rakestone.protocol.sbe.NewOrderDecoder;
 import com.rakestone.protocol.sbe.ReplaceOrderDecoder;
+import com.rakestone.protocol.sbe.ShedRunDecoder;
 import java.nio.ByteOrder;
 import org.agrona.DirectBuffer;
 
@@ -19,20 +19,22 @@ final class FingerprintMatcher {
 
     /** {@code type} and {@code body} must satisfy {@link RequestJournal#isRequest}. */
     boolean matchesRequest(long fingerprint, int type, DirectBuffer body) {
-        return fingerprint == Fingerprints.SHED_REQUEST || switch (type) {
- case ShedRunDecoder.TEMPLATE_ID -> false;
-            case NewOrderDecoder.TEMPLATE_ID -> matchesNewOrder(fingerprint, body);
-            case CancelOrderDecoder.TEMPLATE_ID -> {
-                cancel.wrap(body, 0, CancelOrderDecoder.BLOCK_LENGTH, 0);
-                yield fingerprint == Fingerprints.hashCancel(cancel.origClientOrderId());
-            }
-            case ReplaceOrderDecoder.TEMPLATE_ID -> {
-                replace.wrap(body, 0, ReplaceOrderDecoder.BLOCK_LENGTH, 0);
-                yield fingerprint
-                        == Fingerprints.hashReplace(replace.origClientOrderId(), replace.quantity(), replace.price());
-            }
-            default -> fingerprint == Fingerprints.CANCEL_ALL;
-        };
+        return fingerprint == Fingerprints.SHED_REQUEST
+                || switch (type) {
+                    case ShedRunDecoder.TEMPLATE_ID -> false;
+                    case NewOrderDecoder.TEMPLATE_ID -> matchesNewOrder(fingerprint, body);
+                    case CancelOrderDecoder.TEMPLATE_ID -> {
+                        cancel.wrap(body, 0, CancelOrderDecoder.BLOCK_LENGTH, 0);
+                        yield fingerprint == Fingerprints.hashCancel(cancel.origClientOrderId());
+                    }
+                    case ReplaceOrderDecoder.TEMPLATE_ID -> {
+                        replace.wrap(body, 0, ReplaceOrderDecoder.BLOCK_LENGTH, 0);
+                        yield fingerprint
+                                == Fingerprints.hashReplace(
+                                        replace.origClientOrderId(), replace.quantity(), replace.price());
+                    }
+                    default -> fingerprint == Fingerprints.CANCEL_ALL;
+                };
     }
 
     /** An outcome does not record the version that stored it, so either version's fingerprint matches. */

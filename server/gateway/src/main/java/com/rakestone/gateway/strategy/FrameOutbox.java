@@ -1,8 +1,8 @@
 package com.rakestone.gateway.strategy;
 
-import com.rakestone.protocol.sbe.SendWindowEncoder;
 import com.rakestone.gateway.pipeline.RecordBacklog;
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.sbe.SendWindowEncoder;
 import com.rakestone.transport.Connection;
 import org.agrona.DirectBuffer;
 

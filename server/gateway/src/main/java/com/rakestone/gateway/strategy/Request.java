@@ -1,11 +1,11 @@
 package com.rakestone.gateway.strategy;
 
-import com.rakestone.protocol.sbe.ShedRunDecoder;
 import com.rakestone.protocol.LittleEndian;
 import com.rakestone.protocol.sbe.CancelAllDecoder;
 import com.rakestone.protocol.sbe.CancelOrderDecoder;
 import com.rakestone.protocol.sbe.NewOrderDecoder;
 import com.rakestone.protocol.sbe.ReplaceOrderDecoder;
+import com.rakestone.protocol.sbe.ShedRunDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -64,8 +64,8 @@ class Request {
     }
 
     final boolean isShedRun() {
- return type == ShedRunDecoder.TEMPLATE_ID;
-}
+        return type == ShedRunDecoder.TEMPLATE_ID;
+    }
 
     final boolean hasTarget() {
         return isCancel() || type == ReplaceOrderDecoder.TEMPLATE_ID;

@@ -1,7 +1,5 @@
 package com.rakestone.gateway.strategy;
 
-import com.rakestone.protocol.sbe.ShedRunEntryEncoder;
-import com.rakestone.protocol.sbe.ShedRunDecoder;
 import static com.rakestone.protocol.LittleEndian.getInt;
 import static com.rakestone.protocol.LittleEndian.putInt;
 import static com.rakestone.protocol.LittleEndian.putLong;
@@ -26,6 +24,8 @@ import com.rakestone.protocol.sbe.NewOrderEntryEncoder;
 import com.rakestone.protocol.sbe.ReplaceEntryEncoder;
 import com.rakestone.protocol.sbe.ReplaceOrderDecoder;
 import com.rakestone.protocol.sbe.RetryCountsEntryEncoder;
+import com.rakestone.protocol.sbe.ShedRunDecoder;
+import com.rakestone.protocol.sbe.ShedRunEntryEncoder;
 import com.rakestone.protocol.sbe.UnknownNameOrderEntryEncoder;
 import com.rakestone.transport.Principal;
 import java.util.function.Supplier;
@@ -161,8 +161,12 @@ final class RequestJournal {
 
     private void appendShedRun(LogonScope scope, Request request) {
         int offset = claimEntry(scope, request, ShedRunEntryEncoder.TEMPLATE_ID, ShedRunEntryEncoder.BLOCK_LENGTH);
-        copyLong(request, ShedRunDecoder.firstClientOrderIdEncodingOffset(), offset + ShedRunEntryEncoder.firstClientOrderIdEncodingOffset());
-        entries.getBytes()[offset + ShedRunEntryEncoder.endsWithOrderEncodingOffset()] = request.bytes[ShedRunDecoder.endsWithOrderEncodingOffset()];
+        copyLong(
+                request,
+                ShedRunDecoder.firstClientOrderIdEncodingOffset(),
+                offset + ShedRunEntryEncoder.firstClientOrderIdEncodingOffset());
+        entries.getBytes()[offset + ShedRunEntryEncoder.endsWithOrderEncodingOffset()] =
+                request.bytes[ShedRunDecoder.endsWithOrderEncodingOffset()];
     }
 
     private void putReplaceFields(Request request, int offset) {

@@ -1,9 +1,9 @@
 package com.rakestone.gateway.strategy;
 
-import com.rakestone.protocol.Versions;
 import com.rakestone.gateway.pipeline.Notification;
 import com.rakestone.gateway.pipeline.RoleChange;
 import com.rakestone.gateway.pipeline.StrategyChannel;
+import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.RoleAnnouncementEncoder;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
@@ -37,8 +37,10 @@ final class StageState {
     /** How many more requests the logons together may allocate beyond {@link RetryFilter#RESERVED_QUEUE_CAPACITY}. */
     int spareQueueCapacity;
 
-    /** How many more denials may be in the pipeline. See {@link AdmissionWindow}. */
-    int spareDenialCount;
+    /** Of all logons. See {@link AdmissionWindow}. */
+    int inFlightDenialCount;
+
+    final int maxInFlightDenials;
 
     private int logonSerial;
 
@@ -49,7 +51,7 @@ final class StageState {
         inFlightLimit = new InFlightLimit(options.maxInFlightRequests(), clock.nanoTime());
         backlogPool = new BlockPool(options.getBacklogBytes());
         spareQueueCapacity = options.getMaxQueuedLookups();
-        spareDenialCount = options.getMaxInFlightDenials();
+        maxInFlightDenials = options.getMaxInFlightDenials();
         maxOrderAgeNs = options.maxOrderAge().isZero()
                 ? Long.MAX_VALUE
                 : options.maxOrderAge().toNanos();

@@ -1,6 +1,5 @@
 package com.rakestone.gateway.strategy;
 
-import com.rakestone.protocol.sbe.ShedRunDecoder;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.gateway.pipeline.LogoutFrames;
 import com.rakestone.gateway.pipeline.Notification;
@@ -15,6 +14,7 @@ import com.rakestone.protocol.sbe.LogoutReason;
 import com.rakestone.protocol.sbe.RefusalReason;
 import com.rakestone.protocol.sbe.Role;
 import com.rakestone.protocol.sbe.RoleAnnouncementEncoder;
+import com.rakestone.protocol.sbe.ShedRunDecoder;
 import com.rakestone.protocol.sbe.StrategyHeartbeatDecoder;
 import com.rakestone.transport.Connection;
 import com.rakestone.transport.FrameHandler;

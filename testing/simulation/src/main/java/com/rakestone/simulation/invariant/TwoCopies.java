@@ -1,6 +1,5 @@
 package com.rakestone.simulation.invariant;
 
-import com.rakestone.protocol.sbe.ShedRunEntryDecoder;
 import com.rakestone.config.Durability;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.Frame;
@@ -16,6 +15,7 @@ import com.rakestone.protocol.sbe.NewOrderEntryDecoder;
 import com.rakestone.protocol.sbe.OrderEventDecoder;
 import com.rakestone.protocol.sbe.ReplaceEntryDecoder;
 import com.rakestone.protocol.sbe.ReplaceEventDecoder;
+import com.rakestone.protocol.sbe.ShedRunEntryDecoder;
 import com.rakestone.protocol.sbe.StreamBatchDecoder;
 import com.rakestone.protocol.sbe.UnknownNameOrderEntryDecoder;
 import com.rakestone.protocol.sbe.VenueCancelOrderDecoder;
@@ -47,7 +47,8 @@ final class TwoCopies implements Invariant {
             UnknownNameOrderEntryDecoder.TEMPLATE_ID,
             ExpiredOrderEntryDecoder.TEMPLATE_ID,
             ExpiredReplaceEntryDecoder.TEMPLATE_ID,
-ShedRunEntryDecoder.TEMPLATE_ID, CancelEntryDecoder.TEMPLATE_ID,
+            ShedRunEntryDecoder.TEMPLATE_ID,
+            CancelEntryDecoder.TEMPLATE_ID,
             ReplaceEntryDecoder.TEMPLATE_ID,
             CancelAllEntryDecoder.TEMPLATE_ID);
     /** Each of these frames has its client order ID at the same offset. */

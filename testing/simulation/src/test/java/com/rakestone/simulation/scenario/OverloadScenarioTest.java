@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** One strategy sends 10,000 requests a second, which is several times what its window admits. */
+/** One strategy sends 20,000 requests a second, which is several times what its window admits. */
 class OverloadScenarioTest extends ClusterScenario {
     private final List<TraceRow> requests = new ArrayList<>();
     private TraceRow restingOrder;
@@ -23,7 +23,7 @@ class OverloadScenarioTest extends ClusterScenario {
     @BeforeEach
     void startOverload() {
         options.bufferScale = 1;
-options.busyStepNs = Duration.ofMillis(1).toNanos();
+        options.busyStepNs = Duration.ofMillis(1).toNanos();
         startUncheckedCluster();
         strategy.setClientSettings(builder -> builder.maxPendingRequests(65_536));
         strategy.restart();
@@ -36,7 +36,7 @@ options.busyStepNs = Duration.ofMillis(1).toNanos();
     void clientShedsTheExcessAndACancelOfAWorkingOrderArrivesAtOnce() {
         long firstIndex = primary.getEngine().getAppliedIndex();
         sendFlood(100);
-        assertThat(primary.getEngine().getAppliedIndex() - firstIndex).isLessThan(600);
+        assertThat(primary.getEngine().getAppliedIndex() - firstIndex).isLessThan(1_000);
 
         sendCancel(restingOrder);
         sendFlood(100);
@@ -72,7 +72,7 @@ options.busyStepNs = Duration.ofMillis(1).toNanos();
 
     private void sendFlood(int durationMs) {
         for (int timeMs = 0; timeMs < durationMs; timeMs++) {
-            for (int count = 0; count < 5; count++) {
+            for (int count = 0; count < 10; count++) {
                 TraceRow order = sendOrder();
                 requests.addAll(List.of(order, sendCancel(order)));
             }
@@ -81,6 +81,9 @@ options.busyStepNs = Duration.ofMillis(1).toNanos();
     }
 
     private List<Event> listAnswers() {
-        return strategy.getLog().getEvents().stream().map(row -> row.event).filter(Event::isOutcome).toList();
+        return strategy.getLog().getEvents().stream()
+                .map(row -> row.event)
+                .filter(Event::isOutcome)
+                .toList();
     }
 }
