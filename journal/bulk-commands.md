@@ -90,3 +90,14 @@ exclusions stayed, for the raise of a default; its gain was not measured alone. 
   frozen or retained before the base row changes.
 - The expiry of the rate window after a pause: 1.4 ms for 200,000 admissions.
 - `day open`: 2.7 ms for 30,000 positions. No order is admitted at that time.
+
+These entries at the usual size and at ten times that, in ms of CPU time, from one run of `EntryWorkBenchmark` each on a busy machine:
+
+| Operation | 50,000 orders, 3,000 symbols | 500,000 orders, 30,000 symbols |
+|---|---|---|
+| `day open` | 1.1 | 1.9 |
+| Cut of a shared default position limit | 1.4 | 5.7 |
+| `session detach` | 4.7 | 47 |
+
+`session detach` is linear in the session's open orders, and would pass the 75 ms failure timeout at about 800,000. It runs only after
+`day close`, so no order waits for it. Steps would need a session state between closing and detached, in which the venue may reconnect.

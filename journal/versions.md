@@ -48,3 +48,33 @@ orders and drawing tighter limits gave 40, 63 and 100 of the first three.
 
 The test compares every column with the released snapshot at the same index. Equal outputs are not enough, because replicas start
 from different snapshots, and would report a divergence if a replay produced any other state.
+
+## Named rules, and a test for each
+
+The engine had 36 branches on `isVersionActive(V2)`. Forced to true, 13 survived all engine tests. They are now 35 constants of `Rule`;
+`tools/mutations/force-rules` forces each one on and off, and names the first test that fails.
+
+| Tests | Undetected, of 70 |
+|---|---|
+| The existing ones, with random golden journals of both releases | 21 |
+| Also `Version2RulesTest`, and a golden journal with 520 deficits in one account | 2 |
+| Also two direct tests of the review timer | 0 |
+
+- A first version of the tool built the property's name by concatenation, and `AllocationTest` then failed for every rule. The tool
+  therefore runs the tests once without a forced rule.
+- We expected the random journals of 0.1.0 to detect the exemption of reducing replaces, because half of their replaces reduce. They did not.
+- Four rules only bound the work of an entry, so they need more than 512, 4,096 or 8,192 rows. Random inputs never reach those sizes.
+- `SETTLED_BASE_ROW_SKIP` looked equivalent under version 1. It is not: a review adds the holders that a `RETAIN` message left out,
+  which changes the digest.
+
+## The golden files of 0.2.0
+
+The recorder now targets only the latest release, because existing files are never recorded again. Keeping one source that compiles
+against every release would have excluded the commands and entries that 0.2.0 added. `v1/many-symbols` was added later, with
+`ManySymbols` compiled against 0.1.0.
+
+## The rolling upgrade on real processes
+
+`check-upgrade --scenario rolling` keeps one `load` running through every step, so that `verify` gets the day's whole history. A load
+for each step would need no fixed duration, but would leave the restarts between two loads idle. Each direction includes a replica
+with an empty disk, so that snapshots also pass between the builds.
