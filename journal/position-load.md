@@ -40,3 +40,7 @@ The runbooks corrected a position with `positions load --partial`, which on an o
 
 Its event had the order's ID, which an order of the current day can have too. An ID of 0 would lose the attribution, and a new event type or a longer frame is
 fatal to released clients. Valid IDs are positive, so the event has the negated ID from version 3, for every client.
+
+A restarted strategy does not know that order, so strategy protocol 3 adds its account, symbol and side. Three names in every event record would have
+slowed the order path. Their IDs use the record's fingerprint word and a detail field of the event page, both of which an execution left empty. The live frame
+is encoded before its connection is known, so this one event is always sent from the store.

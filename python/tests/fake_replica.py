@@ -12,7 +12,7 @@ from rakestone._wire import MessageType
 from support import KEY_TEXT
 
 TRADING_DAY = 20270108
-CHALLENGE = b"\xbb" * 16
+CHALLENGE = b"\xbb" * 16 + b"\x03\x00"
 
 
 class FakeReplica:

@@ -1,12 +1,25 @@
 """Prices, keys, the handshake and cluster.toml."""
 
 import re
+import struct
 import tempfile
 import unittest
 from pathlib import Path
 
-from rakestone import ClientConfiguration, ConfigurationError, Key, Reason, Route, format_price, parse_price
+from rakestone import (
+    ClientConfiguration,
+    ConfigurationError,
+    Event,
+    EventType,
+    Key,
+    Reason,
+    Route,
+    Side,
+    format_price,
+    parse_price,
+)
 from rakestone._handshake import Handshake
+from rakestone._wire import MessageType, decode_event
 from support import KEY_TEXT
 
 SPECIFICATION = (Path(__file__).parents[2] / "docs/using/protocol.md").read_text(encoding="utf-8")
@@ -32,11 +45,17 @@ class SpecificationTest(unittest.TestCase):
     def test_handshake_matches_the_test_vector(self) -> None:
         bodies = re.findall(r"^\w+ +[0-9a-f]{8} ([0-9a-f]+)$", SPECIFICATION, re.MULTILINE)
         hello, challenge, response, welcome = map(bytes.fromhex, bodies)
-        handshake = Handshake(Key.parse(KEY_TEXT), b"\xaa" * 16)
+        handshake = Handshake(Key.parse(KEY_TEXT), b"\xaa" * 16, protocol_version=1)
         self.assertEqual(handshake.hello, hello)
         self.assertEqual(handshake.answer_challenge(challenge), response)
         self.assertTrue(handshake.verify_welcome(welcome))
         self.assertFalse(handshake.verify_welcome(response))
+
+    def test_late_execution_has_its_order(self) -> None:
+        fields = (7, 1, 1, -5, 10, 20, 0, EventType.FILLED, Reason.PREVIOUS_DAY, 99)
+        body = struct.pack("<qqqqqqHBBq24s24sB", *fields, b"MAIN", b"XYZ", Side.SELL)
+        event = decode_event(1, MessageType.LATE_EXECUTION_EVENT, body)
+        self.assertEqual(event, Event(1, *fields, account="MAIN", symbol="XYZ", side=Side.SELL))
 
     def test_reason_codes_match_the_specification(self) -> None:
         (row,) = re.findall(r"^\| Reason \|.*", SPECIFICATION, re.MULTILINE)

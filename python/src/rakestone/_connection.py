@@ -165,7 +165,8 @@ class ReplicaConnection:
         self.write(route_frame + encode_frame(MessageType.HELLO, self._handshake.hello))
 
     def _continue_handshake(self, handshake: Handshake, message_type: int, body: bytes, now_s: float) -> None:
-        if message_type == MessageType.CHALLENGE and len(body) == _wire.NONCE_LENGTH and not handshake.has_challenge:
+        is_challenge = message_type == MessageType.CHALLENGE and len(body) == _wire.CHALLENGE_LENGTH
+        if is_challenge and not handshake.has_challenge:
             self.write(encode_frame(MessageType.CHALLENGE_RESPONSE, handshake.answer_challenge(body)))
         elif message_type == MessageType.WELCOME and handshake.verify_welcome(body):
             if self._is_opening_tunnel:

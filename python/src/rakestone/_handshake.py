@@ -7,9 +7,9 @@ from .key import Key
 
 
 class Handshake:
-    def __init__(self, key: Key, nonce: bytes) -> None:
+    def __init__(self, key: Key, nonce: bytes, protocol_version: int = _wire.PROTOCOL_VERSION) -> None:
         self.hello = _wire.HELLO.pack(
-            _wire.PROTOCOL_VERSION, key.cluster_id, _wire.ROLE_STRATEGY, key.strategy_id, key.generation, nonce
+            protocol_version, key.cluster_id, _wire.ROLE_STRATEGY, key.strategy_id, key.generation, nonce
         )
         self._secret = key.secret
         self._challenge = b""

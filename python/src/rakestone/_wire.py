@@ -1,4 +1,4 @@
-"""Frame layouts of protocol version 1."""
+"""Frame layouts of protocol version 3."""
 
 from enum import IntEnum, IntFlag
 from functools import lru_cache
@@ -6,13 +6,14 @@ from struct import Struct
 
 from .messages import Event, EventType, OpenOrder, Position, Reason, Side, TimeInForce
 
-PROTOCOL_VERSION = 1
+PROTOCOL_VERSION = 3
 ROLE_STRATEGY = 2
 LOGOUT_NOT_PRIMARY = 1
 BODY_LENGTH_MASK = 0xFFFFFF
 TYPE_SHIFT = 24
 NAME_LENGTH = 24
 NONCE_LENGTH = 16
+CHALLENGE_LENGTH = NONCE_LENGTH + 2
 
 
 class MessageType(IntEnum):
@@ -32,6 +33,7 @@ class MessageType(IntEnum):
     IMAGE_POSITION = 27
     IMAGE_END = 28
     REPLACE_EVENT = 29
+    LATE_EXECUTION_EVENT = 30
     JOURNAL_GENERATION = 40
     HELLO = 240
     CHALLENGE = 241
@@ -66,6 +68,7 @@ IMAGE_POSITION = Struct("<q24s24s")
 EVENT_LAYOUTS: dict[int, Struct] = {
     MessageType.ORDER_EVENT: Struct("<qqqqqqHBB"),
     MessageType.EXECUTION_EVENT: Struct("<qqqqqqHBBq"),
+    MessageType.LATE_EXECUTION_EVENT: Struct("<qqqqqqHBBq24s24sB"),
     MessageType.DENIAL_EVENT: Struct("<qqqqqqHBBqqq?"),
     MessageType.REPLACE_EVENT: Struct("<qqqqqqHBBq"),
 }
@@ -91,6 +94,10 @@ def decode_event(group_id: int, message_type: int, body: bytes) -> Event:
     )
     if message_type == MessageType.DENIAL_EVENT:
         extension.insert(0, 0)  # A denial has no execution_id.
+    elif message_type == MessageType.LATE_EXECUTION_EVENT:
+        account, symbol, side = extension[1:]
+        # The denial's four fields and order_id do not apply.
+        extension[1:] = [0, 0, 0, False, 0, _decode_name(account), _decode_name(symbol), Side(side)]
     order_id = extension.pop() if message_type == MessageType.REPLACE_EVENT else 0
     event = Event(
         group_id,

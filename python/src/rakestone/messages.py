@@ -104,6 +104,10 @@ class Event(NamedTuple):
     requested_amount: int = 0
     is_notional: bool = False
     order_id: int = 0
+    # Only with the reason PREVIOUS_DAY, whose client_order_id is the negated ID of the earlier day's order.
+    account: str = ""
+    symbol: str = ""
+    side: Side | None = None
 
     @property
     def is_answer(self) -> bool:

@@ -116,6 +116,15 @@
     <field name="executionId" id="2" type="int64"/>
   </sbe:message>
 
+  <!-- From protocol version 3: FILLED or BUSTED with the reason PREVIOUS_DAY. -->
+  <sbe:message name="LateExecutionEvent" id="30">
+    <field name="fields" id="1" type="EventFields"/>
+    <field name="executionId" id="2" type="int64"/>
+    <field name="account" id="3" type="Name"/>
+    <field name="symbol" id="4" type="Name"/>
+    <field name="side" id="5" type="Side"/>
+  </sbe:message>
+
   <!-- DENIED. -->
   <sbe:message name="DenialEvent" id="25">
     <field name="fields" id="1" type="EventFields"/>

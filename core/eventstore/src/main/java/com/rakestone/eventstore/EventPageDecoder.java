@@ -2,6 +2,7 @@ package com.rakestone.eventstore;
 
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventRecord;
+import com.rakestone.protocol.OrderKeys;
 import com.rakestone.protocol.VarintReader;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
@@ -100,7 +101,9 @@ final class EventPageDecoder {
         event.orderId = isReplace ? typeSpecificDetail : 0;
         event.isNotional = isDenial && typeSpecificDetail != 0;
         event.executionId = isReplace || isDenial ? 0 : typeSpecificDetail;
-        event.limitAmount = readDetail();
+        long limitOrKey = readDetail();
+        event.limitAmount = isDenial ? limitOrKey : 0;
+        event.setOrderKey(isDenial ? OrderKeys.NONE : limitOrKey);
         event.usedAmount = readDetail();
         event.requestedAmount = readDetail();
         event.venueId = (int) readDetail();

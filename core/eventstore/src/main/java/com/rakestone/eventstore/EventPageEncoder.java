@@ -20,6 +20,7 @@ import java.util.Arrays;
  *
  * Varints are zigzag LEB128. The detail fields, from bit 0: reason, quantity, price, executionId, limitAmount,
  * usedAmount, requestedAmount, venueId. Instead of executionId, REPLACED has orderId and DENIED has isNotional.
+ * Instead of limitAmount, an execution has its order key.
  * A page of version 1 has the same encoding, without ID_FLAG and with only the mode NEW_TIME.
  */
 final class EventPageEncoder {
@@ -167,6 +168,9 @@ final class EventPageEncoder {
         offset = putDetail(offset, maskOffset, firstBit, words[recordOffset + EventRecord.FIRST_VALUE]);
         offset = putDetail(offset, maskOffset, firstBit + 1, words[recordOffset + EventRecord.SECOND_VALUE]);
         offset = putDetail(offset, maskOffset, firstBit + 2, words[recordOffset + EventRecord.THIRD_VALUE]);
+        if (EventRecord.isExecution(EventRecord.getTypeCode(header))) {
+            offset = putDetail(offset, maskOffset, 4, words[recordOffset + EventRecord.FINGERPRINT]);
+        }
         return putDetail(offset, maskOffset, 7, EventRecord.getVenueId(header));
     }
 

@@ -2,12 +2,17 @@ package com.rakestone.protocol;
 
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.protocol.sbe.Side;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One strategy event. Producers reuse an instance for every event, so a handler that keeps one must {@link #copy} it.
  * A field that does not apply to the event's type is zero.
  */
 public final class Event {
+    /** The order of an execution whose trading day has ended, and which is therefore in no state image. */
+    public record EarlierOrder(String account, String symbol, Side side) {}
+
     /** Dense per strategy, group and trading day, from 1. Zero in the answer to a retry and in ID_CONFLICT. */
     public long sequence;
 
@@ -15,6 +20,7 @@ public final class Event {
     public long journalTimeNs;
     public EventType type = EventType.NULL_VAL;
     public Reason reason = Reason.NONE;
+    /** With the reason PREVIOUS_DAY: the negated ID, because the current day can use that ID again. */
     public long clientOrderId;
 
     /** FILLED and BUSTED: the executed quantity. REPLACED: the new total. CANCELED: the quantity that was open. */
@@ -43,6 +49,21 @@ public final class Event {
     /** SESSION_DOWN and SESSION_UP: the venue. */
     public int venueId;
 
+    /** With the reason PREVIOUS_DAY, in a client: the order. Null if the gateway does not know its names. */
+    public @Nullable EarlierOrder earlierOrder;
+
+    /** Stands for {@link #earlierOrder} inside a gateway. */
+    private long orderKey;
+
+    /** See {@link OrderKeys}. */
+    public long getOrderKey() {
+        return orderKey;
+    }
+
+    public void setOrderKey(long orderKey) {
+        this.orderKey = orderKey;
+    }
+
     /** Sets {@code type} and {@code clientOrderId}, and clears every other field. */
     public Event reset(EventType type, long clientOrderId) {
         return reset(type, clientOrderId, Reason.NONE);
@@ -57,7 +78,11 @@ public final class Event {
         if (this.reason != reason) {
             this.reason = reason;
         }
+        if (earlierOrder != null) {
+            earlierOrder = null;
+        }
         this.clientOrderId = clientOrderId;
+        orderKey = OrderKeys.NONE;
         sequence = 0;
         journalIndex = 0;
         journalTimeNs = 0;
@@ -98,6 +123,8 @@ public final class Event {
         requestedAmount = source.requestedAmount;
         isNotional = source.isNotional;
         venueId = source.venueId;
+        earlierOrder = source.earlierOrder;
+        orderKey = source.orderKey;
         return this;
     }
 
@@ -121,6 +148,10 @@ public final class Event {
         appendIfSet(text, "used", usedAmount, isNotional);
         appendIfSet(text, "requested", requestedAmount, isNotional);
         appendIfSet(text, "venue_id", venueId);
+        if (earlierOrder != null) {
+            text.append(" account=" + earlierOrder.account() + " symbol=" + earlierOrder.symbol() + " side="
+                    + earlierOrder.side());
+        }
         return text.toString();
     }
 

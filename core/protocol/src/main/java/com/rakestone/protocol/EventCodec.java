@@ -10,15 +10,20 @@ import com.rakestone.protocol.sbe.DenialEventEncoder;
 import com.rakestone.protocol.sbe.EventFieldsEncoder;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.ExecutionEventEncoder;
+import com.rakestone.protocol.sbe.LateExecutionEventDecoder;
+import com.rakestone.protocol.sbe.LateExecutionEventEncoder;
 import com.rakestone.protocol.sbe.OrderEventEncoder;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.ReplaceEventEncoder;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 
-/** Converts between an {@link Event} and its three wire messages. An instance belongs to one thread. */
+/** Converts between an {@link Event} and its wire messages. An instance belongs to one thread. */
 public final class EventCodec {
-    public static final int MAX_FRAME_LENGTH = Frame.HEADER_LENGTH + DenialEventEncoder.BLOCK_LENGTH;
+    public static final int MAX_FRAME_LENGTH = Frame.HEADER_LENGTH + LateExecutionEventEncoder.BLOCK_LENGTH;
+
+    /** The first strategy protocol version that has LateExecutionEvent. */
+    public static final int LATE_EXECUTION_VERSION = 3;
 
     private static final EventType[] TYPES_BY_CODE = IntStream.range(0, 256)
             .mapToObj(code -> EventType.get((short) code))
@@ -49,6 +54,24 @@ public final class EventCodec {
                 EventRecord.getFirstValue(event),
                 EventRecord.getSecondValue(event),
                 EventRecord.getThirdValue(event));
+    }
+
+    /** As {@link #encodeFrame}, for an execution of {@code order}. */
+    public static int encodeLateExecution(Event event, Event.EarlierOrder order, byte[] bytes, int frameOffset) {
+        encodeFrame(event, bytes, frameOffset);
+        int offset = Frame.putHeader(
+                bytes, frameOffset, LateExecutionEventEncoder.TEMPLATE_ID, LateExecutionEventEncoder.BLOCK_LENGTH);
+        Names.putName(bytes, offset + LateExecutionEventEncoder.accountEncodingOffset(), order.account());
+        Names.putName(bytes, offset + LateExecutionEventEncoder.symbolEncodingOffset(), order.symbol());
+        bytes[offset + LateExecutionEventEncoder.sideEncodingOffset()] =
+                (byte) order.side().value();
+        return Frame.HEADER_LENGTH + LateExecutionEventEncoder.BLOCK_LENGTH;
+    }
+
+    /** Returns whether the event frame at {@code frameOffset} has the reason PREVIOUS_DAY. */
+    public static boolean isLateExecution(DirectBuffer buffer, int frameOffset) {
+        return buffer.getByte(frameOffset + Frame.HEADER_LENGTH + EventFieldsEncoder.reasonEncodingOffset())
+                == Reason.PREVIOUS_DAY.value();
     }
 
     /** As {@link #encodeFrame}, for the {@link EventRecord} at {@code offset}. */
@@ -129,12 +152,16 @@ public final class EventCodec {
             event.isNotional = body[DenialEventEncoder.isNotionalEncodingOffset()] != 0;
         } else if (frameType == ReplaceEventEncoder.TEMPLATE_ID) {
             event.orderId = getLong(body, ReplaceEventEncoder.orderIdEncodingOffset());
+        } else if (frameType == LateExecutionEventEncoder.TEMPLATE_ID) {
+            LateExecutionEventDecoder late = new LateExecutionEventDecoder().wrap(buffer, offset, bodyLength, 0);
+            event.executionId = late.executionId();
+            event.earlierOrder = new Event.EarlierOrder(late.account(), late.symbol(), late.side());
         }
         return true;
     }
 
     private static int getFrameType(int typeCode) {
-        if (typeCode == EventRecord.FILLED || typeCode == EventRecord.BUSTED) {
+        if (EventRecord.isExecution(typeCode)) {
             return ExecutionEventEncoder.TEMPLATE_ID;
         }
         if (typeCode == EventRecord.REPLACED) {
@@ -147,6 +174,7 @@ public final class EventCodec {
         return switch (frameType) {
             case OrderEventEncoder.TEMPLATE_ID -> OrderEventEncoder.BLOCK_LENGTH;
             case ExecutionEventEncoder.TEMPLATE_ID -> ExecutionEventEncoder.BLOCK_LENGTH;
+            case LateExecutionEventEncoder.TEMPLATE_ID -> LateExecutionEventEncoder.BLOCK_LENGTH;
             case DenialEventEncoder.TEMPLATE_ID -> DenialEventEncoder.BLOCK_LENGTH;
             case ReplaceEventEncoder.TEMPLATE_ID -> ReplaceEventEncoder.BLOCK_LENGTH;
             default -> Integer.MAX_VALUE;

@@ -24,7 +24,7 @@ public final class EventRecord {
     public static final int SECOND_VALUE = 6;
     public static final int THIRD_VALUE = 7;
 
-    /** For an outcome, the non-zero hash of its request's fields. */
+    /** For an outcome, the non-zero hash of its request's fields. For an execution, its {@link OrderKeys key} or 0. */
     public static final int FINGERPRINT = 8;
 
     public static final int WORD_COUNT = 9;
@@ -77,6 +77,10 @@ public final class EventRecord {
         return typeCode == ACKED || typeCode == DENIED;
     }
 
+    public static boolean isExecution(int typeCode) {
+        return typeCode == FILLED || typeCode == BUSTED;
+    }
+
     public static long getFirstValue(Event event) {
         return event.type == EventType.DENIED ? event.limitAmount : event.quantity;
     }
@@ -101,7 +105,7 @@ public final class EventRecord {
         words[offset + FIRST_VALUE] = getFirstValue(event);
         words[offset + SECOND_VALUE] = getSecondValue(event);
         words[offset + THIRD_VALUE] = getThirdValue(event);
-        words[offset + FINGERPRINT] = fingerprint;
+        words[offset + FINGERPRINT] = isExecution(event.type.value()) ? event.getOrderKey() : fingerprint;
     }
 
     /** Overwrites and returns {@code event}. */
@@ -113,6 +117,7 @@ public final class EventRecord {
         event.journalIndex = words[offset + JOURNAL_INDEX];
         event.journalTimeNs = words[offset + JOURNAL_TIME_NS];
         event.venueId = getVenueId(header);
+        event.setOrderKey(isExecution(getTypeCode(header)) ? words[offset + FINGERPRINT] : OrderKeys.NONE);
         event.isNotional = (header & NOTIONAL_FLAG) != 0;
         if (event.type == EventType.DENIED) {
             event.limitAmount = words[offset + FIRST_VALUE];

@@ -91,7 +91,7 @@ public enum Rule {
     FORMER_ACCOUNT_NOTIONAL(Versions.V3),
     /** The alarm for an execution of a moved account names the command 'positions set'. */
     POSITIONS_SET_IN_ALARM(Versions.V3),
-    /** The event of another day's execution has the negated client order ID. */
+    /** The event of another day's execution has the negated client order ID, and its account, symbol and side. */
     NEGATED_PREVIOUS_DAY_ID(Versions.V3),
     /** A removed session stays logged on through the next trading day, to receive busts. */
     RETIRED_SESSIONS(Versions.V3),

@@ -78,7 +78,7 @@ public final class EventPublisher {
     }
 
     public void publishEvent(int strategyId, Event event) {
-        publishEvent(strategyId, event, EventHistory.NOT_FOUND);
+        publishEvent(strategyId, event, event.getOrderKey());
     }
 
     /** {@code fingerprint} identifies the request of an outcome. */

@@ -10,6 +10,7 @@ import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.OrderKeys;
 import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.BreakCause;
@@ -148,6 +149,9 @@ public final class ExecutionHandler {
             boolean isNegated = reason == Reason.PREVIOUS_DAY && state.group.isActive(Rule.NEGATED_PREVIOUS_DAY_ID);
             Event event = services.events()
                     .prepareEvent(report.getType(), isNegated ? -report.clientOrderId : report.clientOrderId, reason);
+            if (isNegated) {
+                event.setOrderKey(OrderKeys.packKey(report.accountId, report.symbolId, report.getSide()));
+            }
             event.executionId = report.executionId;
             event.quantity = report.quantity;
             event.price = report.price;

@@ -147,6 +147,10 @@ abstract class StrategyCommand extends BaseCommand {
     final void printEvent(int groupId, Event event) {
         if (isJson) {
             ObjectNode object = AdminJson.MAPPER.valueToTree(event);
+            object.remove("order_key");
+            if (event.earlierOrder == null) {
+                object.remove("earlier_order");
+            }
             if (event.isNotional) {
                 object.put("limit_amount", Report.toDecimal(event.limitAmount))
                         .put("used_amount", Report.toDecimal(event.usedAmount))

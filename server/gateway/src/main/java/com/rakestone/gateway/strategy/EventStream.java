@@ -1,10 +1,13 @@
 package com.rakestone.gateway.strategy;
 
+import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.eventstore.EventReader;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventCodec;
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.OrderKeys;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -18,6 +21,8 @@ final class EventStream {
     private static final int MAX_EVENTS_PER_READ = 1024;
 
     private final HistoryAccess history;
+    private final Supplier<ReferenceSnapshot> referenceData;
+    private final boolean sendsEarlierOrders;
     private final LogonScope scope;
     private final FrameOutbox outbox;
     private final DiskRead diskRead;
@@ -34,8 +39,16 @@ final class EventStream {
     private int readLength;
     private boolean isExhausted;
 
-    EventStream(HistoryAccess history, LogonScope scope, FrameOutbox outbox, long resumeSequence, long lastSequence) {
+    EventStream(
+            HistoryAccess history,
+            Supplier<ReferenceSnapshot> referenceData,
+            LogonScope scope,
+            FrameOutbox outbox,
+            long resumeSequence,
+            long lastSequence) {
         this.history = history;
+        this.referenceData = referenceData;
+        sendsEarlierOrders = outbox.getProtocolVersion() >= EventCodec.LATE_EXECUTION_VERSION;
         this.scope = scope;
         this.outbox = outbox;
         lastSentSequence = resumeSequence;
@@ -50,7 +63,10 @@ final class EventStream {
         }
         boolean isNext = lastSentSequence == lastKnownSequence && sequence == lastSentSequence + 1;
         lastKnownSequence = sequence;
-        if (isNext && outbox.offerFrames(buffer, frameOffset, Frame.getFrameLength(buffer, frameOffset))) {
+        // Only the stored event of a late execution has its order.
+        if (isNext
+                && !EventCodec.isLateExecution(buffer, frameOffset)
+                && outbox.offerFrames(buffer, frameOffset, Frame.getFrameLength(buffer, frameOffset))) {
             lastSentSequence = sequence;
         }
     }
@@ -109,7 +125,13 @@ final class EventStream {
     private void encodeFrame(Event event) {
         // This grows the array.
         readFrames.checkLimit(readLength + EventCodec.MAX_FRAME_LENGTH);
-        readLength += EventCodec.encodeFrame(event, readFrames.byteArray(), readLength);
+        if (sendsEarlierOrders && event.getOrderKey() != OrderKeys.NONE) {
+            ReferenceSnapshot names = referenceData.get();
+            Event.EarlierOrder order = OrderKeys.resolveNames(event.getOrderKey(), names.accounts(), names.symbols());
+            readLength += EventCodec.encodeLateExecution(event, order, readFrames.byteArray(), readLength);
+        } else {
+            readLength += EventCodec.encodeFrame(event, readFrames.byteArray(), readLength);
+        }
         readCount++;
     }
 }

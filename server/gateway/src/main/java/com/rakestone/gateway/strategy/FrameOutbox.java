@@ -28,6 +28,10 @@ final class FrameOutbox {
         backlogSender = connection::offerFrames;
     }
 
+    int getProtocolVersion() {
+        return connection.getProtocolVersion();
+    }
+
     boolean hasBacklog() {
         return !backlog.isEmpty();
     }

@@ -43,7 +43,8 @@ final class StrategyLogon implements RetryFilter.Journal {
         this.outbox = outbox;
         writePacer = new WritePacer(stage.clock);
         HistoryAccess history = Objects.requireNonNull(stage.history);
-        events = new EventStream(history, scope, outbox, resumeSequence, accepted.lastSequence());
+        events = new EventStream(
+                history, stage.context.referenceData(), scope, outbox, resumeSequence, accepted.lastSequence());
         retryResponder = new RetryResponder(stage.journal, scope, outbox, events);
         retryFilter = new RetryFilter(stage, scope, this, retryResponder);
         highestId = accepted.highestClientOrderId();

@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
@@ -102,8 +103,20 @@ final class Executions implements Invariant {
                 : -row.getQuantity();
         return Optional.ofNullable(deliveries.get(getIdentity(row)))
                 .map(Queue::poll)
+                .map(delivery -> requireEarlierOrder(delivery, order))
                 .map(event ->
                         new Execution(order.venue, order.account, order.symbol, row.getTradingDay(), quantity, event));
+    }
+
+    private static EventRow requireEarlierOrder(EventRow delivery, TraceRow order) {
+        Event.EarlierOrder expected = delivery.event.reason == Reason.PREVIOUS_DAY
+                ? new Event.EarlierOrder(order.account, order.symbol, order.side)
+                : null;
+        if (!Objects.equals(delivery.event.earlierOrder, expected)) {
+            throw new AssertionError(
+                    "WRONG_ORDER: the strategy got " + delivery.event + "; expected the order " + expected);
+        }
+        return delivery;
     }
 
     private static Identity getIdentity(LedgerRow row) {

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rakestone.checker.history.TraceRow;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.EngineSummary;
+import com.rakestone.protocol.Event;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.VenueLogonAcceptedDecoder;
 import com.rakestone.protocol.sbe.VenueLogonDecoder;
 import com.rakestone.simulation.cluster.ClusterOptions;
@@ -131,8 +133,8 @@ class VenueBreakScenarioTest extends ClusterScenario {
         assertThat(listEvents(lateOrder)).isEmpty();
         assertThat(strategy.getLog().getEvents())
                 .filteredOn(row -> row.event.clientOrderId == -lateOrder.clientOrderId)
-                .map(row -> row.event.type + " " + row.event.reason)
-                .containsExactly("FILLED PREVIOUS_DAY");
+                .map(row -> row.event.type + " " + row.event.reason + " " + row.event.earlierOrder)
+                .containsExactly("FILLED PREVIOUS_DAY " + new Event.EarlierOrder("ACCOUNT1", "AAA", Side.BUY));
         assertThat(venue.listRows(LedgerRowType.CANCELED)).hasSize(1);
     }
 
