@@ -24,6 +24,17 @@ when every heartbeat is late. `ClockOffset` therefore ends a window of 2.5 s onl
 
 The new fields are at the end of their messages, and 0.1.0 ignores further bytes, so no protocol version changed.
 
+## A suspended client
+
+A host's suspension stops the monotonic clock. Fresh orders were then denied for up to 5 s, and after a reconnect an order from before
+it looked fresh. Only the client can know the second case, so both clients add the wall clock's excess to their monotonic time.
+`CLOCK_BOOTTIME` was rejected: Java cannot read it, and it exists only on Linux. With 8 s of simulated suspension on a real cluster, the
+earlier order was denied and the next one filled.
+
+For other clients, `ClockOffset` accepts a step of 250 ms or more once two further heartbeats repeat it on a drained connection, and keeps
+the old offset for earlier requests. After a network stall the heartbeats arrive together, so they do not repeat it. The price: a network
+delay that rises at once and then stays constant looks the same, and counts as age for 0.1 s instead of 2.5 s.
+
 ## Clients of 0.1.0
 
 They send no time. Every 25 ms the stage records how many bytes have reached the socket, which proves a minimum age for each of them.

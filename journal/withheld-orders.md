@@ -30,3 +30,33 @@ machine). The simulator detects the mutation `omission-lost-at-failover` at seed
 Rejecting only the orders that were journaled before it would miss those that wait in the strategies while there is no quorum. So the
 venue blocks the session and says so in a sequenced report, which the state machine turns into a kill of the venue. A logon that has
 applied the report unblocks the session, so no further request type is needed.
+
+## A deadline by default (version 3)
+
+Only orders with a deadline were withheld, and replaces never. After a loss of quorum for 6 s a replace filled 500, and an order that
+was acked in a venue outage filled at an age of 32 s during a halt. The same omission now covers both cases: `UnsentRequests` decides,
+and only an omission entry or a venue's logon reply ends a request. No entry type or format version was added.
+
+| Question | Choice | Rejected, by reasoning |
+|---|---|---|
+| Which clock? | The wall clock of the batch | Journal time stands still while no primary exists, which is the outage that must count. |
+| From when? | The entry, less a wait for an allocation or a bulk cancel | The creation time would add 8 bytes to each order's entry. The age check bounds the difference to 1 s. |
+| How long? | 3 s: a failover, and 2 s of offset between two primaries' clocks | 1 s would end orders in a permitted failover. |
+| "None" in the journal? | The highest value that version 2 accepts | A negative value is refused by 0.2.0 during a rolling upgrade. |
+
+The cost of the wall clock: a new primary whose clock is over 2 s ahead can end orders in doubt unsent, and one that is behind sends
+them later by as much. Neither loses or repeats an order.
+
+A reducing replace is exempt, but the admission compares it with the newest pending version. If 10 at 95 is replaced by 500 at 100.10
+and then by 400 at 100.10, and the first replace is withheld, the second is a stale increase. So the exemption is decided at the send:
+the replace must lower the confirmed version and every pending one. Behind two or more pending replaces that are not all reductions it keeps its
+deadline, because the exact test would scan the chain.
+
+A default deadline made "could have been withheld" true for every order, which would have hidden `REQUEST_MISSING_AT_VENUE` from
+`reconcile`. It now waits for the next answer, which the omission entry precedes. A new primary takes any order or replace that the
+venue's replay skips for omitted, since the halt that caused it may have ended.
+
+The simulator's check first failed 7 of 400 `per-venue` seeds. It took the wall clock of the entry, and that clock had jumped while the
+request waited for an allocation; the engine was right. It now allows the epoch's highest clock offset.
+
+The request record grew from eight words to nine. The effect on throughput was not measured.
