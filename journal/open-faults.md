@@ -11,3 +11,10 @@ Each was seen once. None lost or repeated an order.
 - For a `RECOVERING` replica that waits for an unreachable peer, the next step is to watch its lag. Nothing names `force-join`.
 - `day close` with a dead venue prints `CLOSING` and exits with 3, without naming the venue or `session detach`.
 - After an account has moved, `status` shows its halt with the key that ran `config apply`, not the key that halted it.
+
+## Old clients and clocks
+
+- A client of 0.1.0 that replays the previous day from several groups stops at the first group's logout. In `per-venue` with two groups,
+  its Java client received only one group's events, and its Python client none. With one group, and with clients of 0.2.0, all arrived.
+- With a client of 0.1.0 or 0.2.0, an order from before a suspension of its host looks fresh after a reconnect. Only the client can see that time.
+- Send deadlines use wall clocks, so an offset between two primaries shifts the deadlines of the requests in doubt by as much.

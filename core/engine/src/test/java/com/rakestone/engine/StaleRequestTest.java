@@ -11,6 +11,7 @@ import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.Versions;
+import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.sbe.ExpiredReplaceEntryEncoder;
 import com.rakestone.protocol.sbe.OrderWithheldEntryEncoder;
 import com.rakestone.protocol.sbe.Reason;
@@ -102,6 +103,21 @@ class StaleRequestTest {
         fixture.advanceTime(4 * SECOND_NS);
 
         assertDenied(fixture.output.events.get(fixture.output.events.size() - 1), Reason.SEND_DEADLINE);
+    }
+
+    @Test
+    void waitForAnAllocationCountsTowardTheDeadline() {
+        GroupsFixture groups = new GroupsFixture();
+        groups.setLimit(LimitType.MAX_LONG_POSITION, 400);
+        assertThat(groups.sendOrder(3, buy(1, 400, 20))).isEmpty();
+        fixture = groups.getGroup(3);
+        fixture.advanceTime(SECOND_NS / 10);
+        groups.exchangeMessages();
+        assertAcked(groups.getOutcome(3, 1));
+
+        fixture.advanceTime(3 * SECOND_NS - SECOND_NS / 10 + 1);
+
+        assertThat(reconcileSession(0)).containsExactly("CANCELED 1 SEND_DEADLINE");
     }
 
     @Test

@@ -60,6 +60,17 @@ class NoLossTest {
     }
 
     @Test
+    void replaceThatEndsUnsentMustNotArrive() {
+        TraceRow order = history.completeRequest(history.sendNew(1));
+        TraceRow replace = history.receiveAck(history.sendReplace(2, order, 50, order.price));
+        history.receiveEvent(replace, EventType.REPLACE_REJECTED).event.reason = Reason.SEND_DEADLINE;
+        assertThat(history.checkHistory().violations()).isEmpty();
+
+        history.recordArrival(replace);
+        assertThat(history.getFailedChecks()).containsExactly(Check.UNAUTHORIZED_ARRIVAL);
+    }
+
+    @Test
     void cancelOfUnsentOrderMustNotArrive() {
         TraceRow order = history.receiveAck(history.sendNew(1));
         history.recordArrival(history.receiveAck(history.sendCancel(2, order)));
