@@ -40,3 +40,38 @@ loading the JSON and HTTP client classes took that long. The peers' timeout now 
 In `per-venue` only the sum over the groups means anything, and one group can offset another. Each group reports its 1,024 largest
 positions and the size of the largest omitted one, so the page can state the possible error. An exact sum would need a second round that
 asks every group for the same candidates.
+
+## Halts in the state, and the order of the reasons
+
+With a kill on each of four venues, `status` said DEGRADED with four sessions UP, because a session's state described only its connection.
+The first attempt to reproduce this killed the venue processes, which already gave NOT_TRADING. `SessionState` now includes the halts of the
+venue and the firm, and the engine's summary says whether the halts cover every symbol, or every strategy with each of its accounts.
+A mixture is not detected, such as a halt of an account's only venue together with halts of all other accounts: that stays DEGRADED.
+
+The page cut its list of reasons at eight, in the order of discovery, so eight halts hid a venue break. Each reason is now a `Problem` with a
+severity and a next step, and the page collapses only the end of the sorted list. The switch over the alarm kinds has no default, so a new
+kind does not compile without a next step. A session's alarm and its state were two reasons for one fault; they are one now.
+
+## SESSION_UP and a break
+
+A venue that restarted without its state caused a break and SESSION_UP in the same entry, and the next order was denied.
+
+| Option | Outcome |
+|---|---|
+| Keep the session marked down during the break | Not built: the gateway reads that flag for takeovers, and the session is connected and sends cancels. |
+| Withhold SESSION_UP until the break ends | Chosen, as the rule `SESSION_UP_AFTER_BREAK`. It needs no new column. |
+| Also send SESSION_DOWN when a connected session gets a break | Not built yet. A strategy learns of such a break from its first `VENUE_BREAK` denial. |
+
+## Charts and in-place updates
+
+uPlot (50 KB, from a WebJar) replaced two SVG renderers of our own. The gateway serves it and each report embeds it, so both work offline.
+The cost is that a report's charts need JavaScript.
+
+Matching table rows by index gave a selected account name to another account when the order changed. Keys alone do not keep a selection,
+because moving a node drops it. `update.js` therefore moves the other rows around the one with the selection or the focus.
+
+## A run's verdict
+
+A `load` run under a firm-wide halt was a green PASSED, since every request had an answer. `Verdict` now decides the exit code and every
+output: FAILED if nothing was acked, and INCONCLUSIVE (exit code 0) if more requests were denied than acked. Likewise a fault that came
+after the last request showed a longest wait of 0 ms; the demo and the report's list of faults now show that wait as not measured.

@@ -1,5 +1,6 @@
 package com.rakestone.engine;
 
+import com.rakestone.protocol.sbe.EventType;
 import static com.rakestone.engine.EngineFixture.FIRST_DAY;
 import static com.rakestone.engine.EventAssertions.assertAcked;
 import static com.rakestone.engine.EventAssertions.assertDenied;
@@ -36,7 +37,7 @@ class SessionResetTest {
         assertThat(venue.resetSession(0)).isEmpty();
         fixture.applyCommand(new Command.ResyncSessions(1));
         assertDenied(fixture.submitOrder(buy(3, 10, 20)), Reason.VENUE_BREAK);
-        assertEvents(venue.resetSession(0), "CANCELED 1 VENUE_BREAK");
+        assertEvents(venue.resetSession(0), "CANCELED 1 VENUE_BREAK", "SESSION_UP 0", "SESSION_UP 0");
 
         fixture.openOrder(buy(4, 10, 20));
         assertDenied(fixture.submitOrder(buy(5, 10, 20).withVenue(2)), Reason.VENUE_BREAK);
@@ -82,7 +83,7 @@ class SessionResetTest {
 
         List<Event> events = venue.resetSession(0);
 
-        assertThat(events).hasSize(9_000);
+        assertThat(events).filteredOn(event -> event.type != EventType.SESSION_UP).hasSize(9_000);
         assertThat(events.stream().map(event -> event.journalIndex).distinct()).hasSizeGreaterThan(2);
         assertThat(fixture.getExposure().workingNotional()).isZero();
     }

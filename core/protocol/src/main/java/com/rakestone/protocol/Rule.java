@@ -77,6 +77,8 @@ public enum Rule {
     BOUNDED_SHARE_EXCLUSIONS(Versions.V2),
     /** New orders and replaces have a send deadline by default, which starts when they are journaled. */
     DEFAULT_SEND_DEADLINE(Versions.V3),
+    /** SESSION_UP is withheld while the session has a break, and sent when the break ends. */
+    SESSION_UP_AFTER_BREAK(Versions.V3),
     /** A halt withholds the unsent new orders and replaces in its scope. */
     HALT_WITHHOLDS_REQUESTS(Versions.V3),
     /** A withheld replace ends with REPLACE_REJECTED, and a withheld request's event names the cause. */

@@ -35,6 +35,7 @@ public final class SessionHandler {
     private final State state;
     private final SessionTable sessions;
     private final Alarms alarms;
+    private final SessionNotifier notifier;
     private final UnsentRequests unsentRequests;
 
     public SessionHandler(EngineServices services) {
@@ -42,6 +43,7 @@ public final class SessionHandler {
         state = services.state();
         sessions = state.sessions;
         alarms = services.alarms();
+        notifier = new SessionNotifier(services);
         unsentRequests = new UnsentRequests(services);
     }
 
@@ -67,7 +69,7 @@ public final class SessionHandler {
         }
         if (sessions.isSet(sessionId, IS_DOWN) && !sessions.isSet(sessionId, SessionTable.IS_DETACHED)) {
             sessions.setFlag(sessionId, IS_DOWN, false);
-            notifyStrategies(sessionId, EventType.SESSION_UP);
+            notifier.notifyReconnection(sessionId);
         }
         services.output().onSessionReconciled(sessionId, entry.epoch(), entry.logonNumber(), venueRequestNumber);
     }
@@ -75,7 +77,7 @@ public final class SessionHandler {
     public void applyDown(int sessionId) {
         if (checkConnectionEntry(sessionId) && !sessions.isSet(sessionId, IS_DOWN)) {
             sessions.setFlag(sessionId, IS_DOWN, true);
-            notifyStrategies(sessionId, EventType.SESSION_DOWN);
+            notifier.notifyDisconnection(sessionId);
             alarms.raiseSessionDown(sessionId);
         }
     }
@@ -178,26 +180,5 @@ public final class SessionHandler {
         }
         sessions.set(sessionId, LAST_REQUEST_NUMBER, venueRequestNumber);
         return true;
-    }
-
-    /** Tells each strategy that has an account routed through the session. */
-    private void notifyStrategies(int sessionId, EventType type) {
-        if (state.group.getTradingDay() == 0) {
-            return;
-        }
-        int venueId = sessions.getInt(sessionId, SessionTable.VENUE_ID);
-        PermissionTable permissions = state.permissions;
-        EventPublisher events = services.events();
-        permissions
-                .streamRows()
-                .filter(row -> state.routes.findSessionId(permissions.getInt(row, PermissionTable.ACCOUNT_ID), venueId)
-                        == sessionId)
-                .map(row -> permissions.getInt(row, PermissionTable.STRATEGY_ID))
-                .distinct()
-                .forEach(strategyId -> {
-                    Event event = events.prepareEvent(type, 0, Reason.NONE);
-                    event.venueId = venueId;
-                    events.publishEvent(strategyId, event);
-                });
     }
 }

@@ -29,12 +29,14 @@ public final class SessionResets {
     private final State state;
     private final SessionTable sessions;
     private final SessionOrders sessionOrders;
+    private final SessionNotifier notifier;
     private final CarriedExposure carriedExposure;
 
     public SessionResets(EngineServices services) {
         this.services = services;
         state = services.state();
         sessions = state.sessions;
+        notifier = new SessionNotifier(services);
         sessionOrders = new SessionOrders(services);
         carriedExposure = new CarriedExposure(services);
     }
@@ -94,6 +96,7 @@ public final class SessionResets {
         if (sessions.isSet(sessionId, IS_RESYNC_REQUESTED)) {
             sessions.setFlag(sessionId, IS_RESYNC_REQUESTED, false);
             services.alarms().endBreak(sessionId);
+            notifier.notifyBreakEnd(sessionId);
         }
         if (sessions.isSet(sessionId, IS_CLOSING)) {
             sessionOrders.finishClosing(sessionId);

@@ -1,0 +1,58 @@
+package com.rakestone.engine;
+
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import com.rakestone.protocol.sbe.EventType;
+import static com.rakestone.engine.EngineFixture.FIRST_DAY;
+import static com.rakestone.engine.EventAssertions.assertAcked;
+import static com.rakestone.engine.EventAssertions.assertDenied;
+import static com.rakestone.engine.EventAssertions.assertEvents;
+import static com.rakestone.engine.TestOrder.buy;
+import static com.rakestone.engine.TestOrder.sell;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rakestone.engine.api.Alarm;
+import com.rakestone.engine.api.Capacities;
+import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.CommandResult;
+import com.rakestone.engine.api.Topology;
+import com.rakestone.protocol.Event;
+import com.rakestone.protocol.reference.LimitType;
+import com.rakestone.protocol.sbe.Reason;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class SessionEventTest {
+    private final EngineFixture fixture = new EngineFixture();
+    private final FakeVenue venue = fixture.getVenue(1);
+
+    @ParameterizedTest
+    @CsvSource({"2,2,0", "3,0,2"})
+    void sessionUpWaitsForTheEndOfABreakFromVersion3(int version, int reconnectionEventCount, int resetEventCount) {
+        EngineFixture group = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), version);
+        FakeVenue brokenVenue = group.getVenue(1);
+        brokenVenue.markDown();
+
+        assertThat(brokenVenue.reconcileSession(7))
+                .hasSize(reconnectionEventCount)
+                .allMatch(event -> event.type == EventType.SESSION_UP);
+        assertDenied(group.submitOrder(buy(1, 10, 20)), Reason.VENUE_BREAK);
+        group.applyCommand(new Command.ResyncSessions(1));
+        assertThat(brokenVenue.resetSession(7))
+                .hasSize(resetEventCount)
+                .allMatch(event -> event.type == EventType.SESSION_UP);
+        group.openOrder(buy(2, 10, 20));
+    }
+
+    @Test
+    void sessionThatIsDownWhenItsBreakEndsIsAnnouncedAtItsReconnection() {
+        venue.reconcileSession(7);
+        venue.markDown();
+        fixture.applyCommand(new Command.ResyncSessions(1));
+
+        assertThat(venue.resetSession(7)).isEmpty();
+        assertEvents(venue.reconcileSession(7), "SESSION_UP 0", "SESSION_UP 0");
+    }
+}
