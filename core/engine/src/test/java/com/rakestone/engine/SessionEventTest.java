@@ -1,28 +1,17 @@
 package com.rakestone.engine;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import com.rakestone.protocol.sbe.EventType;
-import static com.rakestone.engine.EngineFixture.FIRST_DAY;
-import static com.rakestone.engine.EventAssertions.assertAcked;
 import static com.rakestone.engine.EventAssertions.assertDenied;
 import static com.rakestone.engine.EventAssertions.assertEvents;
 import static com.rakestone.engine.TestOrder.buy;
-import static com.rakestone.engine.TestOrder.sell;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
-import com.rakestone.engine.api.CommandResult;
-import com.rakestone.engine.api.Topology;
-import com.rakestone.protocol.Event;
-import com.rakestone.protocol.reference.LimitType;
+import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
-import java.util.List;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SessionEventTest {
     private final EngineFixture fixture = new EngineFixture();

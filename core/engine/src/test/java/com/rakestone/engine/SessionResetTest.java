@@ -1,6 +1,5 @@
 package com.rakestone.engine;
 
-import com.rakestone.protocol.sbe.EventType;
 import static com.rakestone.engine.EngineFixture.FIRST_DAY;
 import static com.rakestone.engine.EventAssertions.assertAcked;
 import static com.rakestone.engine.EventAssertions.assertDenied;
@@ -16,6 +15,7 @@ import com.rakestone.engine.api.CommandResult;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.reference.LimitType;
+import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -83,7 +83,9 @@ class SessionResetTest {
 
         List<Event> events = venue.resetSession(0);
 
-        assertThat(events).filteredOn(event -> event.type != EventType.SESSION_UP).hasSize(9_000);
+        assertThat(events)
+                .filteredOn(event -> event.type != EventType.SESSION_UP)
+                .hasSize(9_000);
         assertThat(events.stream().map(event -> event.journalIndex).distinct()).hasSizeGreaterThan(2);
         assertThat(fixture.getExposure().workingNotional()).isZero();
     }
