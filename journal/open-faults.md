@@ -18,3 +18,11 @@ Each was seen once. None lost or repeated an order.
   its Java client received only one group's events, and its Python client none. With one group, and with clients of 0.2.0, all arrived.
 - With a client of 0.1.0 or 0.2.0, an order from before a suspension of its host looks fresh after a reconnect. Only the client can see that time.
 - Send deadlines use wall clocks, so an offset between two primaries shifts the deadlines of the requests in doubt by as much.
+
+## Found on separate machines
+
+[packet-loss.md](packet-loss.md#every-run) has the runs.
+
+- With 20,000 old retries a second, a cold page cache and 1,000 disk operations a second, orders waited 547, 573, 773 and **1,298 ms**. Steal reached 16% during the last.
+- One wait of 655 ms had no injected fault and no takeover. A frozen primary had resumed 3 s earlier.
+- Before Linux 6.15, packet loss still costs TCP's 200 ms for each timeout, unless the operator lowers `rto_min`.

@@ -45,3 +45,27 @@ With each of 60 strategies in its own JVM, at 200,000 requests/s for 30 s, one r
 one run waited up to 1.6 s at its start, and one that overlapped a build and a second cluster waited up to 8.3 s. Neither had a fault. In the
 1.6 s run the strategies sent on time, so the delay was in the cluster. A yielding thread may lose its core for long when others are runnable;
 that was not tested.
+
+## An idle strategy suspended the warm-up
+
+A primary suspended its warm-up while it heard any strategy, so one that logged on before the open left it cold. The local cluster and the multi-host
+runner hid that with `--warm-up-first`. It is now suspended only above 10,000 entries/s, where real traffic compiles the same code.
+
+Rejected: suspending at the first order, since a trickle leaves the code cold too; and `--warm-up-first` in the systemd unit, which would
+delay every recovery by 8 s. The first peak on [separate machines](packet-loss.md#every-run) waited 551 ms to over a second in six runs before, and 49 to 121 ms in eleven
+after. A peak within the first 10 s of a gateway's start still meets partly cold code, and was not measured.
+
+## The demo on a small, busy machine
+
+On 2-vCPU virtual machines, alone, beside a loop of `dd conv=fsync`, or beside that and a busy loop. Steal was 0.1 to 3.7 s per run of 36 to 93 s.
+
+| Variant, each including the previous | Passed | Longest wait after the kill, ms |
+|---|---|---|
+| Before | 3 of 8 | 571 to over 1,000 |
+| Only the first compiler, in every JVM | 5 of 6 | 103 to 531, and one over 1,000 |
+| The journals in `/dev/shm` | 21 of 24 | 5 to 2,512 |
+| **Six strategies for each idle core, so 12 instead of 60** | 18 of 18, all beside `dd` | At most 910, the freeze included |
+
+The first six runs of the third variant all passed, which was misleading. In its failures the CPUs were saturated before any fault: 60 strategies exchange
+7,200 heartbeats a second with the replicas. The margin is still small. The first two changes apply below eight idle cores, and the demo says when its
+journals are in memory. Six more runs were lost because their directory was moved while they ran, and two were stopped.
