@@ -26,3 +26,11 @@ Each was seen once. None lost or repeated an order.
 - With 20,000 old retries a second, a cold page cache and 1,000 disk operations a second, orders waited 547, 573, 773 and **1,298 ms**. Steal reached 16% during the last.
 - One wait of 655 ms had no injected fault and no takeover. A frozen primary had resumed 3 s earlier.
 - Before Linux 6.15, packet loss still costs TCP's 200 ms for each timeout, unless the operator lowers `rto_min`.
+
+## Recovery commands
+
+See [operator-recovery.md](operator-recovery.md) and [exclusion.md](exclusion.md).
+
+- After an accidental `day close`, a plain `day open` from a script, or one confirmed at a terminal, still ends today permanently.
+- A replica that neither its peers nor the revoking command can reach accepts a revoked admin key until it catches up.
+- Two disputing replicas that have both restarted send no snapshot. The operator must stop one and restart the other.

@@ -26,6 +26,7 @@ import com.rakestone.engine.venue.SessionQueue;
 import com.rakestone.protocol.EventHistory;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.LittleEndian;
+import com.rakestone.protocol.ReportRunWriter;
 import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.Versions;
 import java.io.IOException;
@@ -195,6 +196,19 @@ public final class Engine {
     /** Allocates a view; the caller keeps it. */
     public VenueQueue getVenueQueue(int sessionId) {
         return new SessionQueue(services, sessionId);
+    }
+
+    /**
+     * Returns an upper bound of the venue requests that the next {@code entryCount} entries make. A strategy's request
+     * makes one, and the gateway cancels an order once, and again after each report that rejects the cancel.
+     */
+    public long computeMaxRequestCount(long entryCount) {
+        long deferredCount = (long) state.heldRequests.size() + state.shared.waitingRequests.size();
+        return entryCount == 0
+                ? 0
+                : entryCount * ReportRunWriter.MAX_REPORT_COUNT
+                        + 2 * deferredCount
+                        + state.group.get(GroupTable.OPEN_ORDER_COUNT);
     }
 
     public ReferenceSnapshot copyReferenceData() {

@@ -31,6 +31,7 @@ import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class CommandTest {
@@ -165,6 +166,36 @@ class CommandTest {
                 .contains("only while the trading day is closed");
         assertThat(fixture.applyCommand(new Command.QueryTopology()).data())
                 .isEqualTo(new ResultData.CurrentTopology(current));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, REFUSED", "3, APPLIED"})
+    void venueAddressChangesWhileDayIsOpenFromVersion3(int version, CommandResult.Status expected) {
+        Topology current = EngineFixture.createTopology(Capacities.DEFAULTS);
+        List<Topology.Session> sessions = current.sessions().stream()
+                .map(old -> new Topology.Session(old.sessionId(), old.venueId(), old.venue(), "backup:7000", 2))
+                .toList();
+        Topology planned = new Topology(
+                1, current.capacities(), sessions, current.routes(), current.strategies(), current.sharing());
+
+        assertThat(new EngineFixture(current, version)
+                        .sendCommand(new Command.ApplyTopology(planned))
+                        .status())
+                .isEqualTo(expected);
+    }
+
+    @Test
+    void requestBoundCoversKillAndExcludesLargeLoss() {
+        for (int id = 1; id <= 200; id++) {
+            fixture.openOrder(TestOrder.buy(id, 1, 20));
+        }
+        long bound = fixture.engine.computeMaxRequestCount(1);
+        assertThat(fixture.engine.computeMaxRequestCount(0)).isZero();
+        assertThat(fixture.engine.computeMaxRequestCount(953)).isLessThan(189_667);
+
+        fixture.applyCommand(new Command.Kill(HaltTarget.FIRM));
+
+        assertThat(fixture.engine.getVenueQueue(1).getLastRequestNumber() - 200).isBetween(200L, bound);
     }
 
     @Test

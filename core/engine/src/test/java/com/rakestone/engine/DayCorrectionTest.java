@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.AcceptedLogon;
 import com.rakestone.engine.api.Alarm;
+import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.CommandResult;
 import com.rakestone.protocol.Event;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reverting a close, and correcting a date. */
@@ -94,6 +96,16 @@ class DayCorrectionTest {
 
         fixture.applyEntry(fixture.prepareLogon(1).tradingDay(TradingDays.PREVIOUS));
         assertThat(fixture.output.logons).last().isEqualTo(new AcceptedLogon(1, 1, 0, 0, 4, 1, FIRST_DAY));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, REFUSED", "3, APPLIED"})
+    void dateWithoutRequestStaysAvailableFromVersion3(int version, CommandResult.Status expected) {
+        EngineFixture group = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), version);
+        IntStream.of(NEXT_DAY, NEXT_DAY + 1).forEach(day -> rollDay(group, day));
+        closeDay(group);
+
+        assertThat(group.sendCommand(new Command.OpenDay(NEXT_DAY)).status()).isEqualTo(expected);
     }
 
     @Test

@@ -20,6 +20,8 @@ public final class ReportRunWriter {
     /** Fits the shortest batch that a journal may be configured with. */
     public static final int MAX_BODY_LENGTH = 448;
 
+    public static final int MAX_REPORT_COUNT = ReportRunFormat.MAX_REPORT_COUNT;
+
     private final byte[] bytes = new byte[MAX_BODY_LENGTH];
     private final ReportRunEntryEncoder header = new ReportRunEntryEncoder().wrap(new UnsafeBuffer(bytes), 0);
     private int length;

@@ -53,12 +53,16 @@ public enum Rule {
     MOVED_ACCOUNT_ALARM(Versions.V2),
     /** A topology change is refused if it redirects a session, or removes a session or route in use. */
     SESSION_CHANGE_VALIDATION(Versions.V2),
+    /** A session's address and key generation can change during a trading day. */
+    MID_DAY_VENUE_ADDRESS_CHANGE(Versions.V3),
     /** A topology change records the accounts and strategies that it moves between groups. */
     ACCOUNT_MOVE_TRACKING(Versions.V2),
     /** An implausible trading day needs confirmation, and an unused earlier day may be opened. */
     CORRECTABLE_TRADING_DAY(Versions.V2),
     /** Opening a day records the end of the previous one. */
     END_OF_DAY_RECORD(Versions.V2),
+    /** A date that is not past, and that ends without a request or an execution, can be opened again. */
+    UNUSED_DATE_STAYS_AVAILABLE(Versions.V3),
     /** A position load must name the current trading day and match its state. */
     POSITION_LOAD_DAY_CHECK(Versions.V2),
     /** Each group books its own part of a shared account's loaded position. */

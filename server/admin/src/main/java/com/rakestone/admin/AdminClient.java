@@ -54,10 +54,7 @@ public final class AdminClient implements AutoCloseable {
 
     /** Asks every replica at once. It waits for {@code timeout} only if a replica neither answers nor refuses. */
     public ClusterStatus getStatus(Duration timeout) {
-        Map<Integer, List<Call>> callsByGroupId = new LinkedHashMap<>();
-        linksByGroupId.forEach((groupId, links) -> callsByGroupId.put(
-                groupId, links.stream().map(AdminClient::requestStatus).toList()));
-        awaitCalls(callsByGroupId.values().stream().flatMap(List::stream).toList(), timeout);
+        Map<Integer, List<Call>> callsByGroupId = callEveryReplica(new AdminRequest.GetStatus(), timeout);
         List<GroupStatus> groups = new ArrayList<>();
         callsByGroupId.forEach((groupId, calls) -> groups.add(GroupStatus.evaluate(
                 groupId,
@@ -76,6 +73,27 @@ public final class AdminClient implements AutoCloseable {
     /** Sends {@code request} once to one replica, whatever its role. */
     public GroupResult sendToReplica(int groupId, int replicaId, AdminRequest request, Duration timeout) {
         return GroupResult.fromReply(groupId, callReplica(groupId, replicaId, request, timeout));
+    }
+
+    /** Sends {@code request} once to every replica, concurrently. Returns each group's results by replica ID. */
+    public Map<Integer, List<GroupResult>> sendToEveryReplica(AdminRequest request, Duration timeout) {
+        Map<Integer, List<GroupResult>> results = new LinkedHashMap<>();
+        callEveryReplica(request, timeout)
+                .forEach((groupId, calls) -> results.put(
+                        groupId,
+                        calls.stream()
+                                .map(call -> GroupResult.fromReply(groupId, call.getReply()))
+                                .toList()));
+        return results;
+    }
+
+    private Map<Integer, List<Call>> callEveryReplica(AdminRequest request, Duration timeout) {
+        Map<Integer, List<Call>> callsByGroupId = new LinkedHashMap<>();
+        linksByGroupId.forEach((groupId, links) -> callsByGroupId.put(
+                groupId,
+                links.stream().<Call>map(link -> new ReplicaCall(link, request)).toList()));
+        awaitCalls(callsByGroupId.values().stream().flatMap(List::stream).toList(), timeout);
+        return callsByGroupId;
     }
 
     /** Executes a command in one group, with a new command ID and no author. */
@@ -162,10 +180,6 @@ public final class AdminClient implements AutoCloseable {
 
     private CommandOrigin createOrigin() {
         return CommandOrigin.generate(context.random(), "", "");
-    }
-
-    private static Call requestStatus(AdminLink link) {
-        return new ReplicaCall(link, new AdminRequest.GetStatus());
     }
 
     private static ReplicaStatus toStatus(int replicaId, AdminReply reply) {

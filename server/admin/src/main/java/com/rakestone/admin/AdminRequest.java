@@ -3,6 +3,7 @@ package com.rakestone.admin;
 import com.rakestone.config.Address;
 import com.rakestone.config.AdminRole;
 import com.rakestone.engine.api.Command;
+import java.util.List;
 import java.util.Set;
 
 /** One request to a replica's admin port. */
@@ -67,6 +68,16 @@ public sealed interface AdminRequest {
 
     /** Makes one replica connect to {@code peerId} at {@code address} until it restarts, and always refuse others. */
     record SetPeerAddress(CommandOrigin origin, int peerId, Address address) implements AdminRequest {}
+
+    /**
+     * Makes one replica's relays, live page and links to other groups use a moved replica's addresses until it restarts.
+     *
+     * @param addresses in the order of {@link com.rakestone.config.ReplicaConfiguration#getAddresses}
+     */
+    record AnnounceMove(int groupId, int replicaId, List<Address> addresses) implements AdminRequest {}
+
+    /** Makes one replica refuse revoked admin keys until it restarts, even if it cannot receive the journal. */
+    record AnnounceRevocations(List<Command.RevokeKeys> revocations) implements AdminRequest {}
 
     /** Makes one replica archive its committed entries. It answers UNKNOWN until {@code index} is archived. */
     record ArchiveJournal(long index) implements AdminRequest {}

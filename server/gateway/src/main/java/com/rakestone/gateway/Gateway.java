@@ -4,8 +4,8 @@ import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.ReplicaConfiguration;
 import com.rakestone.engine.Engine;
 import com.rakestone.gateway.admin.AdminAgent;
-import com.rakestone.gateway.admin.AdminAuthorizer;
 import com.rakestone.gateway.admin.AdminOptions;
+import com.rakestone.gateway.admin.ReplicaDirectory;
 import com.rakestone.gateway.allocation.AllocationLinks;
 import com.rakestone.gateway.events.EventAgent;
 import com.rakestone.gateway.lookup.MemoryLookups;
@@ -68,6 +68,7 @@ public final class Gateway implements AutoCloseable {
     private final GatewayIdentity identity;
     private final GatewayOptions options;
     private final GatewayEnvironment environment;
+    private final ReplicaDirectory directory;
     private final NanoClock clock;
     private final Pipeline pipeline;
     private final Storage storage;
@@ -90,6 +91,7 @@ public final class Gateway implements AutoCloseable {
         this.options = options;
         this.environment = environment;
         this.resources = resources;
+        directory = new ReplicaDirectory(identity.configuration());
         clock = getTransport(Stage.SEQUENCER).clock();
         pipeline = new Pipeline(
                 options.strategyStageCount(),
@@ -168,15 +170,13 @@ public final class Gateway implements AutoCloseable {
 
     /** Returns what the HTTP endpoints read. Its functions may be called on any thread. */
     MonitoringOptions createMonitoringOptions(Duration sampleTimeout) {
-        AdminAuthorizer authorizer =
-                new AdminAuthorizer(identity.configuration(), identity.secret(), () -> pipeline.referenceData);
         return new MonitoringOptions(
-                identity.configuration(),
+                directory::getConfiguration,
                 identity.groupId(),
                 identity.replicaId(),
                 () -> statusCollector.collectSample(commitLatency, adminAgent::findBootstrapFailure),
                 statusCollector::collectExposures,
-                authorizer::isViewKey,
+                adminAgent.getAuthorizer()::isViewKey,
                 identity.secret()::derivePseudonym,
                 sampleTimeout);
     }
@@ -199,7 +199,7 @@ public final class Gateway implements AutoCloseable {
 
     private VenueStage createVenueStage() {
         SessionContext context = new SessionContext(
-                getTransport(Stage.VENUE),
+                directory.redirectConnections(getTransport(Stage.VENUE)),
                 environment.wallClock(),
                 options.venueBuffers(),
                 pipeline.venueEntries,
@@ -268,7 +268,7 @@ public final class Gateway implements AutoCloseable {
                 environment.initialData(),
                 options.state().heap(),
                 options.replica().versions().max());
-        AdminAgent agent = new AdminAgent(getTransport(Stage.ADMIN), adminOptions, control);
+        AdminAgent agent = new AdminAgent(getTransport(Stage.ADMIN), adminOptions, control, directory);
         resources.push(agent::onClose);
         addAgent(Stage.ADMIN, agent);
         addAgent(Stage.ADMIN, pipeline.adminProgress.createAgent());
@@ -298,7 +298,7 @@ public final class Gateway implements AutoCloseable {
         RelayTargets targets = new RelayTargets(
                 identity.configuration().getGroup(identity.groupId()), identity.replicaId(), pipeline, venueStage);
         Relay relay = addResource(new Relay(
-                getTransport(Stage.RELAY),
+                directory.redirectConnections(getTransport(Stage.RELAY)),
                 targets,
                 options.strategyBuffers().receiveCapacity(),
                 getWakeup(Stage.RELAY)));
@@ -320,12 +320,13 @@ public final class Gateway implements AutoCloseable {
 
     private void createAllocationLinks() {
         AllocationLinks links = addResource(new AllocationLinks(
-                getTransport(Stage.ENGINE),
+                directory.redirectConnections(getTransport(Stage.ENGINE)),
                 identity.deriveGroupCredential(),
                 identity.listPeerGroups(),
                 pipeline,
                 engine));
         replica.sharePort(identity::findPeerCredential, links::acceptConnection);
+        directory.setMoveListener(links::onReplicaMoved);
         addAgent(Stage.ENGINE, links);
     }
 

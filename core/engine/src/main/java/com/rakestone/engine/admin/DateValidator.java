@@ -41,9 +41,20 @@ final class DateValidator {
         }
     }
 
+    /** Returns whether {@code endedDay}, which had no request or execution in this journal, may be opened again. */
+    boolean canStayAvailable(int endedDay) {
+        return group.isActive(Rule.UNUSED_DATE_STAYS_AVAILABLE)
+                && !group.mayLackRequestsOfDay()
+                && endedDay >= TradingDays.fromDate(getToday());
+    }
+
+    private LocalDate getToday() {
+        return LocalDate.ofInstant(Instant.EPOCH.plusNanos(context.wallClockNs), ZoneOffset.UTC);
+    }
+
     private void requirePlausibleDate(LocalDate date, LocalDate currentDate) {
         int tradingDay = TradingDays.fromDate(date);
-        LocalDate today = LocalDate.ofInstant(Instant.EPOCH.plusNanos(context.wallClockNs), ZoneOffset.UTC);
+        LocalDate today = getToday();
         String references = " both today (" + today + ") and the current trading day (" + currentDate + ")";
         LocalDate latestDate = (today.isAfter(currentDate) ? today : currentDate).plusDays(MAX_DAYS_AHEAD);
         require(

@@ -68,8 +68,8 @@ final class DayCommands {
                 .ifPresent(problem -> {
                     throw new CommandRefusal(problem);
                 });
-        state.group.setFlag(GroupTable.IS_HISTORY_LOST, false);
         startDay(tradingDay);
+        state.group.setFlag(GroupTable.IS_HISTORY_LOST, false);
         return 1;
     }
 
@@ -137,7 +137,7 @@ final class DayCommands {
             IntStream.range(1, state.strategies.getRowLimit()).forEach(state.strategies::retainDailyState);
             services.events().getHistory().retainDay();
         }
-        if (endedDay != 0 && (hasTraded || !isCorrection)) {
+        if (endedDay != 0 && (hasTraded || !(isCorrection || dates.canStayAvailable(endedDay)))) {
             state.usedDays.addId(endedDay);
         }
 

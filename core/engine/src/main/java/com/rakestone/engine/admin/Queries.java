@@ -120,6 +120,10 @@ public final class Queries {
                                 accounts.isSet(accountId, AccountTable.IS_EXPORTED)))
                         .toList(),
                 state.registeredGroups.listIds(),
+                state.usedDays.listIds(),
+                !state.counters.hasRequestOrExecution()
+                        && !state.group.isSet(GroupTable.HAS_MOVE_SINCE_CLOSE)
+                        && !state.group.mayLackRequestsOfDay(),
                 state.limitHistory.getRevision(),
                 state.sessions
                         .streamRetiredIds()

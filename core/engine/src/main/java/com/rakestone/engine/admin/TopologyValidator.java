@@ -3,6 +3,7 @@ package com.rakestone.engine.admin;
 import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.engine.state.State;
+import com.rakestone.protocol.Rule;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -34,10 +35,19 @@ final class TopologyValidator {
         boolean isDayClosed = state.getDayState() == EngineSummary.DayState.CLOSED;
         SharingValidator.validateChange(current, topology.sharing(), isDayClosed);
         if (!isDayClosed) {
-            requireRetained("session", current.sessions(), Set.copyOf(topology.sessions()));
+            requireRetained("session", listFixedFields(current), Set.copyOf(listFixedFields(topology)));
             requireRetained("route", current.routes(), Set.copyOf(topology.routes()));
             requireRetained("strategy", state.strategies.streamIds().boxed().toList(), strategyIds);
         }
+    }
+
+    /** A venue confirms its identity at logon, so another address or key leaves the session's history intact. */
+    private List<Topology.Session> listFixedFields(Topology source) {
+        return state.group.isActive(Rule.MID_DAY_VENUE_ADDRESS_CHANGE)
+                ? source.sessions().stream()
+                        .map(Topology.Session::withoutAddress)
+                        .toList()
+                : source.sessions();
     }
 
     private void validateRoutes() {

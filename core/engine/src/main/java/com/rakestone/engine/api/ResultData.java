@@ -36,6 +36,8 @@ public sealed interface ResultData {
      *
      * @param unroutedAccounts the accounts that the group knows and does not route
      * @param registeredGroupIds see {@link Command.RegisterGroup}
+     * @param endedDays the trading days that cannot be opened again
+     * @param isDayUnused the current trading day has had no request, execution or move, so it can always be reopened
      * @param retiredSessions the removed sessions that are still logged on, to receive busts
      */
     record GroupState(
@@ -46,6 +48,8 @@ public sealed interface ResultData {
             List<Command.RevokeKeys> revocations,
             List<UnroutedAccount> unroutedAccounts,
             List<Integer> registeredGroupIds,
+            List<Integer> endedDays,
+            boolean isDayUnused,
             int limitRevision,
             List<Topology.Session> retiredSessions)
             implements ResultData {

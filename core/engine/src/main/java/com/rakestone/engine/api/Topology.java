@@ -23,6 +23,10 @@ public record Topology(
         public Session(int sessionId, int venueId, String venue) {
             this(sessionId, venueId, venue, "", 0);
         }
+
+        public Session withoutAddress() {
+            return new Session(sessionId, venueId, venue);
+        }
     }
 
     /** The account reaches the session's venue through this session. */

@@ -126,6 +126,11 @@ public final class GroupTable extends ScalarTable {
         return getInt(TRADING_DAY);
     }
 
+    /** Returns whether a lost history may have requests of the current trading day that this journal lacks. */
+    public boolean mayLackRequestsOfDay() {
+        return isSet(IS_HISTORY_LOST) || getTradingDay() <= getInt(LAST_RESTORED_DAY);
+    }
+
     public void raiseLastRestoredDay(int tradingDay) {
         set(LAST_RESTORED_DAY, Math.max(tradingDay, getInt(LAST_RESTORED_DAY)));
     }

@@ -1,8 +1,10 @@
 package com.rakestone.admin.change;
 
+import com.rakestone.admin.AdminException;
 import com.rakestone.admin.CommandOrigin;
 import com.rakestone.admin.GroupRequests;
 import com.rakestone.admin.GroupResult;
+import com.rakestone.admin.Outcome;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.ResultData.GroupState;
 import com.rakestone.protocol.TradingDays;
@@ -27,27 +29,49 @@ public final class DayRoll {
         }
     }
 
-    /** Opens the day that a group has already opened; otherwise {@code today}, or the day after a later closed one. */
     public Result openNextDay(LocalDate today, CommandOrigin origin) {
+        return openDay(selectNextDay(today), false, origin);
+    }
+
+    /**
+     * Returns the day that a group has already opened; otherwise {@code today}, or the day after a later closed one. A
+     * closed future day that no group has used is still the next one, so a repeated roll changes nothing.
+     */
+    public int selectNextDay(LocalDate today) {
         int closedDay = findLatestDay(state -> !state.isDayOpen());
         int openDay = findLatestDay(GroupState::isDayOpen);
-        int tradingDay;
+        int calendarDay = TradingDays.fromDate(today);
         if (states.streamStates().allMatch(GroupState::isDayOpen)) {
-            tradingDay = Math.max(openDay, TradingDays.fromDate(today));
+            return Math.max(openDay, calendarDay);
         } else if (openDay > closedDay) {
-            tradingDay = openDay;
-        } else if (closedDay >= TradingDays.fromDate(today)) {
-            tradingDay = TradingDays.fromDate(TradingDays.toDate(closedDay).plusDays(1));
-        } else {
-            tradingDay = TradingDays.fromDate(today);
+            return openDay;
+        } else if (closedDay < calendarDay) {
+            return calendarDay;
         }
-        return openDay(tradingDay, false, origin);
+        boolean isUnused = states.streamStates()
+                .filter(state -> isClosedOn(state, closedDay))
+                .allMatch(GroupState::isDayUnused);
+        return closedDay > calendarDay && isUnused
+                ? closedDay
+                : TradingDays.fromDate(TradingDays.toDate(closedDay).plusDays(1));
+    }
+
+    /** Returns the latest day that any group has opened, or 0. */
+    public int getLatestDay() {
+        return findLatestDay(state -> true);
     }
 
     /** Opens {@code tradingDay}. A group that has closed this very day reopens it. */
     public Result openDay(int tradingDay, boolean isConfirmed, CommandOrigin origin) {
         if (states.streamStates().anyMatch(state -> state.isDayOpen() && state.tradingDay() != tradingDay)) {
             throw states.createDayRefusal("trading day " + tradingDay + " can open only after 'day close'");
+        }
+        // A group that was idle on that day would accept it, and the groups would then be on different days.
+        if (states.streamStates().anyMatch(state -> state.endedDays().contains(tradingDay))) {
+            throw new AdminException(
+                    Outcome.REFUSED,
+                    "tradingDay " + tradingDay
+                            + " has ended, and its client order IDs would be reused; nothing was changed");
         }
         Command open = isConfirmed ? new Command.OpenConfirmedDay(tradingDay) : new Command.OpenDay(tradingDay);
         List<GroupResult> results = requests.executeInGroups(
@@ -59,7 +83,7 @@ public final class DayRoll {
 
     /** Reverts the close of the current day. */
     public Result reopenDay(CommandOrigin origin) {
-        int tradingDay = findLatestDay(state -> true);
+        int tradingDay = getLatestDay();
         if (states.streamStates().anyMatch(state -> state.tradingDay() != tradingDay && state.tradingDay() != 0)) {
             throw states.createDayRefusal("'day reopen' needs every group on the same trading day");
         }

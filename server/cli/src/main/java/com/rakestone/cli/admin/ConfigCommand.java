@@ -2,12 +2,14 @@ package com.rakestone.cli.admin;
 
 import com.rakestone.admin.CommandOrigin;
 import com.rakestone.admin.GroupCommands;
+import com.rakestone.admin.Outcome;
 import com.rakestone.admin.change.ConfigurationChange;
 import com.rakestone.cli.ExitCodes;
 import com.rakestone.cli.Report;
 import com.rakestone.config.AdminRole;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.engine.api.ResultData;
 import java.util.Set;
 import java.util.TreeSet;
 import picocli.CommandLine;
@@ -48,8 +50,22 @@ public final class ConfigCommand {
                     return keyResults.reportOutcomes(report);
                 }
                 report.addValue("revoked_key_count", keyResults.results().get(0).affectedCount());
+                if (keyResults.results().stream().anyMatch(result -> result.affectedCount() > 0)) {
+                    announceRevocations(session, report);
+                }
             }
             return results.reportOutcomes(report);
+        }
+
+        private static void announceRevocations(AdminSession session, Report report) {
+            new Announcements(session, report)
+                    .announceRevocations(
+                            session.query(HaltTarget.FIRM, new Command.QueryGroupState()).results().stream()
+                                    .filter(result -> result.outcome() == Outcome.DONE)
+                                    .flatMap(result ->
+                                            result.getData(ResultData.GroupState.class).revocations().stream())
+                                    .distinct()
+                                    .toList());
         }
     }
 }

@@ -17,6 +17,7 @@ import com.rakestone.supervisor.Polling;
 import java.io.Console;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
@@ -43,7 +44,7 @@ public final class DayCommand {
         @Override
         protected int runRequests(AdminSession session, Report report) {
             if (!isConfirmed) {
-                confirmClose(session);
+                findTerminal().ifPresent(terminal -> confirmClose(session, terminal));
             }
             GroupResults results = session.execute(HaltTarget.FIRM, createOrigin(report), new Command.CloseDay());
             if (results.getExitCode() != ExitCodes.DONE) {
@@ -64,12 +65,16 @@ public final class DayCommand {
         @Option(
                 names = "--date",
                 paramLabel = "YYYY-MM-DD",
-                description = "By default today (UTC), or the day after the closed one if that is later.")
+                description =
+                        "By default today (UTC), or the day after the closed one if that is later. A closed future day without a request is reopened.")
         @Nullable
         LocalDate date;
 
         @Option(names = "--confirm-date", description = "Accept a --date that was refused as implausible.")
         boolean isDateConfirmed;
+
+        @Option(names = "--yes", description = "Do not ask at a terminal before a future day starts.")
+        boolean isConfirmed;
 
         Open() {
             super(AdminRole.OPERATE);
@@ -82,11 +87,25 @@ public final class DayCommand {
             }
             CommandOrigin origin = createOrigin(report);
             DayRoll roll = new DayRoll(session.createRequests(origin));
-            return reportResult(
-                    date == null
-                            ? roll.openNextDay(LocalDate.now(ZoneOffset.UTC), origin)
-                            : roll.openDay(TradingDays.fromDate(date), isDateConfirmed, origin),
-                    report);
+            int tradingDay = date == null ? selectNextDay(roll) : TradingDays.fromDate(date);
+            return reportResult(roll.openDay(tradingDay, isDateConfirmed, origin), report);
+        }
+
+        /** After an accidental close, the default is tomorrow, and nothing reverts the end of today. */
+        private int selectNextDay(DayRoll roll) {
+            LocalDate today = LocalDate.now(ZoneOffset.UTC);
+            int tradingDay = roll.selectNextDay(today);
+            if (!isConfirmed && tradingDay > Math.max(roll.getLatestDay(), TradingDays.fromDate(today))) {
+                findTerminal()
+                        .ifPresent(terminal -> requireConfirmation(
+                                terminal,
+                                "Today is %s (UTC), and 'day reopen' continues trading day %s. End that day permanently and open %s?"
+                                        .formatted(
+                                                today,
+                                                TradingDays.toDate(roll.getLatestDay()),
+                                                TradingDays.toDate(tradingDay))));
+            }
+            return tradingDay;
         }
     }
 
@@ -112,23 +131,25 @@ public final class DayCommand {
     }
 
     /** Asks an operator at a terminal before working orders expire, which 'day reopen' cannot revert. */
-    @SuppressWarnings("SystemConsoleNull")
-    private static void confirmClose(AdminSession session) {
-        // With the default provider of JDK 22 to 24, a console exists without a terminal.
-        System.setProperty("jdk.console", "java.base");
-        Console console = System.console();
-        if (console == null) {
-            return;
-        }
+    private static void confirmClose(AdminSession session, Console terminal) {
         long orderCount = session.getStatus()
                 .streamPrimaryEngines()
                 .mapToLong(EngineSummary::openOrderCount)
                 .sum();
-        if (orderCount > 0
-                && !"y"
-                        .equalsIgnoreCase(
-                                console.readLine("Close the day and expire %d working orders? [y/N] ", orderCount))) {
-            throw new AdminException(Outcome.REFUSED, "the close was not confirmed; nothing was changed");
+        if (orderCount > 0) {
+            requireConfirmation(terminal, "Close the day and expire " + orderCount + " working orders?");
+        }
+    }
+
+    private static Optional<Console> findTerminal() {
+        // With the default provider of JDK 22 to 24, a console exists without a terminal.
+        System.setProperty("jdk.console", "java.base");
+        return Optional.ofNullable(System.console());
+    }
+
+    private static void requireConfirmation(Console terminal, String question) {
+        if (!"y".equalsIgnoreCase(terminal.readLine("%s [y/N] ", question))) {
+            throw new AdminException(Outcome.REFUSED, "the command was not confirmed; nothing was changed");
         }
     }
 }

@@ -69,6 +69,10 @@ final class KeysRevokeCommand extends ChangeCommand {
         List<GroupResult> finalResults = results.results().stream()
                 .map(result -> raiseGeneration(session, result, identity.withGeneration(generation)))
                 .toList();
+        if (key.adminName != null && finalResults.stream().anyMatch(result -> result.outcome() == Outcome.DONE)) {
+            new Announcements(session, report)
+                    .announceRevocations(List.of(new Command.RevokeKeys(identity.role(), identity.id(), generation)));
+        }
         report.addValue("key_generation", generation);
         Toml.updateKey(configuration.getFile(), localKey.jsonPointer(), "key_generation", generation);
         KeyDirectory keys = new KeyDirectory(ClusterConfiguration.read(configuration.getFile()));

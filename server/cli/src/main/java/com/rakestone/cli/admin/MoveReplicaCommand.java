@@ -3,6 +3,7 @@ package com.rakestone.cli.admin;
 import com.rakestone.admin.AdminRequest;
 import com.rakestone.admin.CommandOrigin;
 import com.rakestone.admin.GroupResult;
+import com.rakestone.admin.Outcome;
 import com.rakestone.cli.GroupOption;
 import com.rakestone.cli.Report;
 import com.rakestone.config.Address;
@@ -18,7 +19,7 @@ import picocli.CommandLine.Option;
 /** {@code rakestone move-replica}. Restarting the peers to change the address would leave the group without a quorum. */
 @CommandLine.Command(
         name = "move-replica",
-        description = "Give a replica's running peers its new address, from the edited configuration.")
+        description = "Give the running gateways a replica's new addresses, from the edited configuration.")
 public final class MoveReplicaCommand extends ChangeCommand {
     @Mixin
     final GroupOption groupOption = new GroupOption();
@@ -41,6 +42,9 @@ public final class MoveReplicaCommand extends ChangeCommand {
                 .filter(peerId -> peerId != replicaId)
                 .mapToObj(peerId -> session.client().sendToReplica(group.id(), peerId, request, timeout))
                 .toList();
+        if (results.stream().anyMatch(result -> result.outcome() == Outcome.DONE)) {
+            new Announcements(session, report).announceMove(group.id(), replicaId);
+        }
         return session.recordAction(
                 origin,
                 new Command.RecordReplicaAction(Command.ReplicaAction.MOVE_REPLICA, replicaId),

@@ -5,6 +5,7 @@ import com.rakestone.admin.AdminJson;
 import com.rakestone.admin.AdminReply;
 import com.rakestone.admin.AdminRequest;
 import com.rakestone.admin.CommandOrigin;
+import com.rakestone.admin.Outcome;
 import com.rakestone.engine.CommandEncoder;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
@@ -18,9 +19,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Serves one replica's admin port, and initializes a new group. See {@link AdminRequest} for the requests. */
 public final class AdminAgent implements Agent {
+    private static final Logger LOG = LoggerFactory.getLogger(AdminAgent.class);
 
     private final NanoClock clock;
     private final GatewayControl control;
@@ -31,9 +35,13 @@ public final class AdminAgent implements Agent {
     private final Acceptor acceptor;
     private final BiConsumer<Principal, Connection> connectionHandler = this::addSession;
     private final AdminSessions sessions;
+    private final ReplicaDirectory directory;
+    private boolean hasNewRevocation;
 
     /** Binds the admin port. */
-    public AdminAgent(TransportContext context, AdminOptions options, GatewayControl control) {
+    public AdminAgent(
+            TransportContext context, AdminOptions options, GatewayControl control, ReplicaDirectory directory) {
+        this.directory = directory;
         this.control = control;
         clock = context.clock();
         authorizer = new AdminAuthorizer(options.configuration(), options.secret(), control::getReferenceData);
@@ -49,12 +57,16 @@ public final class AdminAgent implements Agent {
                 AdminChannel.BUFFER_SIZES);
     }
 
-    /** Decodes and encodes a kill command without submitting it, so that the first real one loads no classes. */
+    public AdminAuthorizer getAuthorizer() {
+        return authorizer;
+    }
+
     /** Returns why the group is not initialized. Any thread may call it. */
     public Optional<String> findBootstrapFailure() {
         return bootstrap.findFailure();
     }
 
+    /** Decodes and encodes a kill command without submitting it, so that the first real one loads no classes. */
     @Override
     public void onStart() {
         Command kill = new Command.Kill(HaltTarget.FIRM);
@@ -68,7 +80,8 @@ public final class AdminAgent implements Agent {
         int workCount = submitter.receiveResults() + acceptor.poll(connectionHandler);
         workCount += requestHandler.continueRequests();
         bootstrap.advance();
-        sessions.checkKeys(control.getReferenceData());
+        sessions.checkKeys(control.getReferenceData(), hasNewRevocation);
+        hasNewRevocation = false;
         long nowNs = clock.nanoTime();
         return workCount + sessions.poll(nowNs) + submitter.sendEntries(nowNs);
     }
@@ -95,8 +108,24 @@ public final class AdminAgent implements Agent {
         Optional<KeyIdentity> key = authorizer.findKey(principal);
         Optional<String> refusal = authorizer.findRefusal(principal, request);
         return key.isPresent() && refusal.isEmpty()
-                ? requestHandler.handleRequest(request, key.get())
+                ? handleRequest(request, key.get())
                 : CompletableFuture.completedFuture(
                         AdminReply.ofRefusal(refusal.orElse("the key list has just changed")));
+    }
+
+    private CompletableFuture<AdminReply> handleRequest(AdminRequest request, KeyIdentity key) {
+        if (request instanceof AdminRequest.AnnounceMove move) {
+            LOG.info("Key {} sent {}", key, move);
+            return CompletableFuture.completedFuture(directory.recordMove(move));
+        } else if (request instanceof AdminRequest.AnnounceRevocations announcement) {
+            for (Command.RevokeKeys revocation : announcement.revocations()) {
+                if (authorizer.recordRevocation(revocation)) {
+                    LOG.warn("Key {} announced {}, which this replica has not applied", key, revocation);
+                    hasNewRevocation = true;
+                }
+            }
+            return CompletableFuture.completedFuture(AdminReply.ofMessage(Outcome.DONE, ""));
+        }
+        return requestHandler.handleRequest(request, key);
     }
 }

@@ -4,6 +4,7 @@ import com.rakestone.admin.AdminRequest;
 import com.rakestone.admin.GroupCommands;
 import com.rakestone.config.AdminRole;
 import com.rakestone.config.ClusterConfiguration;
+import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.KeyIdentity;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.transport.ClusterSecret;
@@ -13,7 +14,9 @@ import com.rakestone.transport.Principal;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +26,9 @@ public final class AdminAuthorizer implements CredentialSource {
     private final Supplier<ReferenceSnapshot> referenceData;
     /** They apply until a list is journaled: a replica with an empty disk still accepts a force-join. */
     private final List<KeyIdentity> configuredKeys;
+
+    /** Keyed by a principal of generation 0. */
+    private final Map<Principal, Integer> announcedMinGenerations = new ConcurrentHashMap<>();
 
     public AdminAuthorizer(
             ClusterConfiguration configuration, ClusterSecret secret, Supplier<ReferenceSnapshot> referenceData) {
@@ -87,13 +93,25 @@ public final class AdminAuthorizer implements CredentialSource {
                 : Optional.of("the request needs role " + requiredRole + ", but the key is of " + principal);
     }
 
+    /** Returns false if the revocation is known, or is not of a listed admin key. */
+    boolean recordRevocation(Command.RevokeKeys revocation) {
+        Principal owner = new Principal(revocation.role(), revocation.principalId(), 0);
+        boolean isNew = findKey(owner).isPresent() && revocation.minGeneration() > getMinGeneration(owner);
+        if (isNew) {
+            announcedMinGenerations.put(owner, revocation.minGeneration());
+        }
+        return isNew;
+    }
+
     private int getMinGeneration(Principal principal) {
         return Math.max(
                 configuredKeys.stream()
                         .filter(key -> key.id() == principal.id())
                         .mapToInt(KeyIdentity::generation)
-                        .max()
-                        .orElse(0),
+                        .reduce(
+                                announcedMinGenerations.getOrDefault(
+                                        new Principal(principal.role(), principal.id(), 0), 0),
+                                Math::max),
                 referenceData.get().getMinKeyGeneration(principal.role(), principal.id()));
     }
 }

@@ -10,9 +10,11 @@ import com.rakestone.admin.Outcome;
 import com.rakestone.admin.status.ReplicaStatus;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.KeyIdentity;
+import com.rakestone.engine.api.Topology;
 import com.rakestone.gateway.pipeline.TaskQueue;
 import com.rakestone.gateway.recovery.Finding;
 import com.rakestone.replication.CommandReply;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -33,6 +35,7 @@ final class AdminRequestHandler {
     private final GatewayControl control;
     private final CommandSubmitter submitter;
     private final GroupBootstrap bootstrap;
+    private final List<Topology.Session> configuredSessions;
     /** The admin thread polls at short intervals, and nothing here is urgent. */
     private final TaskQueue continuations = new TaskQueue(() -> {});
 
@@ -42,6 +45,7 @@ final class AdminRequestHandler {
         this.control = control;
         this.submitter = submitter;
         this.bootstrap = bootstrap;
+        configuredSessions = options.createGroupCommands().buildTopology().sessions();
     }
 
     CompletableFuture<AdminReply> handleRequest(AdminRequest request, KeyIdentity key) {
@@ -116,10 +120,13 @@ final class AdminRequestHandler {
             // A replica of an earlier build would halt at the entry.
             return completedFuture(AdminReply.ofRefusal("group " + options.groupId() + " was not restored"));
         }
-        return findHeapShortage(request.command())
+        Command command = new FileAddresses(
+                        configuredSessions, control.getReferenceData().sessions())
+                .omitUnchangedAddresses(request.command());
+        return findHeapShortage(command)
                 .map(shortage -> completedFuture(AdminReply.ofRefusal(shortage)))
                 .orElseGet(() -> submitter.submitCommand(
-                        request.origin(), Optional.of(key), includeConfiguredGeneration(request.command())));
+                        request.origin(), Optional.of(key), includeConfiguredGeneration(command)));
     }
 
     /** This replica's file may have a later generation of a key than the client's file and the journal. */

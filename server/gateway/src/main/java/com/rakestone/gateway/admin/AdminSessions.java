@@ -45,8 +45,8 @@ final class AdminSessions implements AutoCloseable {
     }
 
     @SuppressWarnings("ReferenceEquality") // Each change publishes a new instance.
-    void checkKeys(ReferenceSnapshot referenceData) {
-        if (referenceData != checkedReferenceData) {
+    void checkKeys(ReferenceSnapshot referenceData, boolean hasNewRevocation) {
+        if (hasNewRevocation || referenceData != checkedReferenceData) {
             checkedReferenceData = referenceData;
             sessions.forEach(this::checkKey);
         }

@@ -63,6 +63,11 @@ public final class AllocationLinks implements Agent, AutoCloseable {
         pipeline.engineTasks.execute(() -> addSender(principal.id(), connection));
     }
 
+    /** The old process of a moved replica may still send heartbeats, so its connection would never time out. */
+    public void onReplicaMoved() {
+        pipeline.engineTasks.execute(() -> receivers.forEach(MessageReceiver::close));
+    }
+
     @Override
     public int doWork() {
         // A group without a trading day accepts no message yet.

@@ -1,7 +1,7 @@
 package com.rakestone.gateway.monitoring;
 
-import java.util.Set;
-import java.util.stream.Collectors;
+import com.rakestone.config.ClusterConfiguration;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.eclipse.jetty.http.HttpFields;
 
@@ -11,13 +11,10 @@ final class BrowserPolicy {
     private static final String CONTENT_SECURITY_POLICY = "default-src 'none'; script-src 'self'; style-src 'self';"
             + " img-src data:; connect-src http:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
-    private final Set<String> replicaOrigins;
+    private final Supplier<ClusterConfiguration> configuration;
 
-    BrowserPolicy(ClusterView cluster) {
-        replicaOrigins = cluster.replicas().stream()
-                .map(ClusterView.Replica::origin)
-                .flatMap(origin -> Stream.of(origin, origin.replace("//127.0.0.1:", "//localhost:")))
-                .collect(Collectors.toUnmodifiableSet());
+    BrowserPolicy(Supplier<ClusterConfiguration> configuration) {
+        this.configuration = configuration;
     }
 
     void addHeaders(HttpFields requestHeaders, HttpFields.Mutable headers) {
@@ -25,10 +22,17 @@ final class BrowserPolicy {
         headers.put("X-Content-Type-Options", "nosniff");
         headers.put("Cache-Control", "no-store");
         String origin = requestHeaders.get("Origin");
-        if (origin != null && replicaOrigins.contains(origin)) {
+        if (origin != null && isReplicaOrigin(origin)) {
             headers.put("Access-Control-Allow-Origin", origin);
             headers.put("Access-Control-Allow-Headers", "Authorization");
             headers.put("Access-Control-Max-Age", "600");
         }
+    }
+
+    private boolean isReplicaOrigin(String requestOrigin) {
+        return ClusterView.fromConfiguration(configuration.get()).replicas().stream()
+                .map(ClusterView.Replica::origin)
+                .flatMap(origin -> Stream.of(origin, origin.replace("//127.0.0.1:", "//localhost:")))
+                .anyMatch(requestOrigin::equals);
     }
 }

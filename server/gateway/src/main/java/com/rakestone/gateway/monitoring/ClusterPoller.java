@@ -24,7 +24,7 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.ObjectReader;
 
 /** Builds the {@link PageView} from {@code /api/replica} of every replica of every group. Thread-safe. */
-record ClusterPoller(MonitoringOptions options, ClusterView cluster, Executor formatter) {
+record ClusterPoller(MonitoringOptions options, Executor formatter) {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterPoller.class);
 
     /**
@@ -56,7 +56,8 @@ record ClusterPoller(MonitoringOptions options, ClusterView cluster, Executor fo
      */
     CompletableFuture<Response> pollReplicas(String authorization, CompletableFuture<Response> localResponse) {
         Map<ClusterView.Replica, CompletableFuture<Response>> responses = new LinkedHashMap<>();
-        for (ClusterView.Replica replica : cluster.replicas()) {
+        for (ClusterView.Replica replica :
+                ClusterView.fromConfiguration(options.configuration()).replicas()) {
             boolean isLocal = replica.groupId() == options.groupId() && replica.replicaId() == options.replicaId();
             CompletableFuture<Response> response = isLocal ? localResponse : fetchView(replica, authorization);
             responses.put(replica, response.exceptionally(failure -> NO_ANSWER));

@@ -13,12 +13,13 @@ import java.util.function.UnaryOperator;
 /**
  * What one replica's {@link MonitoringServer} serves.
  *
+ * @param configurationSource has the current addresses of moved replicas
  * @param isViewKey whether a text is an unrevoked view key; called on HTTP threads
  * @param pseudonymizer replaces an account name in a metric label
  * @param sampleTimeout how long the stages may take to answer before the replica counts as not live
  */
 public record MonitoringOptions(
-        ClusterConfiguration configuration,
+        Supplier<ClusterConfiguration> configurationSource,
         int groupId,
         int replicaId,
         Supplier<CompletableFuture<Sample>> sampleCollector,
@@ -27,8 +28,12 @@ public record MonitoringOptions(
         UnaryOperator<String> pseudonymizer,
         Duration sampleTimeout) {
 
+    ClusterConfiguration configuration() {
+        return configurationSource.get();
+    }
+
     InetSocketAddress resolveBindAddress() {
-        ReplicaConfiguration replica = configuration.getGroup(groupId).getReplica(replicaId);
+        ReplicaConfiguration replica = configuration().getGroup(groupId).getReplica(replicaId);
         InetSocketAddress address = replica.httpAddress().toBindAddress(replica.bindHost());
         return new InetSocketAddress(address.getHostString(), address.getPort());
     }

@@ -66,7 +66,7 @@ public final class MonitoringServer implements AutoCloseable {
         server.addConnector(createConnector(server, limiter));
         server.setHandler(new HttpHandler(
                 new RequestRouter(options, probes, threads, formatter),
-                new BrowserPolicy(ClusterView.fromConfiguration(options.configuration())),
+                new BrowserPolicy(options.configurationSource()),
                 limiter));
         LifeCycle.start(server);
         probes.start();

@@ -22,7 +22,6 @@ final class RequestRouter {
     private final MonitoringOptions options;
     private final Executor formatter;
     private final Sampler sampler;
-    private final ClusterView cluster;
     private final ClusterPoller poller;
     private final MetricsExporter metricsExporter;
     private final ResultCache<Response> replicaResponses;
@@ -33,8 +32,7 @@ final class RequestRouter {
         this.options = options;
         this.formatter = formatter;
         sampler = new Sampler(options, executor);
-        cluster = ClusterView.fromConfiguration(options.configuration());
-        poller = new ClusterPoller(options, cluster, formatter);
+        poller = new ClusterPoller(options, formatter);
         metricsExporter = new MetricsExporter(options, probes);
         Duration responseTimeout = options.sampleTimeout().multipliedBy(3);
         replicaResponses = new ResultCache<>(System::nanoTime, MAX_RESPONSE_AGE, responseTimeout);
@@ -63,7 +61,8 @@ final class RequestRouter {
 
     private Response getStaticResponse(String path) {
         return switch (path) {
-            case "/api/cluster" -> Response.ofJson(AdminJson.MAPPER, cluster);
+            case "/api/cluster" ->
+                Response.ofJson(AdminJson.MAPPER, ClusterView.fromConfiguration(options.configuration()));
             case "/" -> Response.ofResource("index.html", "text/html");
             case "/page.css" -> Response.ofResource("page.css", "text/css");
             case "/main.js",

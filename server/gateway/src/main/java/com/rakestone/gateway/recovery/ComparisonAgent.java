@@ -88,6 +88,7 @@ public final class ComparisonAgent implements Agent, AutoCloseable {
         if (engine.getAppliedIndex() < disks.commitIndex()) {
             return Optional.empty();
         }
+        long unappliedEntryCount = disks.highestPosition().index() - engine.getAppliedIndex();
         return Optional.of(engine.copyReferenceData().sessions().stream()
                 .map(session -> {
                     VenueQueue queue = engine.getVenueQueue(session.sessionId());
@@ -95,7 +96,8 @@ public final class ComparisonAgent implements Agent, AutoCloseable {
                             endpoints.resolveEndpoint(session, queue.isAddressChanged()),
                             disks.highestPosition().epoch(),
                             queue.getLastRequestNumber(),
-                            disks.highestPosition().index() - engine.getAppliedIndex());
+                            unappliedEntryCount,
+                            engine.computeMaxRequestCount(unappliedEntryCount));
                 })
                 .toList());
     }

@@ -16,8 +16,14 @@ final class SessionCheck implements AutoCloseable {
      *
      * @param epoch that of the journal's last entry
      * @param unappliedEntryCount the entries at the journal's end that {@code lastRequestNumber} does not reflect
+     * @param maxUnappliedRequestCount the most venue requests that those entries can make
      */
-    record JournaledSession(SessionEndpoint endpoint, long epoch, long lastRequestNumber, long unappliedEntryCount) {}
+    record JournaledSession(
+            SessionEndpoint endpoint,
+            long epoch,
+            long lastRequestNumber,
+            long unappliedEntryCount,
+            long maxUnappliedRequestCount) {}
 
     private final JournaledSession session;
     private final SessionProbe probe;
@@ -55,7 +61,7 @@ final class SessionCheck implements AutoCloseable {
         } else if (venue.lastRequestNumber() <= session.lastRequestNumber()) {
             return createFinding(Verdict.AGREES, detail);
         }
-        return session.unappliedEntryCount() == 0
+        return venue.lastRequestNumber() - session.lastRequestNumber() > session.maxUnappliedRequestCount()
                 ? createFinding(Verdict.DATA_LOST, detail)
                 : createFinding(
                         Verdict.INCONCLUSIVE,

@@ -72,7 +72,8 @@ final class AdminFixture {
                         () -> InitialData.read(configuration, clock::nanoTime),
                         new HeapBudget(Capacities.DEFAULTS, 1312L << 20),
                         Versions.SUPPORTED.max()),
-                gateway);
+                gateway,
+                new ReplicaDirectory(configuration));
         agent.onStart();
     }
 

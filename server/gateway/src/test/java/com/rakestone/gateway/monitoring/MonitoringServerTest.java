@@ -43,7 +43,7 @@ class MonitoringServerTest {
                 .build(1, directory, () -> new Address("127.0.0.1", unusedPort.incrementAndGet()));
         Address httpAddress = template.getGroup(1).getReplica(0).httpAddress();
         MonitoringServer server = MonitoringServer.bindPort(new MonitoringOptions(
-                template.mapAddresses(
+                () -> template.mapAddresses(
                         address -> address.equals(httpAddress) ? new Address("127.0.0.1", port) : address),
                 1,
                 0,

@@ -100,6 +100,7 @@ public final class SimulatedCluster {
         }
         operator.reloadConfiguration();
         strategies.forEach(StrategyNode::reloadConfiguration);
+        getVenues().forEach(venue -> venue.reloadConfiguration(edited.getVenue(venue.getId())));
         edited.venues().stream().skip(old.venues().size()).forEach(this::addVenue);
         edited.strategies().stream()
                 .skip(old.strategies().size())

@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 public final class VenueNode extends Node {
     private final MemoryDisk disk = new MemoryDisk(4096);
     private final List<LedgerRow> rows = new ArrayList<>();
-    private final VenueOptions options;
     private final int id;
+    private VenueOptions options;
     private @Nullable VenueRun run;
     private boolean isRestored;
 
@@ -35,7 +35,21 @@ public final class VenueNode extends Node {
     VenueNode(SimulatedCluster cluster, VenueConfiguration venue) {
         super(cluster, venue.name());
         id = venue.id();
-        options = new VenueOptions(
+        options = createOptions(cluster, venue);
+    }
+
+    /** Restarts a running venue, with its ledger, if {@code venue} has another address. */
+    void reloadConfiguration(VenueConfiguration venue) {
+        VenueOptions oldOptions = options;
+        options = createOptions(cluster, venue);
+        if (isRunning()
+                && !options.tradePort().address().equals(oldOptions.tradePort().address())) {
+            restart();
+        }
+    }
+
+    private static VenueOptions createOptions(SimulatedCluster cluster, VenueConfiguration venue) {
+        return new VenueOptions(
                 venue.name(),
                 new VenueOptions.Port(
                         venue.address().toSocketAddress(), cluster.deriveCredential(venue.getTradePrincipal())),

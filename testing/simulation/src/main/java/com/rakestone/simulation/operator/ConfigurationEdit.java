@@ -1,5 +1,6 @@
 package com.rakestone.simulation.operator;
 
+import com.rakestone.config.Address;
 import com.rakestone.config.ClusterBuilder;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.SessionConfiguration;
@@ -14,6 +15,7 @@ import java.util.random.RandomGenerator;
 public enum ConfigurationEdit {
     ADD_STRATEGY,
     ADD_VENUE,
+    CHANGE_VENUE_ADDRESS,
     RENUMBER_SESSION,
     /** Two venues exchange their sessions' IDs. */
     EXCHANGE_VENUES,
@@ -24,11 +26,19 @@ public enum ConfigurationEdit {
 
     private static final int MAX_STRATEGY_COUNT = 5;
 
+    /** A venue alternates between two ports. Every other simulated port is below this value. */
+    private static final int BACKUP_PORT_BIT = 1 << 15;
+
     public ClusterConfiguration applyTo(ClusterConfiguration configuration, RandomGenerator random) {
         ConfigurationEditor editor = new ConfigurationEditor(configuration);
         switch (this) {
             case ADD_STRATEGY -> addStrategy(editor, random);
             case ADD_VENUE -> addVenue(editor, random);
+            case CHANGE_VENUE_ADDRESS -> {
+                return changeAddress(
+                        configuration,
+                        Choices.pickElement(random, editor.venues).address());
+            }
             case RENUMBER_SESSION -> {
                 SessionConfiguration old = editor.sessions.remove(random.nextInt(editor.sessions.size()));
                 editor.sessions.add(
@@ -49,8 +59,13 @@ public enum ConfigurationEdit {
     }
 
     /** Returns whether the edit must be accepted while every group is on the same trading day, in the same state. */
-    boolean isAddition() {
-        return this == ADD_STRATEGY || this == ADD_VENUE;
+    boolean isAllowedMidDay() {
+        return this == ADD_STRATEGY || this == ADD_VENUE || this == CHANGE_VENUE_ADDRESS;
+    }
+
+    private static ClusterConfiguration changeAddress(ClusterConfiguration configuration, Address old) {
+        return configuration.mapAddresses(
+                address -> address.equals(old) ? Address.ofLoopback(old.port() ^ BACKUP_PORT_BIT) : address);
     }
 
     private static void addStrategy(ConfigurationEditor editor, RandomGenerator random) {

@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -63,7 +64,7 @@ final class ConfigurationOperations {
         ConfigurationEdit edit = cluster.getConfiguration().deriveLayout() == Layout.PER_ACCOUNT && random.nextBoolean()
                 ? ConfigurationEdit.MOVE_ACCOUNTS
                 : Choices.pickElement(random, List.of(ConfigurationEdit.values()));
-        if (!edit.isAddition() && !permitsRemoval) {
+        if (!edit.isAllowedMidDay() && !permitsRemoval) {
             return;
         }
         LOG.info("Applying {}", edit);
@@ -76,7 +77,7 @@ final class ConfigurationOperations {
             counter.accept(edited.equals(cluster.getConfiguration()) ? "UNCHANGED_CONFIGURATION" : edit.name());
             operator.executeInEveryGroup(new Command.ApplyKeys(GroupCommands.listKeys(edited)));
             cluster.setConfiguration(edited);
-        } else if (edit.isAddition() && states.stream().allMatch(ResultData.GroupState::isDayOpen)) {
+        } else if (edit.isAllowedMidDay() && states.stream().allMatch(ResultData.GroupState::isDayOpen)) {
             throw new AssertionError("ADMIN_COMMAND: " + edit + " was refused on an open trading day");
         }
         requireJournaledConfiguration(edit);
@@ -132,7 +133,7 @@ final class ConfigurationOperations {
     /** The old process keeps running, with its disk and its old file. */
     void moveReplica(GatewayNode oldProcess) {
         ReplicaGroup group = cluster.getGroup(oldProcess.getGroupId());
-        List<GatewayNode> peers = new ArrayList<>(group.listPeers(oldProcess));
+        List<GatewayNode> peers = group.listPeers(oldProcess);
         int replicaId = oldProcess.getIdentity().replicaId();
         List<Address> oldAddresses = oldProcess.getIdentity().getReplica().getAddresses();
         ClusterConfiguration edited = cluster.getConfiguration()
@@ -146,26 +147,39 @@ final class ConfigurationOperations {
                 operator.createOrigin(),
                 replicaId,
                 edited.getGroup(group.id()).getReplica(replicaId).replicationAddress());
-        cluster.runUntil(() -> {
-            cluster.runFor(RETRY_INTERVAL);
-            peers.removeIf(peer -> operator.getClient()
-                            .sendToReplica(group.id(), peer.getIdentity().replicaId(), request, PEER_TIMEOUT)
-                            .outcome()
-                    == Outcome.DONE);
-            return peers.isEmpty();
-        });
-        if (edited.deriveLayout() == Layout.PER_VENUE) {
-            restartOtherGroups(group);
-        }
+        sendUntilDone(request, peers, peer -> false);
+        announceMove(group.replicas().get(replicaId));
     }
 
-    /** They read the new address from their files. */
-    private void restartOtherGroups(ReplicaGroup movedGroup) {
-        cluster.getGroups().stream()
-                .filter(group -> group.id() != movedGroup.id())
-                .flatMap(group -> group.replicas().stream())
-                .filter(GatewayNode::isRunning)
-                .forEach(gateway -> gateway.getReplica().beginShutdown());
+    /** A gateway that is not running reads the new addresses from its file. */
+    private void announceMove(GatewayNode moved) {
+        AdminRequest request = new AdminRequest.AnnounceMove(
+                moved.getGroupId(),
+                moved.getIdentity().replicaId(),
+                moved.getIdentity().getReplica().getAddresses());
+        sendUntilDone(
+                request,
+                cluster.getGroups().stream()
+                        .flatMap(group -> group.replicas().stream())
+                        .toList(),
+                gateway -> !gateway.isRunning());
+    }
+
+    private void sendUntilDone(AdminRequest request, List<GatewayNode> gateways, Predicate<GatewayNode> isExempt) {
+        List<GatewayNode> remaining = new ArrayList<>(gateways);
+        cluster.runUntil(() -> {
+            cluster.runFor(RETRY_INTERVAL);
+            remaining.removeIf(gateway -> isExempt.test(gateway)
+                    || operator.getClient()
+                                    .sendToReplica(
+                                            gateway.getGroupId(),
+                                            gateway.getIdentity().replicaId(),
+                                            request,
+                                            PEER_TIMEOUT)
+                                    .outcome()
+                            == Outcome.DONE);
+            return remaining.isEmpty();
+        });
     }
 
     /** A change is complete in every group or, after a refusal, absent from every group. */

@@ -59,8 +59,12 @@ final class DayOperations {
                 .forEach(result -> closedGroupIds.remove(result.groupId()));
     }
 
-    /** A group keeps the events of only one earlier day, so every strategy must have read the day before that. */
     void openNextDay() {
+        openNextDay(false);
+    }
+
+    /** A group keeps the events of only one earlier day, so every strategy must have read the day before that. */
+    void openNextDay(boolean isRepeated) {
         cluster.runUntil(() -> cluster.getStrategies().stream()
                 .allMatch(strategy -> strategy.getLog().getTradingDay() == commonDay));
         int nextDay = addDays(commonDay, 1);
@@ -70,9 +74,39 @@ final class DayOperations {
         }
         if (!daysByGroupId.containsValue(commonDay)) {
             counter.accept("DAY_ROLL");
+            if (isRepeated) {
+                repeatRoll(nextDay);
+            }
             commonDay = nextDay;
             cluster.announceTradingDay(nextDay);
         }
+    }
+
+    /** No strategy knows {@code nextDay} yet, so only a late execution can have used it. */
+    private void repeatRoll(int nextDay) {
+        closeDay();
+        awaitClosedDay();
+        int selectedDay = createRoll().selectNextDay(TradingDays.toDate(commonDay));
+        if (selectedDay != nextDay && !hasActivityToday()) {
+            throw new AssertionError("ADMIN_COMMAND: a repeated roll opens " + selectedDay + "; expected " + nextDay);
+        }
+        counter.accept(selectedDay == nextDay ? "DAY_ROLL_REPEATED" : "DAY_USED_BEFORE_REPETITION");
+        openDay(nextDay).forEach(result -> closedGroupIds.remove(result.groupId()));
+    }
+
+    private boolean hasActivityToday() {
+        awaitClosedDay();
+        return cluster.getGroups().stream()
+                .map(group -> group.findPrimary()
+                        .orElseThrow()
+                        .getEngine()
+                        .getSummary()
+                        .counters())
+                .anyMatch(counters -> counters.ackedCount()
+                                + counters.deniedCounts().size()
+                                + counters.fillCount()
+                                + counters.bustCount()
+                        > 0);
     }
 
     void openMistypedDay() {

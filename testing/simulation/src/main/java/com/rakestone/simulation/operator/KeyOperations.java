@@ -1,6 +1,7 @@
 package com.rakestone.simulation.operator;
 
 import com.rakestone.admin.AdminClient;
+import com.rakestone.admin.AdminRequest;
 import com.rakestone.admin.GroupCommands;
 import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.Outcome;
@@ -72,6 +73,7 @@ final class KeyOperations {
                 revokeKey(
                         new KeyIdentity(Role.ADMIN_RISK, admin.id(), admin.keyGeneration(), admin.name()),
                         editor.buildConfiguration());
+                announceRevocation(admin, client);
             } else {
                 int unusedId =
                         admin.id() + cluster.getConfiguration().adminKeys().size();
@@ -86,6 +88,23 @@ final class KeyOperations {
                 throw new AssertionError("REVOKED_KEY: group " + groupId + " answered a query of " + admin);
             }
         }
+    }
+
+    /** A replica that confirms the announcement refuses the key, whether or not it receives the journal. */
+    private void announceRevocation(AdminKeyConfiguration admin, AdminClient revokedClient) {
+        AdminRequest request = new AdminRequest.AnnounceRevocations(
+                List.of(new Command.RevokeKeys(Role.ADMIN_RISK, admin.id(), admin.keyGeneration() + 1)));
+        operator.getClient().sendToEveryReplica(request, REVOKED_KEY_TIMEOUT).forEach((groupId, results) -> {
+            for (int replicaId = 0; replicaId < results.size(); replicaId++) {
+                if (results.get(replicaId).outcome() == Outcome.DONE
+                        && revokedClient
+                                .getReplicaStatus(groupId, replicaId, REVOKED_KEY_TIMEOUT)
+                                .isReachable()) {
+                    throw new AssertionError(
+                            "REVOKED_KEY: replica " + replicaId + " of group " + groupId + " answered " + admin);
+                }
+            }
+        });
     }
 
     /** Does what either {@code keys revoke} or {@code config apply} does. */

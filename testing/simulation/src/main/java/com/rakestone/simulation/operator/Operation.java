@@ -23,5 +23,6 @@ public enum Operation {
     DAY_CLOSE_WITH_DEAD_VENUE,
     DAY_REOPEN,
     DAY_OPEN,
+    REPEATED_DAY_ROLL,
     MISTYPED_DAY_OPEN
 }

@@ -38,6 +38,7 @@ public final class RandomOperator {
             Operation.DAY_OPEN,
             Operation.DAY_OPEN,
             Operation.DAY_REOPEN,
+            Operation.REPEATED_DAY_ROLL,
             Operation.MISTYPED_DAY_OPEN,
             Operation.POSITION_LOAD,
             Operation.CONFIGURATION_CHANGE,
@@ -145,6 +146,7 @@ public final class RandomOperator {
             case DAY_CLOSE_WITH_DEAD_VENUE -> venues.closeDayWithoutVenue(venue, days);
             case DAY_REOPEN -> days.reopenDay();
             case DAY_OPEN -> days.openNextDay();
+            case REPEATED_DAY_ROLL -> days.openNextDay(true);
             case MISTYPED_DAY_OPEN -> days.openMistypedDay();
         }
     }

@@ -1,13 +1,16 @@
 package com.rakestone.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.rakestone.admin.change.DayRoll;
 import com.rakestone.checker.history.TraceRow;
 import com.rakestone.client.TerminationReason;
 import com.rakestone.config.Layout;
 import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.simulation.cluster.ClusterOptions;
 import com.rakestone.simulation.cluster.GatewayNode;
+import com.rakestone.simulation.cluster.ReplicaGroup;
 import com.rakestone.venue.ledger.LedgerRowType;
 import java.time.Duration;
 import java.util.List;
@@ -84,5 +87,36 @@ class DayRollScenarioTest extends GroupChangeScenario {
 
         invariants.settleAndCheck();
         assertArrivedOrders(order, nextOrder);
+    }
+
+    @Test
+    void repeatedRollReopensFutureDayUntilAnyGroupHasUsedIt() {
+        options.builder.layout(Layout.PER_ACCOUNT);
+        startCluster();
+        for (int rollCount = 0; rollCount < 2; rollCount++) {
+            closeDay();
+            assertThat(openNextDay().tradingDay()).isEqualTo(NEXT_DAY);
+        }
+        cluster.announceTradingDay(NEXT_DAY);
+        cluster.runUntil(() -> strategy.getLog().getTradingDay() == NEXT_DAY);
+        fillOrder(venue);
+        closeDay();
+
+        assertThat(openNextDay().tradingDay()).isEqualTo(NEXT_DAY + 1);
+    }
+
+    @Test
+    void dayThatOneGroupTradedOpensInNoGroupAgain() {
+        options.builder.layout(Layout.PER_ACCOUNT);
+        startCluster();
+        fillOrder(venue);
+        closeDay();
+        openNextDay();
+        closeDay();
+
+        assertThatThrownBy(() ->
+                        new DayRoll(createRequests()).openDay(ClusterOptions.FIRST_TRADING_DAY, true, createOrigin()))
+                .hasMessageContaining("has ended");
+        assertThat(cluster.getGroups()).allMatch(ReplicaGroup::isDayClosed);
     }
 }

@@ -6,6 +6,8 @@ import com.rakestone.admin.AdminRequest;
 import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.Outcome;
 import com.rakestone.config.Address;
+import com.rakestone.config.Layout;
+import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.simulation.cluster.GatewayNode;
 import com.rakestone.storage.memory.MemoryDisk;
 import java.time.Duration;
@@ -72,6 +74,65 @@ class ReplicaMoveScenarioTest extends ClusterScenario {
         invariants.settleAndCheck();
         assertThat(moved.getReplica().getStatus().isCaughtUp()).isTrue();
         assertThat(standbyB.getReplica().getStatus().detail()).contains("move-replica");
+    }
+
+    @Test
+    void relaysReachMovedPrimaryWithoutRestart() {
+        startCluster();
+        GatewayNode moved = moveAndPromote(standbyB);
+
+        cluster.setPartitioned(strategy, List.of(moved), true);
+
+        assertThat(awaitEvent(sendOrder(), EventType.ACCEPTED)).isLessThan(Duration.ofSeconds(1));
+        assertThat(group.findPrimary()).contains(moved);
+    }
+
+    @Test
+    void otherGroupReachesMovedPrimaryWithoutRestart() {
+        options.builder.layout(Layout.PER_VENUE);
+        startCluster();
+        // The old process never learns of its replacement, and keeps its connections to the other group.
+        cluster.setPartitioned(standbyB, group.listPeers(standbyB), true);
+        moveAndPromote(standbyB);
+
+        awaitEvent(sendOrder(strategy, otherVenue, RESTING_PRICE), EventType.ACCEPTED);
+        invariants.settleAndCheck();
+    }
+
+    @Test
+    void announcementOfUnknownReplicaOrDuplicateAddressIsRefused() {
+        startCluster();
+        List<Address> addresses = standbyA.getIdentity().getReplica().getAddresses();
+        assertThat(announceMove(1, standbyB.getIdentity().replicaId(), addresses))
+                .containsOnly(Outcome.REFUSED);
+        assertThat(announceMove(1, 5, addresses)).containsOnly(Outcome.REFUSED);
+        assertThat(announceMove(9, 0, addresses)).containsOnly(Outcome.REFUSED);
+    }
+
+    private GatewayNode moveAndPromote(GatewayNode old) {
+        GatewayNode moved = replaceGateway(old);
+        int replicaId = moved.getIdentity().replicaId();
+        group.listPeers(moved).forEach(peer -> sendMove(moved, peer).requireDone());
+        assertThat(announceMove(1, replicaId, moved.getIdentity().getReplica().getAddresses()))
+                .containsOnly(Outcome.DONE);
+        cluster.runUntilSettled();
+        cluster.getOperator()
+                .getClient()
+                .transferPrimary(1, replicaId, Duration.ofSeconds(5))
+                .requireDone();
+        return moved;
+    }
+
+    private List<Outcome> announceMove(int groupId, int replicaId, List<Address> addresses) {
+        return cluster
+                .getOperator()
+                .getClient()
+                .sendToEveryReplica(new AdminRequest.AnnounceMove(groupId, replicaId, addresses), Duration.ofSeconds(1))
+                .values()
+                .stream()
+                .flatMap(List::stream)
+                .map(GroupResult::outcome)
+                .toList();
     }
 
     private void movePeers() {

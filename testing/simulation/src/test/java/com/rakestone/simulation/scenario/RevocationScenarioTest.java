@@ -3,6 +3,7 @@ package com.rakestone.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.admin.AdminChannel;
+import com.rakestone.admin.AdminRequest;
 import com.rakestone.admin.GroupCommands;
 import com.rakestone.config.Address;
 import com.rakestone.config.ReplicaConfiguration;
@@ -13,6 +14,7 @@ import com.rakestone.transport.Connection;
 import com.rakestone.transport.Dialer;
 import com.rakestone.transport.Principal;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RevocationScenarioTest extends ClusterScenario {
@@ -46,6 +48,27 @@ class RevocationScenarioTest extends ClusterScenario {
             assertThat(canHoldConnection(replica.adminAddress(), new Principal(Role.ADMIN_VIEW, 1, 1)))
                     .isTrue();
         }
+    }
+
+    @Test
+    void partitionedReplicaRefusesAnnouncedKey() {
+        startCluster();
+        cluster.setPartitioned(standbyB, group.listPeers(standbyB), true);
+        executeCommand(new Command.ReplaceKey(new KeyIdentity(Role.ADMIN_RISK, 2, 1, "risk")));
+        Address address = standbyB.getIdentity().getReplica().adminAddress();
+        assertThat(canHoldConnection(address, new Principal(Role.ADMIN_RISK, 2, 1)))
+                .isTrue();
+
+        cluster.getOperator()
+                .getClient()
+                .sendToEveryReplica(
+                        new AdminRequest.AnnounceRevocations(List.of(new Command.RevokeKeys(Role.ADMIN_RISK, 2, 2))),
+                        Duration.ofSeconds(1));
+
+        assertThat(canHoldConnection(address, new Principal(Role.ADMIN_RISK, 2, 1)))
+                .isFalse();
+        assertThat(canHoldConnection(address, new Principal(Role.ADMIN_RISK, 2, 2)))
+                .isTrue();
     }
 
     private boolean canHoldConnection(Address address, Principal principal) {

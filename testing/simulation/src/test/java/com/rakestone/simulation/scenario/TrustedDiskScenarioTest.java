@@ -2,6 +2,8 @@ package com.rakestone.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rakestone.admin.AdminRequest;
+import com.rakestone.checker.history.TraceRow;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.replication.Replica;
 import com.rakestone.simulation.cluster.GatewayNode;
@@ -9,6 +11,8 @@ import com.rakestone.storage.memory.MemoryDisk;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A host reboots while another is gone, with and without {@code trust_disk_after_reboot}. */
 class TrustedDiskScenarioTest extends ClusterScenario {
@@ -65,6 +69,33 @@ class TrustedDiskScenarioTest extends ClusterScenario {
         restoreWithoutStandbyB(copies);
 
         assertNoPrimaryIsElected();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, INCONCLUSIVE", "1000, DATA_LOST"})
+    void venueBeyondWhatUnappliedEntriesCanSendShowsDataLoss(int lostOrderCount, String expectedVerdict) {
+        startCluster();
+        cluster.setPartitioned(primary, group.listPeers(primary), true);
+        TraceRow order = sendOrder();
+        cluster.runUntil(() ->
+                primary.getReplica().getLastIndex() > standbyA.getReplica().getLastIndex());
+        cluster.runFor(Duration.ofMillis(5));
+        List<MemoryDisk> copies = copyDisks();
+        cluster.setPartitioned(primary, group.listPeers(primary), false);
+        for (int count = 1; count < lostOrderCount; count++) {
+            order = sendOrder();
+        }
+        awaitEvent(order, EventType.ACCEPTED);
+        restoreWithoutStandbyB(copies);
+        cluster.runFor(Duration.ofMillis(200));
+
+        String findings = cluster.getOperator()
+                .getClient()
+                .sendToReplica(
+                        1, primary.getIdentity().replicaId(), new AdminRequest.CompareJournal(), SEVERAL_ATTEMPTS)
+                .message();
+
+        assertThat(findings).contains(expectedVerdict + ": venue ALPHA");
     }
 
     private void startTrustingCluster() {
