@@ -12,6 +12,7 @@ import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.eventstore.EventStoreOptions;
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.JournalGenerations;
 import com.rakestone.protocol.Prices;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.SymbolDefinition;
@@ -19,6 +20,8 @@ import com.rakestone.protocol.sbe.CancelEntryEncoder;
 import com.rakestone.protocol.sbe.LogonEntryEncoder;
 import com.rakestone.protocol.sbe.NewOrderEntryEncoder;
 import com.rakestone.protocol.sbe.ReplaceEntryEncoder;
+import com.rakestone.protocol.sbe.RestoreEntryEncoder;
+import com.rakestone.protocol.sbe.SessionResetEntryEncoder;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
 import com.rakestone.storage.ReplicaIdentity;
@@ -86,6 +89,15 @@ final class JournalScript {
 
     void startEpoch() {
         entries.add(new Entry(++epoch, new UnsafeBuffer(new byte[Frame.HEADER_LENGTH])));
+        addLogon();
+    }
+
+    /** Continues as a group that was restored from a backup at the last index. */
+    void startGeneration(long generation) {
+        epoch = JournalGenerations.toFirstEpoch(generation);
+        entries.add(new Entry(epoch, new UnsafeBuffer(new byte[Frame.HEADER_LENGTH])));
+        addEntry(new RestoreEntryEncoder().wrap(body, 0));
+        addEntry(new SessionResetEntryEncoder().wrap(body, 0).sessionId(1));
         addLogon();
     }
 

@@ -24,6 +24,11 @@ public final class JournalBackup implements JournalVisitor {
         long fromIndex = SegmentRange.listRanges(SegmentListing.read(disk).started()).stream()
                 .mapToLong(SegmentRange::getFirstIndex)
                 .reduce(lastIndex, Math::min);
+        archiveRange(disk, archiveDisk, fromIndex, lastIndex, target);
+    }
+
+    /** Archives the batches from the one that contains {@code fromIndex}. A gap starts another archive. */
+    public static void archiveRange(Disk disk, Disk archiveDisk, long fromIndex, long lastIndex, Disk target) {
         try (ArchiveWriter writer = new ArchiveWriter(target)) {
             JournalBackup backup = new JournalBackup(writer, lastIndex);
             OfflineJournalReader.read(disk, archiveDisk, fromIndex, backup);
