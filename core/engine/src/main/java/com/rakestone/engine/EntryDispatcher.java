@@ -275,9 +275,11 @@ final class EntryDispatcher implements RequestProcessor {
             }
             case DiskSpaceEntryDecoder.TEMPLATE_ID -> alarms.setDiskLow(decoders.diskSpace.isLow() != 0);
             case VersionEntryDecoder.TEMPLATE_ID -> versions.activateVersion(decoders.version.version());
-            case CommandEntryDecoder.TEMPLATE_ID, AuthenticatedCommandEntryDecoder.TEMPLATE_ID ->
+            case CommandEntryDecoder.TEMPLATE_ID, AuthenticatedCommandEntryDecoder.TEMPLATE_ID -> {
                 commands.applyCommand(
                         CommandFrames.decodeCommand(buffer, frameOffset), CommandFrames.decodeKey(buffer, frameOffset));
+                restore.resetAddedSessions();
+            }
             case AllocationEntryDecoder.TEMPLATE_ID -> allocations.applyMessage(decoders.allocation);
             case AllocationConfirmationEntryDecoder.TEMPLATE_ID -> {
                 int groupId = decoders.allocationConfirmation.groupId();

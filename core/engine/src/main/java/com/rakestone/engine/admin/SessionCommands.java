@@ -32,7 +32,7 @@ final class SessionCommands {
             throw new CommandRefusal(
                     "a venue has proven the journal incomplete; resync, close the day and open a later one");
         }
-        if (state.group.isSet(GroupTable.IS_RESTORING) && state.group.isSet(GroupTable.HAS_SHARED_ACCOUNTS)) {
+        if (state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED) && state.group.isSet(GroupTable.HAS_SHARED_ACCOUNTS)) {
             throw new CommandRefusal("the group shares limits, so it needs the fills of every venue");
         }
         return coldStartCheck.acceptJournal();

@@ -55,6 +55,9 @@ public final class SessionTable extends TopologyTable {
     /** The trading day after whose close the topology omitted the session; 0 unless it is retired. */
     public static final Column RETIREMENT_DAY = LAYOUT.addBits("retirement_day", Integer.SIZE);
 
+    /** The journal generation whose restore has reset the session. */
+    public static final Column JOURNAL_GENERATION = LAYOUT.addLong("journal_generation");
+
     public final SessionAddressTable addresses = new SessionAddressTable();
 
     SessionTable() {

@@ -90,6 +90,12 @@ public final class ColdStartCheck {
 
     /** Ends the wait for the venues that have not answered. Each is still checked when it does. Returns their number. */
     public long acceptJournal() {
+        if (group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)) {
+            // These include the sessions that were added after the restore.
+            sessions.streamIds()
+                    .filter(sessionId -> sessions.isSet(sessionId, SessionTable.IS_RESYNC_REQUESTED))
+                    .forEach(this::markUnchecked);
+        }
         group.setFlag(GroupTable.IS_RESTORING, false);
         group.setFlag(IS_AWAITING_VENUES, false);
         return sessions.streamUncheckedIds().count();
@@ -116,6 +122,13 @@ public final class ColdStartCheck {
                         && !sessions.isSet(sessionId, SessionTable.IS_DETACHED))
                 .mapToObj(sessionId -> sessions.describeSession(sessionId) + " needs 'session resync' first")
                 .findFirst();
+    }
+
+    private void markUnchecked(int sessionId) {
+        if (!sessions.isSet(sessionId, FIRST_UNKNOWN_NUMBER)) {
+            sessions.set(
+                    sessionId, FIRST_UNKNOWN_NUMBER, sessions.get(sessionId, SessionTable.LAST_REQUEST_NUMBER) + 1);
+        }
     }
 
     private boolean hasUncheckedSession() {

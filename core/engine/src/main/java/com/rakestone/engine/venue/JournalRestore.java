@@ -66,15 +66,19 @@ public final class JournalRestore {
         startGeneration(JournalGenerations.fromEpoch(services.context().epoch));
     }
 
-    /** A session that 'config apply' adds before the confirmation may have traded in the lost history too. */
     public void checkSession(int sessionId, long venueRequestNumber) {
         if (coldStartCheck.checkSession(sessionId, venueRequestNumber)) {
             handleLostHistory();
         }
-        if (group.isSet(IS_RESTORE_UNCONFIRMED)
-                && sessions.isConfigured(sessionId)
-                && venueRequestNumber > sessions.get(sessionId, SessionTable.LAST_REQUEST_NUMBER)) {
-            requestReset(sessionId);
+    }
+
+    /** Follows each command. A session that is added before the confirmation may have traded in the lost history too. */
+    public void resetAddedSessions() {
+        if (group.isSet(IS_RESTORE_UNCONFIRMED)) {
+            sessions.streamIds()
+                    .filter(sessionId ->
+                            sessions.get(sessionId, SessionTable.JOURNAL_GENERATION) != group.get(JOURNAL_GENERATION))
+                    .forEach(this::requestReset);
         }
     }
 
@@ -168,6 +172,7 @@ public final class JournalRestore {
 
     /** The break needs no alarm: the reset ends it, and cancels the orders that only the venue knows. */
     private void requestReset(int sessionId) {
+        sessions.set(sessionId, SessionTable.JOURNAL_GENERATION, group.get(JOURNAL_GENERATION));
         sessions.setFlag(sessionId, SessionTable.HAS_BREAK, true);
         sessions.setFlag(sessionId, IS_RESYNC_REQUESTED, true);
     }

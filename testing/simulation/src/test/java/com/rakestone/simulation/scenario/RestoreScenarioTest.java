@@ -3,6 +3,8 @@ package com.rakestone.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.rakestone.admin.GroupResult;
+import com.rakestone.admin.change.ConfigurationChange;
 import com.rakestone.client.ClientListener;
 import com.rakestone.client.ClientOptions;
 import com.rakestone.client.ClientTerminatedException;
@@ -11,6 +13,7 @@ import com.rakestone.client.GroupRoute;
 import com.rakestone.client.NewOrder;
 import com.rakestone.client.ResumePoint;
 import com.rakestone.client.TerminationReason;
+import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.Layout;
 import com.rakestone.config.StrategyClients;
 import com.rakestone.engine.Engine;
@@ -30,13 +33,16 @@ import com.rakestone.protocol.sbe.TimeInForce;
 import com.rakestone.simulation.cluster.ClusterListener;
 import com.rakestone.simulation.cluster.ClusterOptions;
 import com.rakestone.simulation.cluster.GatewayNode;
+import com.rakestone.simulation.cluster.Operator;
 import com.rakestone.simulation.cluster.StrategyNode;
 import com.rakestone.simulation.cluster.VenueNode;
+import com.rakestone.simulation.operator.ConfigurationEdit;
 import com.rakestone.storage.memory.MemoryDisk;
 import com.rakestone.transport.Principal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -165,6 +171,31 @@ class RestoreScenarioTest extends ClusterScenario {
                 .isEqualTo(EventType.ACKED);
     }
 
+    @Test
+    void sessionThatTheBackupLacksIsReplayedOnceItIsConfiguredAgain() {
+        startWithoutStrategies();
+        Backup backup = cluster.getOperator().takeBackup(standbyA);
+        ClusterConfiguration edited =
+                ConfigurationEdit.ADD_VENUE.applyTo(cluster.getConfiguration(), cluster.getRandom());
+        applyConfiguration(edited);
+        cluster.setConfiguration(edited);
+        cluster.runUntilSettled();
+        new Instance(ResumePoint.START_OF_DAY)
+                .submitOrder(1, cluster.getVenues().get(2), CROSSING_PRICE);
+        cluster.runUntilSettled();
+        long filledNotional = getExposure().filledNotional();
+
+        restoreGroup(backup);
+        cluster.runUntilSettled();
+        applyConfiguration(edited);
+        cluster.getOperator().confirmRestore(group.id());
+
+        assertThat(getExposure().filledNotional()).isPositive().isEqualTo(filledNotional);
+        assertThat(new Instance(ResumePoint.START_OF_DAY).submitOrder(1, venue, RESTING_PRICE).type)
+                .isEqualTo(EventType.ID_CONFLICT);
+        assertThat(getEngine().getSummary().alarms()).isEmpty();
+    }
+
     /** The healthy group has taken most of the limit since the backup, which still shows equal shares. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
@@ -195,6 +226,13 @@ class RestoreScenarioTest extends ClusterScenario {
     private void startWithoutStrategies() {
         startUncheckedCluster();
         cluster.getStrategies().forEach(StrategyNode::kill);
+    }
+
+    private void applyConfiguration(ClusterConfiguration edited) {
+        Operator operator = cluster.getOperator();
+        new ConfigurationChange(operator.createRequests(edited), Set.of())
+                .applyChange(operator.createOrigin())
+                .forEach(GroupResult::requireDone);
     }
 
     private void restoreGroup(Backup backup) {
