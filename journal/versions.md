@@ -78,3 +78,6 @@ against every release would have excluded the commands and entries that 0.2.0 ad
 `check-upgrade --scenario rolling` keeps one `load` running through every step, so that `verify` gets the day's whole history. A load
 for each step would need no fixed duration, but would leave the restarts between two loads idle. Each direction includes a replica
 with an empty disk, so that snapshots also pass between the builds.
+
+The fixed duration has a cost. With a load average above 100 on 32 cores, the steps outlasted 300 s of load in all three layouts, and the
+check failed, although every request was answered. At a load average of 40, they took 134 s.

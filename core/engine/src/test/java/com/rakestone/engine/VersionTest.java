@@ -10,6 +10,7 @@ import com.rakestone.engine.api.UnsupportedJournalException;
 import com.rakestone.engine.table.SnapshotValues;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.Versions;
+import com.rakestone.protocol.sbe.ColdStartEntryEncoder;
 import com.rakestone.protocol.sbe.CommandEntryEncoder;
 import com.rakestone.protocol.sbe.VersionEntryEncoder;
 import java.io.ByteArrayInputStream;
@@ -87,6 +88,17 @@ class VersionTest {
         assertThat(listChangesOfActivation(Versions.V2))
                 .contains("active_version")
                 .doesNotContain(COLUMNS_MIGRATED_FROM_VERSION_1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Versions.V2, Versions.V3})
+    void venueAheadAfterColdStartStartsGenerationFromVersion3(int version) {
+        EngineFixture group = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), version);
+        group.applyEntry(new ColdStartEntryEncoder().wrap(group.body, 0));
+
+        group.getVenue(1).reconcileSession(5);
+
+        assertThat(group.engine.getJournalGeneration() > 0).isEqualTo(version == Versions.V3);
     }
 
     /** Activates version 3 in a group with a settled replace, an unanswered replace and an unanswered cancel. */
