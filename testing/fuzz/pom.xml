@@ -11,6 +11,10 @@
   <artifactId>rakestone-fuzz</artifactId>
   <description>Coverage-guided fuzz tests of the decoders and file readers</description>
 
+  <properties>
+    <maven.install.skip>true</maven.install.skip>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.rakestone</groupId>
