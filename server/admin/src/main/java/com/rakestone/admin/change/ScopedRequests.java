@@ -75,7 +75,7 @@ public final class ScopedRequests {
             boolean isNeeded = results.containsKey(groupId)
                     ? states.getGroupIds().isEmpty()
                     : isHaltChange(command) && !isRoutedAccount(target);
-            // A release before the group registry refuses the query.
+            // A refusal means that the command has revoked the key of this client.
             if (isNeeded && failure.outcome() == Outcome.UNKNOWN) {
                 results.put(
                         groupId,

@@ -10,7 +10,6 @@ import com.rakestone.config.StrategyConfiguration;
 import com.rakestone.config.VenueConfiguration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.random.RandomGenerator;
 
 /** A mutable copy of the tables of cluster.toml. */
@@ -35,25 +34,24 @@ final class ConfigurationEditor {
                 sessions.stream().mapToInt(SessionConfiguration::id).max().orElseThrow();
     }
 
-    /** Returns a file from before one of the groups was added, or from before two groups exchanged their sessions. */
+    /** Returns a file from before the last group was added, or from before it routed any account that trades. */
     static ClusterConfiguration createOutdatedFile(ClusterConfiguration current, RandomGenerator random) {
         ConfigurationEditor editor = new ConfigurationEditor(current);
         int groupId = editor.groups.get(editor.groups.size() - 1).id();
-        int otherId = editor.groups.get(0).id();
         if (random.nextBoolean()) {
             editor.groups.removeIf(group -> group.id() == groupId);
             editor.sessions.removeIf(session -> session.group() == groupId);
-            Routes routes = current.buildRoutes();
-            editor.strategies.replaceAll(old -> new StrategyConfiguration(
-                    old.id(),
-                    old.accounts().stream()
-                            .filter(account -> !routes.getGroupIds(account).equals(List.of(groupId)))
-                            .toList()));
         } else {
-            Map<Integer, Integer> exchangedIds = Map.of(groupId, otherId, otherId, groupId);
-            editor.sessions.replaceAll(old -> new SessionConfiguration(
-                    old.id(), old.venue(), exchangedIds.getOrDefault(old.group(), old.group()), old.accounts()));
+            editor.sessions.replaceAll(old -> old.group() == groupId
+                    ? new SessionConfiguration(old.id(), old.venue(), groupId, List.of("UNUSED"))
+                    : old);
         }
+        Routes routes = current.buildRoutes();
+        editor.strategies.replaceAll(old -> new StrategyConfiguration(
+                old.id(),
+                old.accounts().stream()
+                        .filter(account -> !routes.getGroupIds(account).equals(List.of(groupId)))
+                        .toList()));
         return editor.buildConfiguration();
     }
 

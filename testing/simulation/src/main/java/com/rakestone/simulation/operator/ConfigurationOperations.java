@@ -40,7 +40,7 @@ final class ConfigurationOperations {
     private static final Duration PEER_TIMEOUT = Duration.ofMillis(200);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(10);
 
-    private static final int MAX_MOVE_REQUEST_COUNT = 40;
+    private static final int MAX_MOVE_REQUEST_COUNT = 28;
 
     private final SimulatedCluster cluster;
     private final Operator operator;
@@ -72,7 +72,7 @@ final class ConfigurationOperations {
         List<ResultData.GroupState> states = queryStates();
         List<Runnable> finalSteps = new ArrayList<>();
         List<GroupResult> results = Outcomes.listDoneResults(() ->
-                applyOrRevert(edited, edit == ConfigurationEdit.MOVE_ACCOUNTS && random.nextBoolean(), finalSteps));
+                applyOrRevert(edited, edit == ConfigurationEdit.MOVE_ACCOUNTS && random.nextInt(4) != 0, finalSteps));
         if (!results.isEmpty()) {
             counter.accept(edited.equals(cluster.getConfiguration()) ? "UNCHANGED_CONFIGURATION" : edit.name());
             operator.executeInEveryGroup(new Command.ApplyKeys(GroupCommands.listKeys(edited)));
