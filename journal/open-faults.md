@@ -34,3 +34,8 @@ See [operator-recovery.md](operator-recovery.md) and [exclusion.md](exclusion.md
 - After an accidental `day close`, a plain `day open` from a script, or one confirmed at a terminal, still ends today permanently.
 - A replica that neither its peers nor the revoking command can reach accepts a revoked admin key until it catches up.
 - Two disputing replicas that have both restarted send no snapshot. The operator must stop one and restart the other.
+
+## A very late bust of a removed session
+
+A removed session receives busts through the next trading day, while its group runs. A later bust changes no position and raises no alarm; only `reconcile`
+lists it. See [retired-sessions.md](retired-sessions.md).
