@@ -11,7 +11,7 @@ public final class RestoreStatus {
     /** Returns why the restore cannot be confirmed yet. */
     public static Optional<String> findObstacle(State state) {
         SessionTable sessions = state.sessions;
-        List<String> sessionNames = sessions.streamIds()
+        List<String> sessionNames = sessions.streamTopologyIds()
                 .filter(sessionId -> sessions.isSet(sessionId, SessionTable.IS_RESYNC_REQUESTED))
                 // 'accept-journal' has excused these.
                 .filter(sessionId -> state.group.isSet(GroupTable.IS_RESTORING)

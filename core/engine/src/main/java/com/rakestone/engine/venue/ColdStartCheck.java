@@ -39,12 +39,7 @@ public final class ColdStartCheck {
     /** The limit is fixed now, since a later request, such as a kill's cancel, would take the number of a lost one. */
     void applyColdStart() {
         group.set(GroupTable.HISTORY_CHECK_EPOCH, context.epoch);
-        sessions.streamTopologyIds()
-                .filter(sessionId -> !sessions.isSet(sessionId, FIRST_UNKNOWN_NUMBER))
-                .forEach(sessionId -> sessions.set(
-                        sessionId,
-                        FIRST_UNKNOWN_NUMBER,
-                        sessions.get(sessionId, SessionTable.LAST_REQUEST_NUMBER) + 1));
+        sessions.streamTopologyIds().forEach(this::markUnchecked);
         group.setFlag(IS_AWAITING_VENUES, hasUncheckedSession());
     }
 

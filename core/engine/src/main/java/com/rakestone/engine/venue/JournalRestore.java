@@ -75,7 +75,7 @@ public final class JournalRestore {
     /** Follows each command. A session that is added before the confirmation may have traded in the lost history too. */
     public void resetAddedSessions() {
         if (group.isSet(IS_RESTORE_UNCONFIRMED)) {
-            sessions.streamIds()
+            sessions.streamTopologyIds()
                     .filter(sessionId ->
                             sessions.get(sessionId, SessionTable.JOURNAL_GENERATION) != group.get(JOURNAL_GENERATION))
                     .forEach(this::requestReset);
@@ -97,7 +97,8 @@ public final class JournalRestore {
     /** Follows each step of a session's reset. */
     public void finishIfReplayed() {
         if (group.isSet(IS_RESTORING)
-                && sessions.streamIds().noneMatch(sessionId -> sessions.isSet(sessionId, IS_RESYNC_REQUESTED))) {
+                && sessions.streamTopologyIds()
+                        .noneMatch(sessionId -> sessions.isSet(sessionId, IS_RESYNC_REQUESTED))) {
             group.setFlag(IS_RESTORING, false);
             services.allocations().discardBalances();
         }
@@ -165,7 +166,7 @@ public final class JournalRestore {
             logons.logOutStrategy(strategyId, LogoutReason.INVALID_SEQUENCE, "the journal has lost history");
             strategies.set(strategyId, StrategyTable.INSTANCE_ID, 0);
         }
-        sessions.streamIds().forEach(this::requestReset);
+        sessions.streamTopologyIds().forEach(this::requestReset);
         services.output().onReferenceDataChanged(state.copyReferenceData());
         finishIfReplayed();
     }
