@@ -279,7 +279,7 @@ The checker was wrong four times. The table has the waits after these correction
 
 | Test | Verdict against 6971359, or its first version |
 |---|---|
-| `r4WipedVoterAdoptsEpochThatHasNoEntries` | As strict: it still fails if recovery does not adopt the epoch. |
+| `wipedVoterAdoptsEpochThatHasNoEntries` | As strict: it still fails if recovery does not adopt the epoch. |
 | `strategyOnHalfOpenConnectionReceivesLaterEvents` | Weaker: it passed without the client's silence timeout. The old primary now leads first and no relay is reachable, so it fails. |
 | `digestCoversStateAndEvents` | Weaker: its successors tested the two hashes, but not that replicas compare both. A scenario now fails without the event hash. |
 | The retry tests that left the engine | Weaker: the denial's amounts, the rate allowance and a conflict behind a waiting order are asserted again. |

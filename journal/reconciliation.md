@@ -22,7 +22,7 @@ None of these excerpts has an epoch at logon. That is the simulated venue's cont
 | Option | Result |
 |---|---|
 | Resend whatever has no report | Duplicates every request that the venue has read and not yet answered. |
-| Query without a fence | The old primary's unread bytes are processed after the answer "not received" (scenario V2). |
+| Query without a fence | The old primary's unread bytes are processed after the answer "not received" (`unreadOrderOfOldPrimaryIsFenced`). |
 | Fence and query, then send without a journal entry | An order canceled while unsent must end on every replica, and only an entry can tell them that it was unsent. |
 | Fence, replay, query, record, send | Chosen. It costs two venue round trips and one commit. |
 
@@ -32,7 +32,7 @@ The first three were rejected by reasoning. [simulation.md](simulation.md) has t
 
 - **A logon number beside the epoch.** Connections are opened in advance, so a logon can lie unread and be processed after a later
   one of the same epoch. The venue orders logons by (epoch, logon number), and a connection sends only after the entry with its own
-  number is applied (V1).
+  number is applied (`staleReconciliationIsIgnored`).
 - **The query does not wait for replayed reports to commit.** A venue answers in request order, so the highest answered number bounds
   the requests in doubt. That saves one commit.
 - **A contradiction proves nothing.** If the venue has lost state, its "not received" would cause a duplicate. Every request in doubt

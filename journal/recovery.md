@@ -21,9 +21,9 @@ Decided by reasoning; only the chosen options were built.
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
-| Trusting the disk | Only if a tmpfs witness shows that it is current. Otherwise ask both peers. | Always: a restored backup loses entries (R5). Never: with one replica down, a restart of another stops trading (R6). |
-| When to ask | After both handshakes, which make the peers forget earlier acknowledgements. | As each peer connects: the primary can still commit with an old acknowledgement after the other peer has answered (R1). |
-| What to copy | Only from a strictly higher position. | Always the peers' state: the local disk may hold the last copy (R3). |
+| Trusting the disk | Only if a tmpfs witness shows that it is current. Otherwise ask both peers. | Always: a restored backup loses entries. Never: with one replica down, a restart of another stops trading. |
+| When to ask | After both handshakes, which make the peers forget earlier acknowledgements. | As each peer connects: the primary can still commit with an old acknowledgement after the other peer has answered. |
+| What to copy | Only from a strictly higher position. | Always the peers' state: the local disk may hold the last copy. |
 | Damage found while running | Hand over and keep voting. Truncate and recover only once both peers have recovered. | Truncate at once: damage is often found while serving a wiped replica, which would make two replicas faulty. Rewrite the block in place: blocks differ between replicas, so it needs a second copy protocol. |
 | Snapshot source | The other standby, if its snapshot is recent enough. The receiver requests only what it can buffer. | The primary: its replication thread is on the order path. |
 | Memory durability | No witness; a `cleanStop` flag that is cleared while running. | A witness of synced entries: it says nothing about acknowledged ones. |
@@ -63,5 +63,5 @@ With one rule removed, in 600 seeds:
 | Recovery continues after one answer | 1 |
 | Recovery does not adopt the peers' promised epoch | 0 |
 
-Copied entries usually carry the epoch too, which hid the last change from the first R4 test as well.
-`r4WipedVoterAdoptsEpochThatHasNoEntries` was added for it.
+Copied entries usually carry the epoch too, which hid the last change from `adoptedEpochIsSyncedBeforeRecoveryCompletes` as well.
+`wipedVoterAdoptsEpochThatHasNoEntries` was added for it.

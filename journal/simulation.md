@@ -24,11 +24,11 @@ The seeds are those of the build at the time.
 | Found by | Bug | Fix | Test |
 |---|---|---|---|
 | Seed 22; 9 of the first 300 timed out | A gateway host lost power while the admin client awaited a reply. The client never wrote again, saw no reset, and a kill command timed out although that replica was primary again. | A keepalive every 100 ms while a reply is outstanding. | `adminCommandCompletesAfterPrimaryHostRestarts` |
-| An extra logon in V1 and R10 | Every change of reference data ended every venue logon, because a new view of the session's queue compared unequal. With cancel-on-disconnect, that cancels every order. | Compare only whether the session exists. | `changeOfReferenceDataKeepsTheVenueLogon` |
+| An extra logon in the fencing and availability scenarios | Every change of reference data ended every venue logon, because a new view of the session's queue compared unequal. With cancel-on-disconnect, that cancels every order. | Compare only whether the session exists. | `changeOfReferenceDataKeepsTheVenueLogon` |
 | Seeds 3186, 4180, 4766 | A stalled event file thread on the primary blocked retries for as long as it lasted. | The primary hands over to a standby whose storage is not impaired. | `serviceResumesWhileOneThreadOfPrimaryIsStalled` |
-| Reading the code for R10 | Low disk space on the primary alone denied new orders indefinitely. | The same handover. Treating it as unhealthy would leave no candidate when all three are low. | `r10ServiceResumesWhilePrimaryDiskSpaceIsLow` |
-| Seed 12597 | A snapshot transfer copied a flipped bit in an event file to a healthy peer, so one fault damaged two replicas. | The sender verifies each chunk, then stops and rebuilds. | `r9CorruptedEventFileIsNotCopiedToPeer` |
-| Seed 1006313 | Two recovering replicas waited to copy the damaged tail of the third, whose repair waited for them. No primary was ever elected. | Without a primary, a repair also starts when a peer is recovering and has lost no data. | `r9DamagedTailDoesNotBlockRecoveryOfBothPeers` |
+| Reading the code for the disk scenarios | Low disk space on the primary alone denied new orders indefinitely. | The same handover. Treating it as unhealthy would leave no candidate when all three are low. | `serviceResumesWhilePrimaryDiskSpaceIsLow` |
+| Seed 12597 | A snapshot transfer copied a flipped bit in an event file to a healthy peer, so one fault damaged two replicas. | The sender verifies each chunk, then stops and rebuilds. | `corruptedEventFileIsNotCopiedToPeer` |
+| Seed 1006313 | Two recovering replicas waited to copy the damaged tail of the third, whose repair waited for them. No primary was ever elected. | Without a primary, a repair also starts when a peer is recovering and has lost no data. | `damagedTailDoesNotBlockRecoveryOfBothPeers` |
 
 No seed lost an acknowledged order, sent one twice or exceeded a limit.
 
@@ -42,7 +42,7 @@ A review, independent of the simulator's author, checked three corrections to te
 |---|---|
 | `UNSYNCED_PROMISE` skipped a disk with a flipped bit | Weaker: a flip in any file disabled it for the rest of the run. It had also always read unsynced writes. It now reads only synced sectors, on every disk, and counts a promise that was synced before its bit flipped. |
 | A restored backup counts as a synced copy | As strict. It counts only from the restore, when it is durable, and never as a second copy on the same replica. `no-journal-sync` and `ack-before-sync` both fail at seed 2. |
-| `r9CorruptedEventFileIsNotCopiedToPeer` forces the snapshot source | As strict. The assertions are unchanged, and it fails without the sender's verification. |
+| `corruptedEventFileIsNotCopiedToPeer` forces the snapshot source | As strict. The assertions are unchanged, and it fails without the sender's verification. |
 
 A second review, by a model that had not written it, compared the corrected `UNSYNCED_PROMISE` with the check that it replaced. It is
 stricter on every disk with a flipped bit and for every unsynced promise, and no check was dropped. It had two gaps, now closed:

@@ -137,7 +137,7 @@ class FailoverTest {
     }
 
     @Test
-    void r10SilentPrimaryReceivesNothingUntilItIsHeardAgain() {
+    void silentPrimaryReceivesNothingUntilItIsHeardAgain() {
         fixture.advanceTime(5, HEARTBEAT_INTERVAL);
         fixture.sendCancels(1);
         assertThat(oldPrimary.heartbeatCount).isEqualTo(2);

@@ -20,7 +20,7 @@ class TerminationTest {
 
     /** A strategy that a newer instance has superseded never logs on again, in any group or at any later primary. */
     @Test
-    void s11SupersededClientNeverLogsOnAgain() {
+    void supersededClientNeverLogsOnAgain() {
         startPrimary().sendLogout(3, LogoutReason.SESSION_SUPERSEDED);
         fixture.replicas.get(1).announceEpoch(4);
         fixture.replicas.get(3).announceEpoch(3);

@@ -29,7 +29,7 @@ class LogonTest {
 
     /** A frozen strategy wakes after its replacement has logged on. It is superseded, also after a failover. */
     @Test
-    void s11SupersededInstanceCannotReturn() {
+    void supersededInstanceCannotReturn() {
         fixture.openOrder(buy(1, 10, 20));
         int staleLogonNumber = fixture.getLogonNumber(1);
         fixture.applyEntry(fixture.prepareLogon(1).instanceId(77).connectionToken(77));
@@ -45,7 +45,7 @@ class LogonTest {
 
     /** As above, but the frozen instance never received its first reply, and 100 replacements have traded since. */
     @Test
-    void s11InstanceWithoutInstanceNumberIsSupersededToo() {
+    void instanceWithoutInstanceNumberIsSupersededToo() {
         for (int id = 100; id < 200; id++) {
             fixture.applyEntry(fixture.prepareLogon(1).instanceId(id).connectionToken(id));
             fixture.openOrder(buy(id, 1, 20));

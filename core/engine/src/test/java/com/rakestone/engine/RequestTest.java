@@ -26,7 +26,7 @@ class RequestTest {
 
     /** Two strategies use ID 1. One sends an unused ID below its last. */
     @Test
-    void s9IdsArePerStrategyAndNeedNotIncrease() {
+    void idsArePerStrategyAndNeedNotIncrease() {
         assertAcked(fixture.submitOrder(buy(1, 10, 20)));
         assertAcked(fixture.submitOrder(buy(1, 10, 20).withStrategy(2)));
         assertAcked(fixture.submitOrder(buy(9, 10, 20)));

@@ -32,7 +32,7 @@ class RiskTest {
 
     /** The limit is 1,000,000. Four buys of 400,000 go to four venues at one journal time; two are denied. */
     @Test
-    void s1GrossNotionalIsSharedByAllVenues() {
+    void grossNotionalIsSharedByAllVenues() {
         fixture.setLimit(LimitType.MAX_GROSS_NOTIONAL, 1_000_000);
         assertAcked(fixture.submitOrder(buy(1, 20_000, 20).withVenue(1)));
         assertAcked(fixture.submitOrder(buy(2, 20_000, 20).withVenue(2)));
@@ -50,7 +50,7 @@ class RiskTest {
 
     /** The long limit is 1,000, the position is 600, and 400 are working on each side. A buy of 100 is denied. */
     @Test
-    void s2WorkingSellsDoNotOffsetWorkingBuys() {
+    void workingSellsDoNotOffsetWorkingBuys() {
         fixture.setLimit(LimitType.MAX_LONG_POSITION, 1000);
         venue.fillOrder(fixture.openOrder(buy(1, 600, 20)), 600, 20);
         fixture.openOrder(buy(2, 400, 20));
@@ -60,7 +60,7 @@ class RiskTest {
 
     /** A cancel races a fill while a new order needs the same headroom. Only the venue's report frees it. */
     @Test
-    void s3PendingCancelReleasesNothing() {
+    void pendingCancelReleasesNothing() {
         fixture.setLimit(LimitType.MAX_LONG_POSITION, 100);
         TestOrder order = fixture.openOrder(buy(1, 100, 20));
         assertAcked(fixture.cancelOrder(2, 1));
@@ -74,7 +74,7 @@ class RiskTest {
 
     /** A buy of 50 at 20 is replaced by 100 at 10, and 49 fill at 20 first. 2,000 was reserved; the true 1,490 fits. */
     @Test
-    void s4PendingReplaceReservesLargestQuantityAtHighestPrice() {
+    void pendingReplaceReservesLargestQuantityAtHighestPrice() {
         fixture.setLimit(LimitType.MAX_GROSS_NOTIONAL, 2000);
         TestOrder order = fixture.openOrder(buy(1, 50, 20));
         assertAcked(fixture.replaceOrder(buy(2, 100, 10), 1));
@@ -89,7 +89,7 @@ class RiskTest {
 
     /** A sell fills above its limit price, and stays within what was reserved. */
     @Test
-    void s5SellIsReservedAtTopOfBand() {
+    void sellIsReservedAtTopOfBand() {
         fixture.setLimit(LimitType.MAX_GROSS_NOTIONAL, 3000);
         TestOrder order = fixture.openOrder(sell(1, 100, 15));
         assertDenied(fixture.submitOrder(sell(2, 1, 15)), Reason.NOTIONAL_LIMIT, 3000, 3000, 30);
@@ -101,7 +101,7 @@ class RiskTest {
     /** An account is at its rate limit when a host whose clock is 5 s ahead, or behind, takes over. */
     @ParameterizedTest
     @ValueSource(longs = {5, -5})
-    void s6RateWindowIgnoresWallClockOfNewPrimary(long skewSeconds) {
+    void rateWindowIgnoresWallClockOfNewPrimary(long skewSeconds) {
         fixture.setLimit(LimitType.MAX_ORDERS_PER_SECOND, 2);
         fixture.openOrder(buy(1, 1, 20));
         fixture.advanceTime(SECOND_NS / 2);
@@ -119,7 +119,7 @@ class RiskTest {
 
     /** Quantity times price overflows, the quantity is zero or negative, or an enum is unknown. Each is denied. */
     @Test
-    void s7InvalidFieldsAreDenied() {
+    void invalidFieldsAreDenied() {
         assertDenied(fixture.submitOrder(buy(1, Long.MAX_VALUE / 10, 20)), Reason.ORDER_LIMIT);
         assertDenied(fixture.submitOrder(buy(2, 0, 20)), Reason.INVALID_ORDER);
         assertDenied(fixture.submitOrder(buy(3, Long.MIN_VALUE, 20)), Reason.INVALID_ORDER);
@@ -133,7 +133,7 @@ class RiskTest {
 
     /** A limit is cut below current exposure. The cut is applied and alarmed, cancels pass, and nothing adds to it. */
     @Test
-    void s13LimitCutAdmitsNothingThatAddsToExcess() {
+    void limitCutAdmitsNothingThatAddsToExcess() {
         fixture.openOrder(buy(1, 100, 20));
         fixture.openOrder(buy(2, 100, 20));
         fixture.setLimit(LimitType.MAX_GROSS_NOTIONAL, 1500);

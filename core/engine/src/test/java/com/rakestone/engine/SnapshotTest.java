@@ -29,7 +29,7 @@ class SnapshotTest {
     /** A snapshot is taken while fills arrive, after one that was abandoned. With the tail it equals a full replay. */
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
-    void r11SnapshotAndTailHaveDigestOfFullReplay(long seed) throws IOException {
+    void snapshotAndTailHaveDigestOfFullReplay(long seed) throws IOException {
         RandomTrading trading = new RandomTrading(seed);
         EngineFixture fixture = trading.fixture;
         SnapshotCursor abandoned = fixture.engine.startSnapshot();

@@ -29,7 +29,7 @@ class VenueSessionTest {
 
     /** Three logons in one epoch; the first two entries commit late. They do not end an order that was sent since. */
     @Test
-    void v1StaleReconciliationIsIgnored() {
+    void staleReconciliationIsIgnored() {
         fixture.submitOrder(buy(1, 10, 20));
         fixture.applyEntry(venue.prepareReconciled(0).logonNumber(3));
         fixture.cancelOrder(2, 1);
@@ -41,7 +41,7 @@ class VenueSessionTest {
 
     /** An order fills completely during a takeover, and the status answer overtakes the fill, which is then replayed. */
     @Test
-    void v5FillDuringTakeoverIsBookedOnce() {
+    void fillDuringTakeoverIsBookedOnce() {
         TestOrder order = buy(1, 10, 20);
         fixture.submitOrder(order);
         fixture.cancelOrder(2, 1);
@@ -60,7 +60,7 @@ class VenueSessionTest {
 
     /** A venue accepts an order and goes silent for minutes. The exposure stays reserved and other venues trade on. */
     @Test
-    void v7SilenceReleasesNoExposure() {
+    void silenceReleasesNoExposure() {
         fixture.openOrder(buy(1, 10, 20));
         assertEvents(venue.markDown(), "SESSION_DOWN 0", "SESSION_DOWN 0");
         assertAcked(fixture.cancelOrder(2, 1));
@@ -72,7 +72,7 @@ class VenueSessionTest {
 
     /** Acked, unsent orders are canceled, killed or expire during an outage. They end without reaching the venue. */
     @Test
-    void v8UnsentOrdersEndAtReconciliation() {
+    void unsentOrdersEndAtReconciliation() {
         fixture.submitOrder(buy(1, 10, 20).withNames("MAIN", "ABC"));
         fixture.submitOrder(buy(2, 10, 20));
         fixture.replaceOrder(buy(3, 20, 20), 2);
@@ -97,7 +97,7 @@ class VenueSessionTest {
 
     /** The venue cancels everything on disconnect. The strategies get the cancels and nothing is entered again. */
     @Test
-    void v9CancelOnDisconnectIsBookedAndNotReentered() {
+    void cancelOnDisconnectIsBookedAndNotReentered() {
         TestOrder first = fixture.openOrder(buy(1, 10, 20));
         TestOrder second = fixture.openOrder(sell(8, 10, 20).withStrategy(2));
         fixture.failOver();

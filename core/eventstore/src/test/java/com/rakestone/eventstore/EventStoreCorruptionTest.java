@@ -25,7 +25,7 @@ class EventStoreCorruptionTest {
 
     /** A bit flips in an event or index file. Every answer is right until a read reaches the bit, and that read throws. */
     @Test
-    void r9FlippedBitIsNeverServed() {
+    void flippedBitIsNeverServed() {
         for (int trial = 0; trial < 200; trial++) {
             DerivedFile file = snapshot.files().get(trial % snapshot.files().size());
             long fileOffset = fixture.random.nextLong(file.length());

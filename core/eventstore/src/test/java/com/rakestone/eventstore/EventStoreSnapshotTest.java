@@ -21,7 +21,7 @@ class EventStoreSnapshotTest {
      * operation. The store reopened from the latest or the previous snapshot holds exactly the captured events.
      */
     @RepeatedTest(20)
-    void r11StoreReopensAtTheCapturedPointAfterPowerLoss(RepetitionInfo repetition) {
+    void storeReopensAtTheCapturedPointAfterPowerLoss(RepetitionInfo repetition) {
         StoreFixture fixture = new StoreFixture(repetition.getCurrentRepetition());
         fixture.takeSnapshot();
         for (int round = 0; round < 8; round++) {
@@ -56,7 +56,7 @@ class EventStoreSnapshotTest {
 
     /** A wiped replica receives only a snapshot's state and listed bytes, and serves every event from sequence 1. */
     @Test
-    void s10RebuiltStoreServesEveryEventAndRetry() {
+    void rebuiltStoreServesEveryEventAndRetry() {
         StoreFixture source = new StoreFixture(1);
         source.appendEvents(8_000);
         SavedSnapshot snapshot = source.takeSnapshot(() -> source.appendEvents(2_000));

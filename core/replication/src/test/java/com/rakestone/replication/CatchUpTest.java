@@ -93,7 +93,7 @@ class CatchUpTest extends GroupFixture {
 
     /** A bit flips in the middle of A's journal, and A reads it when it replays after a restart. */
     @Test
-    void r9DamagedJournalIsRepairedFromPeer() {
+    void damagedJournalIsRepairedFromPeer() {
         damageJournal(standbyA);
         standbyA.kill();
         standbyA.start();
@@ -109,7 +109,7 @@ class CatchUpTest extends GroupFixture {
 
     /** A's journal is damaged before entry e, whose other copy is on the stopped primary. */
     @Test
-    void r9DamageIsNeverTreatedAsAbsence() {
+    void damageIsNeverTreatedAsAbsence() {
         damageJournal(standbyA);
         long index = commitWithoutStandbyB();
         primary.kill();
@@ -126,7 +126,7 @@ class CatchUpTest extends GroupFixture {
 
     /** The primary finds damage in its own journal while it serves a wiped replica. */
     @Test
-    void r9DamagedPrimaryHandsOverAndIsRepairedWithoutOperator() {
+    void damagedPrimaryHandsOverAndIsRepairedWithoutOperator() {
         damageJournal(primary);
         // Under load the delay keeps the primary's position strictly highest, which makes it the source.
         group.network.getLink(primary.host, standbyA.host).setDelayNs(TimeUnit.MILLISECONDS.toNanos(3));
@@ -142,7 +142,7 @@ class CatchUpTest extends GroupFixture {
 
     /** The only reachable standby needs the primary's damaged entry, so neither a commit nor a handover is possible. */
     @Test
-    void r9DamagedPrimaryStepsDownIfNoStandbyCanFollowIt() {
+    void damagedPrimaryStepsDownIfNoStandbyCanFollowIt() {
         standbyB.kill();
         damageJournal(primary);
         standbyA.kill();

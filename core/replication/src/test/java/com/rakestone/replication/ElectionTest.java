@@ -96,7 +96,7 @@ class ElectionTest extends GroupFixture {
     /** Every set of one-way partitions that leaves two replicas connected, such as a primary that reaches only A. */
     @ParameterizedTest(name = "blockedLinkMask={0}")
     @MethodSource("listMasksWithQuorum")
-    void r10PartialPartitionCausesNoElectionLoop(int blockedLinkMask) {
+    void partialPartitionCausesNoElectionLoop(int blockedLinkMask) {
         for (TestNode node : group.nodes) {
             TestNode next = group.nodes.get((node.id + 1) % 3);
             group.setBlocked(node, next, (blockedLinkMask & (1 << (2 * node.id))) != 0);

@@ -55,7 +55,7 @@ class HandoverTest extends GroupFixture {
 
     /** The primary's disk stalls while its network works. */
     @Test
-    void r10PrimaryWithStalledDiskHandsOver() {
+    void primaryWithStalledDiskHandsOver() {
         primary.isDiskStalled = true;
 
         assertThat(group.runWithLoad(3000)).isLessThan(500);
@@ -64,7 +64,7 @@ class HandoverTest extends GroupFixture {
 
     /** Each write completes before the stall timeout and the handover delay have both passed. */
     @Test
-    void r10PrimaryWithSlowDiskHandsOver() {
+    void primaryWithSlowDiskHandsOver() {
         for (int timeMs = 1; timeMs <= 500; timeMs++) {
             primary.isDiskStalled = timeMs % 300 != 0;
             group.runWithLoad(1);
@@ -85,7 +85,7 @@ class HandoverTest extends GroupFixture {
 
     /** The primary's disk fills while its network works. The failed write stops the process. */
     @Test
-    void r10PrimaryWithFullDiskStopsAndIsReplaced() {
+    void primaryWithFullDiskStopsAndIsReplaced() {
         primary.disk.setCapacityBytes(primary.disk.getUsedBytes());
         assertThatThrownBy(() -> group.runWithLoad(1000)).isInstanceOf(StorageException.class);
         primary.kill();

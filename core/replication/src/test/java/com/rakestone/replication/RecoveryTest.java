@@ -14,7 +14,7 @@ class RecoveryTest extends GroupFixture {
      * e without its own sync and loses power.
      */
     @Test
-    void r1WipedReplicaDoesNotFinishRecoveryWithoutCommittedEntry() {
+    void wipedReplicaDoesNotFinishRecoveryWithoutCommittedEntry() {
         primary.isDiskStalled = true;
         group.setBlocked(primary, standbyB, true);
         long value = group.appendEntry(primary);
@@ -58,7 +58,7 @@ class RecoveryTest extends GroupFixture {
 
     /** A campaigns and is wiped while B's vote is in flight. The vote is released after A has restarted. */
     @Test
-    void r2VoteForEarlierIncarnationIsIgnored() {
+    void voteForEarlierIncarnationIsIgnored() {
         primary.kill();
         group.runUntil(() -> standbyA.getRole() == ReplicaRole.CANDIDATE);
         long epoch = standbyA.getStatus().promisedEpoch();
@@ -78,7 +78,7 @@ class RecoveryTest extends GroupFixture {
 
     /** A restarts intact with committed entry e, the primary is wiped, and B is behind. */
     @Test
-    void r3OnlyRemainingCopyIsKeptAndCopied() {
+    void onlyRemainingCopyIsKeptAndCopied() {
         long index = commitWithoutStandbyB();
         standbyA.losePower();
         primary.wipeDisk();
@@ -94,7 +94,7 @@ class RecoveryTest extends GroupFixture {
 
     /** A recovering replica adopts the epoch that it led before a wipe, and crashes before syncing it. */
     @Test
-    void r4AdoptedEpochIsSyncedBeforeRecoveryCompletes() {
+    void adoptedEpochIsSyncedBeforeRecoveryCompletes() {
         long ledEpoch = primary.replica.getPrimaryEpoch();
         group.partition(standbyA, standbyB);
         primary.wipeDisk();
@@ -115,7 +115,7 @@ class RecoveryTest extends GroupFixture {
 
     /** B votes for A and is wiped. No entry has A's epoch yet, so only A's answer shows what B has promised. */
     @Test
-    void r4WipedVoterAdoptsEpochThatHasNoEntries() {
+    void wipedVoterAdoptsEpochThatHasNoEntries() {
         primary.kill();
         group.runUntil(() -> standbyA.getRole() == ReplicaRole.CANDIDATE);
         long epoch = standbyA.getStatus().promisedEpoch();
@@ -151,7 +151,7 @@ class RecoveryTest extends GroupFixture {
     /** Entry e is on the primary and A. The primary is down, A returns on an old or empty disk, and B lacks e. */
     @ParameterizedTest(name = "isWiped={0}")
     @ValueSource(booleans = {false, true})
-    void r5NoPrimaryUntilLastCopyReturns(boolean isWiped) {
+    void noPrimaryUntilLastCopyReturns(boolean isWiped) {
         MemoryDisk backup = isWiped ? new MemoryDisk() : standbyA.disk.copy();
         long index = commitWithoutStandbyB();
         primary.kill();
@@ -172,7 +172,7 @@ class RecoveryTest extends GroupFixture {
 
     /** The primary stays down. A is killed and restarted on the same host with its disk. */
     @Test
-    void r6SyncMarkerLetsRestartedReplicaResumeWithOnePeer() {
+    void syncMarkerLetsRestartedReplicaResumeWithOnePeer() {
         long index = commitWithoutStandbyB();
         primary.kill();
         standbyA.kill();
@@ -195,7 +195,7 @@ class RecoveryTest extends GroupFixture {
 
     /** All three hosts lose power under load. */
     @Test
-    void r7GroupResumesUnattendedAfterPowerLossOnAllReplicas() {
+    void groupResumesUnattendedAfterPowerLossOnAllReplicas() {
         group.runWithLoad(200);
         long committedIndex = group.history.getLastIndex();
         group.nodes.forEach(TestNode::losePower);
@@ -207,7 +207,7 @@ class RecoveryTest extends GroupFixture {
 
     /** The primary syncs an entry that reaches no standby, and restarts after another replica has taken over. */
     @Test
-    void r8UncommittedTailIsNeverApplied() {
+    void uncommittedTailIsNeverApplied() {
         group.isolate(primary);
         long value = group.appendEntry(primary);
         long index = primary.replica.getLastIndex();
@@ -224,7 +224,7 @@ class RecoveryTest extends GroupFixture {
 
     /** A wins an election while its state machine has not applied the latest committed entries. */
     @Test
-    void r8LaggingWinnerSkipsNoCommittedEntry() {
+    void laggingWinnerSkipsNoCommittedEntry() {
         standbyA.application.isBackPressured = true;
         group.runWithLoad(40);
         long index = commitWithoutStandbyB();

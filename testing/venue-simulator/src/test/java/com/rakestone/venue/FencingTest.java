@@ -19,7 +19,7 @@ class FencingTest {
 
     /** The old primary's order is still unread when the new primary asks about it. It is fenced, and arrives once. */
     @Test
-    void v2UnreadOrderOfOldPrimaryIsFenced() {
+    void unreadOrderOfOldPrimaryIsFenced() {
         FakeGateway oldPrimary = venue.connectTo("old", venue.options.tradePort());
         oldPrimary.sendLogon(1, 3, 1, 0).receiveMessages();
         venue.network.getLink("old", "venue").setBlocked(true);
@@ -37,7 +37,7 @@ class FencingTest {
 
     /** A resumed primary sends on its old connection, then logs on again. Each attempt is refused explicitly. */
     @Test
-    void v3ResumedPrimaryIsRefusedOnOldAndNewConnections() {
+    void resumedPrimaryIsRefusedOnOldAndNewConnections() {
         FakeGateway oldPrimary = venue.logOn(1, 3);
         venue.logOn(1, 4).sendRestingOrder(1).receiveMessages();
 

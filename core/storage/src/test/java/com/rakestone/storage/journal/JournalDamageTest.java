@@ -25,7 +25,7 @@ class JournalDamageTest {
 
     /** Power fails during a write of many sectors, any subset of which persists. Only that write may be cut. */
     @Test
-    void r9TornTailIsCutWithoutRebuilding() {
+    void tornTailIsCutWithoutRebuilding() {
         int cutCount = 0;
         for (int seed = 0; seed < 40; seed++) {
             List<TestBatch> unsynced = List.of(fixture.append(1), fixture.append(1));
@@ -45,7 +45,7 @@ class JournalDamageTest {
 
     /** A bit flips in a block that later blocks prove was synced. The replica rebuilds from the intact prefix. */
     @Test
-    void r9FlippedBitInLastSegmentMarksTheReplicaRebuilding() {
+    void flippedBitInLastSegmentMarksTheReplicaRebuilding() {
         flipBitInBlock(3, 5);
         String damage = JournalScan.read(disk, StorageFixture.IDENTITY).findDamage(0);
         fixture.reopen();
@@ -56,7 +56,7 @@ class JournalDamageTest {
 
     /** One block's write is lost while later ones persist. The hole is damage, not the journal's end. */
     @Test
-    void r9HoleBeforeLaterBlocksIsDamage() {
+    void holeBeforeLaterBlocksIsDamage() {
         disk.open(SegmentNames.getName(3), OpenMode.WRITE).write(getBlockOffset(5), ByteBuffer.allocate(BLOCK_LENGTH));
 
         assertRebuildingWithBatches(67);
@@ -64,7 +64,7 @@ class JournalDamageTest {
 
     /** Repair rewrites the damaged batch with identical bytes. The old blocks after it must not reappear. */
     @Test
-    void r9BlocksAfterRepairedDamageStayCut() {
+    void blocksAfterRepairedDamageStayCut() {
         flipBitInBlock(3, 5);
         fixture.reopen();
         fixture.appendSynced(1, 1);
@@ -74,7 +74,7 @@ class JournalDamageTest {
 
     /** A cursor finds a flipped bit in a sealed segment. Truncating and copying from a peer restores the journal. */
     @Test
-    void r9FlippedBitInSealedSegmentIsReportedAndRepaired() {
+    void flippedBitInSealedSegmentIsReportedAndRepaired() {
         flipBitInBlock(1, 10);
         Journal journal = fixture.getJournal();
         JournalCursor cursor = journal.openCursor();

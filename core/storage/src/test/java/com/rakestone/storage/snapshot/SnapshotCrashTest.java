@@ -16,14 +16,14 @@ class SnapshotCrashTest {
 
     /** A replica crashes at each disk operation of its third snapshot. It restarts from the second or the third. */
     @Test
-    void r11CrashAtEachStepOfWritingLeavesACompleteSnapshot() throws IOException {
+    void crashAtEachStepOfWritingLeavesACompleteSnapshot() throws IOException {
         assertThat(crashAtEachOperation(SnapshotFixture::advanceAndSnapshot, 30))
                 .containsExactly(20L, 30L);
     }
 
     /** A replica crashes at each disk operation of an installation. It restarts from its own snapshot or the peer's. */
     @Test
-    void r11CrashAtEachStepOfInstallingLeavesACompleteSnapshot() throws IOException {
+    void crashAtEachStepOfInstallingLeavesACompleteSnapshot() throws IOException {
         SnapshotFixture peer = new SnapshotFixture();
         for (int i = 0; i < 4; i++) {
             peer.advanceAndSnapshot();

@@ -44,7 +44,7 @@ class SnapshotStoreTest {
 
     /** A bit flips in the latest snapshot's state. The replica restarts from the previous one and the journal. */
     @Test
-    void r9DamagedStateFallsBackToThePreviousSnapshot() throws IOException {
+    void damagedStateFallsBackToThePreviousSnapshot() throws IOException {
         replica.advanceAndSnapshot();
         damageState(replica.advanceAndSnapshot());
 
@@ -54,7 +54,7 @@ class SnapshotStoreTest {
 
     /** A bit flips in the latest snapshot's manifest. The replica restarts from the previous one. */
     @Test
-    void r9DamagedManifestFallsBackToThePreviousSnapshot() throws IOException {
+    void damagedManifestFallsBackToThePreviousSnapshot() throws IOException {
         replica.advanceAndSnapshot();
         replica.disk.flipBit(
                 SnapshotFiles.getManifestName(replica.advanceAndSnapshot().number()), 30, 1);
@@ -64,7 +64,7 @@ class SnapshotStoreTest {
 
     /** Both snapshots are damaged after the journal was pruned. The replica is marked to rebuild from a peer. */
     @Test
-    void r9LossOfBothSnapshotsMarksTheReplicaRebuilding() {
+    void lossOfBothSnapshotsMarksTheReplicaRebuilding() {
         replica.storage.appendSynced(1, 40);
         replica.advanceAndSnapshot();
         replica.advanceAndSnapshot();
@@ -80,7 +80,7 @@ class SnapshotStoreTest {
 
     /** An event file is found damaged. The next start has no derived file and replays the whole journal. */
     @Test
-    void r9InvalidatedSnapshotsAreRebuiltFromTheJournal() {
+    void invalidatedSnapshotsAreRebuiltFromTheJournal() {
         replica.advanceAndSnapshot();
         replica.advanceAndSnapshot();
         replica.getStore().invalidateSnapshots();

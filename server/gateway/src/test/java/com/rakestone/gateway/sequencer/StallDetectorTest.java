@@ -14,7 +14,7 @@ class StallDetectorTest {
     private StallDetector detector = new StallDetector(24, tickIntervalNs, timeNs);
 
     @Test
-    void r10ConsecutiveSlowReadsAreOneStall() {
+    void consecutiveSlowReadsAreOneStall() {
         countStalledTicks(40, tick -> tick % 10 >= 8);
 
         assertThat(countStalledTicks(100, tick -> tick % 10 >= 8)).isEqualTo(100);

@@ -68,7 +68,7 @@ class EventStreamTest {
 
     /** A strategy replays over 1 MiB of events from sequence 1, and stops reading. The gateway buffers none of them. */
     @Test
-    void s10StalledReplayUsesBoundedMemory() {
+    void stalledReplayUsesBoundedMemory() {
         int eventCount = 40_000;
         for (int round = 0; round < eventCount / 100; round++) {
             fixture.publishOutcomes(100);

@@ -22,7 +22,7 @@ class AvailabilityScenarioTest extends ClusterScenario {
 
     /** All three hosts lose power with orders in every stage of the pipeline. */
     @Test
-    void r7TradingResumesAfterPowerLossOnEveryHost() {
+    void tradingResumesAfterPowerLossOnEveryHost() {
         options.snapshotIntervalEntries = 200;
         startCluster();
         runWithLoad(Duration.ofMillis(50), Duration.ofNanos(1));
@@ -39,26 +39,26 @@ class AvailabilityScenarioTest extends ClusterScenario {
 
     /** The primary's disk completes no operation, while its network works. */
     @Test
-    void r10ServiceContinuesWhilePrimaryDiskIsStalled() {
+    void serviceContinuesWhilePrimaryDiskIsStalled() {
         verifyServiceDuring(() -> primary.getDisk().setLatency(Duration.ofDays(1)));
     }
 
     /** The primary's disk is full, while the standbys have space. */
     @Test
-    void r10ServiceResumesWhilePrimaryDiskIsFull() {
+    void serviceResumesWhilePrimaryDiskIsFull() {
         verifyServiceDuring(() -> primary.getDisk().limitFreeSpace(0));
     }
 
     /** The primary's free space is below the threshold at which new orders are denied, but no write fails. */
     @Test
-    void r10ServiceResumesWhilePrimaryDiskSpaceIsLow() {
+    void serviceResumesWhilePrimaryDiskSpaceIsLow() {
         verifyServiceDuring(
                 () -> primary.getDisk().limitFreeSpace(StorageOptions.small().getLowDiskSpaceBytes() - 1));
     }
 
     /** The standbys have space, so the handover precedes any denial. */
     @Test
-    void r10LowDiskSpaceOnPrimaryAloneDeniesNoOrder() {
+    void lowDiskSpaceOnPrimaryAloneDeniesNoOrder() {
         startCluster();
         primary.getDisk().limitFreeSpace(StorageOptions.small().getLowDiskSpaceBytes() - 1);
 
@@ -72,21 +72,21 @@ class AvailabilityScenarioTest extends ClusterScenario {
 
     /** The standbys hear the primary, but it does not hear them. */
     @Test
-    void r10ServiceResumesWhilePrimaryHearsNoStandby() {
+    void serviceResumesWhilePrimaryHearsNoStandby() {
         verifyServiceDuring(() -> group.listPeers(primary)
                 .forEach(standby -> cluster.getLink(standby, primary).setBlocked(true)));
     }
 
     /** The primary hears the standbys, but they do not hear it. */
     @Test
-    void r10ServiceResumesWhileNoStandbyHearsPrimary() {
+    void serviceResumesWhileNoStandbyHearsPrimary() {
         verifyServiceDuring(() -> group.listPeers(primary)
                 .forEach(standby -> cluster.getLink(primary, standby).setBlocked(true)));
     }
 
     /** The backlog of this outage must also drain within the second, so the handover may take only part of it. */
     @Test
-    void r10PrimaryHandsOverWithin400MsWhileNoStrategyHearsIt() {
+    void primaryHandsOverWithin400MsWhileNoStrategyHearsIt() {
         startCluster();
         runWithLoad(Duration.ofSeconds(1), ORDER_INTERVAL);
 
@@ -115,7 +115,7 @@ class AvailabilityScenarioTest extends ClusterScenario {
 
     /** The primary reaches A but not B, and A reaches both. */
     @Test
-    void r10ServiceContinuesWhilePrimaryReachesOneStandby() {
+    void serviceContinuesWhilePrimaryReachesOneStandby() {
         verifyServiceDuring(() -> cluster.setPartitioned(primary, List.of(standbyB), true));
     }
 

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 class FencingScenarioTest extends ClusterScenario {
     /** The primary logs on three times in one epoch before the first of those SessionReconciled entries commits. */
     @Test
-    void v1LateReconciliationOfEarlierLogonSendsNothingTwice() {
+    void lateReconciliationOfEarlierLogonSendsNothingTwice() {
         startCluster();
         cluster.getLink(primary, venue).setBlocked(true);
         TraceRow order = sendOrder();
@@ -43,7 +43,7 @@ class FencingScenarioTest extends ClusterScenario {
 
     /** The old primary's order is still unread by the venue when the new primary asks about it. */
     @Test
-    void v2UnreadOrderOfOldPrimaryIsFenced() {
+    void unreadOrderOfOldPrimaryIsFenced() {
         startCluster();
         cluster.getLink(primary, venue).setBlocked(true);
         TraceRow order = sendOrder();
@@ -62,7 +62,7 @@ class FencingScenarioTest extends ClusterScenario {
 
     /** A paused primary resumes, hears no peer, sends a committed order on its old connection, and logs on again. */
     @Test
-    void v3ResumedPrimaryIsRefusedOnItsOldAndNewConnections() {
+    void resumedPrimaryIsRefusedOnItsOldAndNewConnections() {
         startCluster();
         primary.setStageStalled(Stage.ENGINE, true);
         TraceRow order = sendOrder();

@@ -35,7 +35,7 @@ class RebuildScenarioTest extends ClusterScenario {
      */
     @ParameterizedTest
     @ValueSource(longs = {800, 100})
-    void r9CorruptedEventFileIsRebuilt(long snapshotIntervalEntries) {
+    void corruptedEventFileIsRebuilt(long snapshotIntervalEntries) {
         startWithHistory(snapshotIntervalEntries);
         flipBitInFirstEventPage(primary);
 
@@ -51,7 +51,7 @@ class RebuildScenarioTest extends ClusterScenario {
 
     /** A lagging standby copies a snapshot from the other standby, whose event file has a flipped bit. */
     @Test
-    void r9CorruptedEventFileIsNotCopiedToPeer() {
+    void corruptedEventFileIsNotCopiedToPeer() {
         startWithHistory(100);
         flipBitInFirstEventPage(standbyB);
         standbyA.kill();
@@ -73,7 +73,7 @@ class RebuildScenarioTest extends ClusterScenario {
 
     /** The primary's uncommitted tail has a flipped bit, and both standbys must recover from it after a power loss. */
     @Test
-    void r9DamagedTailDoesNotBlockRecoveryOfBothPeers() {
+    void damagedTailDoesNotBlockRecoveryOfBothPeers() {
         startCluster();
         MemoryDisk files = primary.getDisk().getFiles();
         String firstSegment = files.list("journal-").get(0);
@@ -96,7 +96,7 @@ class RebuildScenarioTest extends ClusterScenario {
 
     /** A standby loses power in each disk operation of a snapshot. The primary never restarts: it is the full replay. */
     @Test
-    void r11PowerLossAtEachStepOfWritingSnapshotKeepsTheDigest() {
+    void powerLossAtEachStepOfWritingSnapshotKeepsTheDigest() {
         verifyPowerLossAtEachOperation(() -> {}, () -> {
             executeCommand(new Command.TakeSnapshot());
             runWithLoad(Duration.ofMillis(10), ORDER_INTERVAL);
@@ -105,7 +105,7 @@ class RebuildScenarioTest extends ClusterScenario {
 
     /** A wiped standby loses power in each disk operation of installing a peer's snapshot. */
     @Test
-    void r11PowerLossAtEachStepOfInstallingSnapshotKeepsTheDigest() {
+    void powerLossAtEachStepOfInstallingSnapshotKeepsTheDigest() {
         verifyPowerLossAtEachOperation(this::wipeStandby, () -> {
             AtomicLong chunkCount =
                     countFrames(frame -> frame.hasType(WireFrame.Schema.REPLICATION, SnapshotChunkDecoder.TEMPLATE_ID));
@@ -117,7 +117,7 @@ class RebuildScenarioTest extends ClusterScenario {
 
     /** A strategy on a slow link replays the day from a replica that was rebuilt from a snapshot. */
     @Test
-    void s10SlowReplayFromRebuiltReplicaDeliversEveryEventAndDelaysNobody() {
+    void slowReplayFromRebuiltReplicaDeliversEveryEventAndDelaysNobody() {
         startWithHistory(100);
         wipeStandby();
         standbyA.start();

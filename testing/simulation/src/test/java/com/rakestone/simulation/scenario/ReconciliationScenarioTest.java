@@ -33,7 +33,7 @@ class ReconciliationScenarioTest extends ClusterScenario {
 
     /** The venue link stalls while 60,000 orders commit, half of them after the venue stopped reading. Then P pauses. */
     @Test
-    void v4SixtyThousandRequestsInDoubtArriveOnceWithinOneSecond() {
+    void sixtyThousandRequestsInDoubtArriveOnceWithinOneSecond() {
         options.bufferScale = 256;
         startCluster();
         cluster.getLink(venue, primary).setBlocked(true);
@@ -56,7 +56,7 @@ class ReconciliationScenarioTest extends ClusterScenario {
 
     /** An order fills during the takeover, at a venue that delays reports but not status answers. */
     @Test
-    void v5OrderFilledDuringTakeoverIsNotResent() {
+    void orderFilledDuringTakeoverIsNotResent() {
         startCluster("report_latency_us=200000");
         TraceRow order = sendOrder(strategy, venue, CROSSING_PRICE);
         awaitVenueFrame(VenueNewOrderDecoder.TEMPLATE_ID);
@@ -74,14 +74,14 @@ class ReconciliationScenarioTest extends ClusterScenario {
     /** The new primary's venue connection is reset at each step of reconciliation. */
     @ParameterizedTest
     @FieldSource("STEP_FRAME_TYPES")
-    void v6ReconciliationRestartsAfterConnectionReset(int frameType) {
+    void reconciliationRestartsAfterConnectionReset(int frameType) {
         interruptReconciliation(frameType, newPrimary -> cluster.resetConnections(newPrimary, venue));
     }
 
     /** The new primary is killed at each step of reconciliation. */
     @ParameterizedTest
     @FieldSource("STEP_FRAME_TYPES")
-    void v6ReconciliationRestartsAfterNewPrimaryCrashes(int frameType) {
+    void reconciliationRestartsAfterNewPrimaryCrashes(int frameType) {
         interruptReconciliation(frameType, GatewayNode::kill);
     }
 

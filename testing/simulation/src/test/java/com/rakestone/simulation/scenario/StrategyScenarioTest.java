@@ -24,7 +24,7 @@ class StrategyScenarioTest extends ClusterScenario {
     /** An account is at its rate limit when a host whose clock is ahead or behind takes over. */
     @ParameterizedTest
     @ValueSource(ints = {5, -5})
-    void s6RateWindowIsNeitherResetNorStalledByClockOffset(int offsetSeconds) {
+    void rateWindowIsNeitherResetNorStalledByClockOffset(int offsetSeconds) {
         options.limits = account -> new AccountLimits(account, 1L << 40, 1000, 1000, 3, 1000, 1L << 40);
         startCluster();
         group.listPeers(primary).forEach(standby -> standby.setWallClockOffset(Duration.ofSeconds(offsetSeconds)));
@@ -42,7 +42,7 @@ class StrategyScenarioTest extends ClusterScenario {
 
     /** An order is denied, a cancel frees the exposure, the primary crashes, and the strategy retries. */
     @Test
-    void s8RetryAfterFailoverReturnsTheOriginalDenial() {
+    void retryAfterFailoverReturnsTheOriginalDenial() {
         options.limits =
                 account -> new AccountLimits(account, QUANTITY * RESTING_PRICE, 1000, 1000, 1000, 1000, 1L << 40);
         startCluster();
@@ -69,7 +69,7 @@ class StrategyScenarioTest extends ClusterScenario {
 
     /** A paused instance misses its logout and a failover, then resumes with an order to send. */
     @Test
-    void s11ResumedInstanceStaysSuperseded() {
+    void resumedInstanceStaysSuperseded() {
         startCluster();
         strategy.setPaused(true);
         StrategyNode replacement = cluster.addStrategyInstance(strategy.getStrategyId());
@@ -114,7 +114,7 @@ class StrategyScenarioTest extends ClusterScenario {
 
     /** One strategy queues far more orders than the disks, at one write per millisecond, can commit. */
     @Test
-    void s12FloodDelaysNeitherOtherStrategiesNorTheKillSwitch() {
+    void floodDelaysNeitherOtherStrategiesNorTheKillSwitch() {
         startCluster();
         group.replicas().forEach(replica -> replica.getDisk().setLatency(Duration.ofMillis(1)));
         Duration idleLatency = measureWorstLatency();

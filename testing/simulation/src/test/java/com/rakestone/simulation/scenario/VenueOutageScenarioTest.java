@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 class VenueOutageScenarioTest extends ClusterScenario {
     /** A venue accepts an order and is then silent for two minutes. */
     @Test
-    void v7SilentVenueKeepsExposureReservedAndBlocksNoOtherVenue() {
+    void silentVenueKeepsExposureReservedAndBlocksNoOtherVenue() {
         startCluster();
         awaitEvent(sendOrder(), EventType.ACCEPTED);
 
@@ -33,7 +33,7 @@ class VenueOutageScenarioTest extends ClusterScenario {
 
     /** Two orders are acked while their venue is down. One is canceled, and the kill switch ends the other. */
     @Test
-    void v8UnsentOrdersEndWithoutReachingTheVenue() {
+    void unsentOrdersEndWithoutReachingTheVenue() {
         startCluster();
         venue.kill();
         TraceRow canceledOrder = sendOrder();
@@ -51,7 +51,7 @@ class VenueOutageScenarioTest extends ClusterScenario {
 
     /** The primary crashes, and the venue cancels the session's orders on the disconnect. */
     @Test
-    void v9CancelOnDisconnectIsReportedAndNothingIsEnteredAgain() {
+    void cancelOnDisconnectIsReportedAndNothingIsEnteredAgain() {
         startCluster("cancel_on_disconnect=true");
         TraceRow order = sendOrder();
         awaitEvent(order, EventType.ACCEPTED);
