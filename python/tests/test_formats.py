@@ -54,7 +54,7 @@ class SpecificationTest(unittest.TestCase):
     def test_late_execution_has_its_order(self) -> None:
         fields = (7, 1, 1, -5, 10, 20, 0, EventType.FILLED, Reason.PREVIOUS_DAY, 99)
         body = struct.pack("<qqqqqqHBBq24s24sB", *fields, b"MAIN", b"XYZ", Side.SELL)
-        event = decode_event(1, MessageType.LATE_EXECUTION_EVENT, body)
+        event = decode_event(1, MessageType.NAMED_EXECUTION_EVENT, body)
         self.assertEqual(event, Event(1, *fields, account="MAIN", symbol="XYZ", side=Side.SELL))
 
     def test_reason_codes_match_the_specification(self) -> None:

@@ -33,7 +33,7 @@ class MessageType(IntEnum):
     IMAGE_POSITION = 27
     IMAGE_END = 28
     REPLACE_EVENT = 29
-    LATE_EXECUTION_EVENT = 30
+    NAMED_EXECUTION_EVENT = 30
     JOURNAL_GENERATION = 40
     HELLO = 240
     CHALLENGE = 241
@@ -68,7 +68,7 @@ IMAGE_POSITION = Struct("<q24s24s")
 EVENT_LAYOUTS: dict[int, Struct] = {
     MessageType.ORDER_EVENT: Struct("<qqqqqqHBB"),
     MessageType.EXECUTION_EVENT: Struct("<qqqqqqHBBq"),
-    MessageType.LATE_EXECUTION_EVENT: Struct("<qqqqqqHBBq24s24sB"),
+    MessageType.NAMED_EXECUTION_EVENT: Struct("<qqqqqqHBBq24s24sB"),
     MessageType.DENIAL_EVENT: Struct("<qqqqqqHBBqqq?"),
     MessageType.REPLACE_EVENT: Struct("<qqqqqqHBBq"),
 }
@@ -94,7 +94,7 @@ def decode_event(group_id: int, message_type: int, body: bytes) -> Event:
     )
     if message_type == MessageType.DENIAL_EVENT:
         extension.insert(0, 0)  # A denial has no execution_id.
-    elif message_type == MessageType.LATE_EXECUTION_EVENT:
+    elif message_type == MessageType.NAMED_EXECUTION_EVENT:
         account, symbol, side = extension[1:]
         # The denial's four fields and order_id do not apply.
         extension[1:] = [0, 0, 0, False, 0, _decode_name(account), _decode_name(symbol), Side(side)]

@@ -116,8 +116,8 @@
     <field name="executionId" id="2" type="int64"/>
   </sbe:message>
 
-  <!-- From protocol version 3: FILLED or BUSTED with the reason PREVIOUS_DAY. -->
-  <sbe:message name="LateExecutionEvent" id="30">
+  <!-- From protocol version 3: FILLED or BUSTED with the reason PREVIOUS_DAY, or for a logon with the cache flag. -->
+  <sbe:message name="NamedExecutionEvent" id="30">
     <field name="fields" id="1" type="EventFields"/>
     <field name="executionId" id="2" type="int64"/>
     <field name="account" id="3" type="Name"/>
@@ -163,5 +163,26 @@
 
   <!-- The state image is complete, as of LogonAccepted.lastSequence. -->
   <sbe:message name="ImageEnd" id="28">
+  </sbe:message>
+
+  <!-- From protocol version 3, for a logon with the cache flag: after LogonAccepted, and at each change. -->
+  <sbe:message name="HaltNotice" id="31">
+    <field name="targetName" id="1" type="Name" description="The account or symbol"/>
+    <field name="venueId" id="2" type="uint16"/>
+    <field name="scope" id="3" type="uint8" description="A HaltScope"/>
+    <field name="isHalted" id="4" type="uint8" description="0 for a resume"/>
+  </sbe:message>
+
+  <sbe:message name="LimitsNotice" id="32">
+    <field name="revision" id="1" type="int32"/>
+    <field name="account" id="2" type="Name"/>
+    <group name="limits" id="3" description="In the order of LimitType">
+      <field name="amount" id="4" type="int64" description="-1 if the limit is not set"/>
+    </group>
+  </sbe:message>
+
+  <!-- Every halt and limit that applies to the strategy has been sent since LogonAccepted. -->
+  <sbe:message name="RiskStatusEnd" id="33">
+    <field name="wallClockOffsetNs" id="1" type="int64" description="Unix time minus journal time"/>
   </sbe:message>
 </sbe:messageSchema>

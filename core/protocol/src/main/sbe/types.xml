@@ -102,6 +102,8 @@
     <choice name="stateImage" description="Starts from a state image instead of lastSequence">1</choice>
     <choice name="cancelOnDisconnect">2</choice>
     <choice name="manual" description="An operator's logon, which neither sets nor stops cancel-on-disconnect">3</choice>
-        <choice name="sameGeneration" description="Journal only: the client has stated the current journal generation">7</choice>
+    <choice name="cache" description="Receives risk notices, and every execution as a NamedExecutionEvent">4</choice>
+    <choice name="executionHistory" description="Receives only the executions between lastSequence and the logon">5</choice>
+    <choice name="sameGeneration" description="Journal only: the client has stated the current journal generation">7</choice>
   </set>
 </types>

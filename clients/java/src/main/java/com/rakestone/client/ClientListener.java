@@ -14,6 +14,9 @@ public interface ClientListener {
     /** Receives a group's state once, before its first event, unless the group has a {@link ResumePoint}. */
     default void onStateImage(int groupId, StateImage image) {}
 
+    /** With an {@link OrderCache}: receives the halts and limits at the first logon, and then their changes. */
+    default void onRiskNotice(int groupId, RiskNotice notice) {}
+
     /** Called once if the client stops for good. By default it throws, so that the end cannot go unnoticed. */
     default void onTerminated(ClientTerminatedException termination) {
         throw termination;

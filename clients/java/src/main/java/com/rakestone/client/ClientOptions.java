@@ -27,7 +27,8 @@ public record ClientOptions(
         boolean isManual,
         Optional<Duration> cancelOnDisconnectGracePeriod,
         int maxPendingRequests,
-        int bufferCapacity) {
+        int bufferCapacity,
+        Optional<OrderCache> cache) {
     private static final int PENDING_REQUESTS_LIMIT = 1 << 22;
     private static final int MIN_BUFFER_CAPACITY = 512;
 
@@ -41,11 +42,37 @@ public record ClientOptions(
         if (isManual && cancelOnDisconnectGracePeriod.isPresent()) {
             throw new IllegalArgumentException("cancelOnDisconnect cannot be set when isManual is true");
         }
+        if (cache.isPresent() && (isObserver || !resumePoints.isEmpty())) {
+            throw new IllegalArgumentException(
+                    "cache cannot be set with isObserver or resumePoints, because the events of other instances lack the terms of their orders");
+        }
         requireValidRoutes(routes, resumePoints.keySet());
         requireRange("maxPendingRequests", maxPendingRequests, 1, PENDING_REQUESTS_LIMIT);
         requireRange("bufferCapacity", bufferCapacity, MIN_BUFFER_CAPACITY, Frame.MAX_BODY_LENGTH);
         cancelOnDisconnectGracePeriod.ifPresent(
                 period -> requireRange("gracePeriod in milliseconds", period.toMillis(), 0, Integer.MAX_VALUE));
+    }
+
+    /** Creates options without a cache. */
+    public ClientOptions(
+            Credential credential,
+            List<GroupRoute> routes,
+            Map<Integer, ResumePoint> resumePoints,
+            boolean isObserver,
+            boolean isManual,
+            Optional<Duration> cancelOnDisconnectGracePeriod,
+            int maxPendingRequests,
+            int bufferCapacity) {
+        this(
+                credential,
+                routes,
+                resumePoints,
+                isObserver,
+                isManual,
+                cancelOnDisconnectGracePeriod,
+                maxPendingRequests,
+                bufferCapacity,
+                Optional.empty());
     }
 
     public static Builder builder(Credential credential, List<GroupRoute> routes) {
@@ -84,6 +111,7 @@ public record ClientOptions(
         private Optional<Duration> gracePeriod = Optional.empty();
         private int maxPendingRequests = 131_072;
         private int bufferCapacity = 64 * 1024;
+        private Optional<OrderCache> cache = Optional.empty();
 
         private Builder(Credential credential, List<GroupRoute> routes) {
             this.credential = credential;
@@ -139,6 +167,16 @@ public record ClientOptions(
             return this;
         }
 
+        /**
+         * Makes the client maintain {@code cache}, set each event's order and wall-clock time, and deliver risk notices.
+         * Off by default because it allocates for each request and event; turn it on unless the strategy tracks its
+         * orders itself. journal/order-cache.md has its cost.
+         */
+        public Builder cache(OrderCache cache) {
+            this.cache = Optional.of(cache);
+            return this;
+        }
+
         public ClientOptions build() {
             return new ClientOptions(
                     credential,
@@ -148,7 +186,8 @@ public record ClientOptions(
                     isManual,
                     gracePeriod,
                     maxPendingRequests,
-                    bufferCapacity);
+                    bufferCapacity,
+                    cache);
         }
     }
 }

@@ -61,6 +61,7 @@ public final class GatewayClient implements AutoCloseable {
         this.clock = clock;
         context = new TransportContext(transport.network(), transport.poller(), clock, transport.random());
         isObserver = options.isObserver();
+        options.cache().ifPresent(cache -> cache.beginClient(options.routes()));
         sessions = new GroupSession[options.routes().size()];
         dayEnd = new DayEnd(sessions);
         for (int index = 0; index < sessions.length; index++) {
@@ -90,6 +91,9 @@ public final class GatewayClient implements AutoCloseable {
         VenueRoute route = getRoute(order.getVenue());
         long creationTimeNs = resolveCreationTime(order.getCreationTimeNs());
         SendResult result = checkCapacity(route.session());
+        if (result == SendResult.QUEUED) {
+            route.session().cacheOrder(order);
+        }
         if (result == SendResult.QUEUED
                 && (route.session().getShedder().hasRoomForOrder()
                         || !tryShedRequest(route.session(), order.getClientOrderId(), true))) {
@@ -108,7 +112,7 @@ public final class GatewayClient implements AutoCloseable {
     /** Queues a cancel of the order at {@code venue} that has, or has had, the ID {@code origClientOrderId}. */
     public SendResult cancelOrder(String venue, long clientOrderId, long origClientOrderId) {
         GroupSession session = getRoute(venue).session();
-        SendResult result = checkCapacity(session);
+        SendResult result = beginAmendment(session, clientOrderId, origClientOrderId);
         if (result == SendResult.QUEUED && !tryShedAmendment(session, clientOrderId, origClientOrderId)) {
             int offset =
                     addRequest(session, clientOrderId, CancelOrderEncoder.TEMPLATE_ID, CancelOrderEncoder.BLOCK_LENGTH);
@@ -131,7 +135,7 @@ public final class GatewayClient implements AutoCloseable {
             String venue, long clientOrderId, long origClientOrderId, long quantity, long price, long creationTimeNs) {
         long resolvedTimeNs = resolveCreationTime(creationTimeNs);
         GroupSession session = getRoute(venue).session();
-        SendResult result = checkCapacity(session);
+        SendResult result = beginAmendment(session, clientOrderId, origClientOrderId);
         if (result == SendResult.QUEUED && !tryShedAmendment(session, clientOrderId, origClientOrderId)) {
             int offset = addRequest(
                     session, clientOrderId, ReplaceOrderEncoder.TEMPLATE_ID, ReplaceOrderEncoder.BLOCK_LENGTH);
@@ -181,7 +185,7 @@ public final class GatewayClient implements AutoCloseable {
      */
     public List<Long> discardUnsentOrders() {
         return Arrays.stream(sessions)
-                .flatMap(session -> session.getPendingRequests().discardUnsentOrders().stream())
+                .flatMap(session -> session.discardUnsentOrders().stream())
                 .toList();
     }
 
@@ -406,6 +410,14 @@ public final class GatewayClient implements AutoCloseable {
                     "venue '" + venue + "' has no route; expected one of " + new TreeSet<>(venueRoutes.keySet()));
         }
         return route;
+    }
+
+    private SendResult beginAmendment(GroupSession session, long clientOrderId, long origClientOrderId) {
+        SendResult result = checkCapacity(session);
+        if (result == SendResult.QUEUED) {
+            session.cacheAmendment(clientOrderId, origClientOrderId);
+        }
+        return result;
     }
 
     private SendResult checkCapacity(GroupSession session) {

@@ -1,6 +1,7 @@
 package com.rakestone.client;
 
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.EventCodec;
 import com.rakestone.protocol.TradingDays;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.LogonAcceptedDecoder;
@@ -9,6 +10,7 @@ import com.rakestone.protocol.sbe.LogoutReason;
 import com.rakestone.protocol.sbe.RefusalReason;
 import com.rakestone.transport.TransportContext;
 import com.rakestone.transport.WritePacer;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,8 @@ final class GroupSession implements AutoCloseable {
         AWAITING_PRIMARY,
         LOGGING_ON,
         RECEIVING_IMAGE,
+        /** The cache receives the executions that precede its state image. */
+        RECEIVING_HISTORY,
         /** Requests wait, because an event that has not arrived yet may answer them. */
         CATCHING_UP,
         READY,
@@ -36,6 +40,7 @@ final class GroupSession implements AutoCloseable {
     private final LoadShedder shedder;
     private final Consumer<Event> eventConsumer = this::deliverEvent;
     private final WritePacer writePacer;
+    private final @Nullable GroupCache cache;
 
     private ClientListener listener;
     private InboundFrame frame = new InboundFrame();
@@ -58,6 +63,9 @@ final class GroupSession implements AutoCloseable {
         pendingRequests = new PendingRequests(options.maxPendingRequests());
         shedder = new LoadShedder(pendingRequests);
         writePacer = new WritePacer(context.clock());
+        cache = options.cache()
+                .map(orderCache -> orderCache.addGroup(route, identity))
+                .orElse(null);
     }
 
     /** Handles inbound frames and timers, and returns the number of frames. */
@@ -102,6 +110,26 @@ final class GroupSession implements AutoCloseable {
         listener = closeListener;
         // The caller may be the listener, whose event is part of the current frame.
         frame = new InboundFrame();
+    }
+
+    void cacheOrder(NewOrder order) {
+        if (cache != null) {
+            cache.orders.addOrder(order.toPendingState());
+        }
+    }
+
+    void cacheAmendment(long clientOrderId, long origClientOrderId) {
+        if (cache != null) {
+            cache.orders.addAmendment(clientOrderId, origClientOrderId);
+        }
+    }
+
+    List<Long> discardUnsentOrders() {
+        List<Long> discardedIds = pendingRequests.discardUnsentOrders();
+        if (cache != null) {
+            discardedIds.forEach(cache.orders::discardRequest);
+        }
+        return discardedIds;
     }
 
     int getGroupId() {
@@ -166,6 +194,9 @@ final class GroupSession implements AutoCloseable {
     public void close() {
         state = State.CLOSED;
         replicas.close();
+        if (cache != null) {
+            cache.isClosed = true;
+        }
     }
 
     private int pollLink(ReplicaLink link, long nowNs) {
@@ -201,7 +232,11 @@ final class GroupSession implements AutoCloseable {
         ReplicaLink primary = replicas.selectLink(logonLink);
         if (primary != logonLink) {
             endLogon();
-            if (primary != null && identity.offerLogon(primary.getConnection(), primary.getPrimaryEpoch())) {
+            if (primary != null
+                    && cache != null
+                    && primary.getConnection().getProtocolVersion() < EventCodec.NAMED_EXECUTION_VERSION) {
+                terminateSession(TerminationReason.UNSUPPORTED_VERSION, "a cache needs a gateway of release 0.3.0");
+            } else if (primary != null && identity.offerLogon(primary.getConnection(), primary.getPrimaryEpoch())) {
                 state = State.LOGGING_ON;
                 logonLink = primary;
                 logonEpoch = primary.getPrimaryEpoch();
@@ -218,7 +253,11 @@ final class GroupSession implements AutoCloseable {
         boolean isFinal = logout.reason() == LogoutReason.WRONG_TRADING_DAY
                 ? link == logonLink && logout.epoch() == logonEpoch
                 : logout.reason() != LogoutReason.NOT_PRIMARY;
-        if (isFinal) {
+        if (isFinal
+                && logout.reason() == LogoutReason.WRONG_TRADING_DAY
+                && identity.onDayEnd(state != State.LOGGING_ON)) {
+            link.setPrimaryEpoch(0);
+        } else if (isFinal) {
             terminateSession(TerminationReason.fromLogout(logout.reason()), logout.detail());
         } else if (logout.epoch() == link.getPrimaryEpoch()) {
             link.setPrimaryEpoch(0);
@@ -236,7 +275,11 @@ final class GroupSession implements AutoCloseable {
             } else if (frame.getKind() == InboundFrame.Kind.JOURNAL_GENERATION) {
                 identity.onJournalGeneration(frame.generation.journalGeneration());
             }
-        } else if (imageBuilder != null) {
+        } else if (cache != null && cache.riskStatus.tryApplyFrame(frame)) {
+            deliverNotices(cache.riskStatus);
+        } else if (cache != null && state == State.RECEIVING_HISTORY && frame.getKind() == InboundFrame.Kind.EVENT) {
+            onHistoryEvent(cache, frame.event);
+        } else if (state == State.RECEIVING_IMAGE && imageBuilder != null) {
             onImageFrame(imageBuilder);
         } else if (frame.getKind() == InboundFrame.Kind.EVENT) {
             onEvent(frame.event);
@@ -248,9 +291,23 @@ final class GroupSession implements AutoCloseable {
     }
 
     private void onLogonAccepted(LogonAcceptedDecoder reply) {
+        if (identity.needsExecutionHistory() && !identity.isInHistory(reply)) {
+            terminateSession(
+                    TerminationReason.INVALID_SEQUENCE,
+                    "the cache's " + identity.getResumePoint()
+                            + " is not in the group's history; start a cache from the day's opening positions");
+            return;
+        }
         identity.onLogonAccepted(reply);
         replicas.onAnswer();
         logonSequence = reply.lastSequence();
+        if (identity.isReadingEarlierDay()) {
+            state = State.RECEIVING_HISTORY;
+            return;
+        }
+        if (cache != null) {
+            cache.riskStatus.onLogonAccepted();
+        }
         highestClientOrderId = reply.highestClientOrderId();
         pendingRequests.rewindSendPosition();
         writePacer.discardRequests();
@@ -267,11 +324,40 @@ final class GroupSession implements AutoCloseable {
             case IMAGE_ORDER -> builder.addOrder(frame.imageOrder);
             case IMAGE_POSITION -> builder.addPosition(frame.imagePosition);
             case IMAGE_END -> {
-                imageBuilder = null;
-                advanceSequence(logonSequence);
-                listener.onStateImage(route.groupId(), builder.build(identity.getResumePoint()));
+                state = State.RECEIVING_HISTORY;
+                deliverCompleteImage();
             }
             default -> onUnexpectedFrame();
+        }
+    }
+
+    private void onHistoryEvent(GroupCache groupCache, Event event) {
+        if (event.sequence <= identity.getLastSequence() || event.sequence > logonSequence) {
+            onUnexpectedFrame();
+            return;
+        }
+        groupCache.updatePositions(event);
+        identity.advanceHistory(event.sequence);
+        deliverCompleteImage();
+    }
+
+    private void deliverCompleteImage() {
+        StateImageBuilder builder = imageBuilder;
+        if (builder == null || (cache != null && identity.getLastSequence() < logonSequence)) {
+            return;
+        }
+        imageBuilder = null;
+        advanceSequence(logonSequence);
+        StateImage image = builder.build(identity.getResumePoint());
+        if (cache != null) {
+            cache.loadImage(image);
+        }
+        listener.onStateImage(route.groupId(), image);
+    }
+
+    private void deliverNotices(RiskStatus riskStatus) {
+        for (RiskNotice notice = riskStatus.pollNotice(); notice != null; notice = riskStatus.pollNotice()) {
+            listener.onRiskNotice(route.groupId(), notice);
         }
     }
 
@@ -295,6 +381,9 @@ final class GroupSession implements AutoCloseable {
     }
 
     private void deliverEvent(Event event) {
+        if (cache != null) {
+            cache.applyEvent(event);
+        }
         listener.onEvent(route.groupId(), event);
     }
 

@@ -2,12 +2,15 @@ package com.rakestone.client;
 
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventCodec;
+import com.rakestone.protocol.sbe.HaltNoticeDecoder;
 import com.rakestone.protocol.sbe.ImageEndDecoder;
 import com.rakestone.protocol.sbe.ImageOrderDecoder;
 import com.rakestone.protocol.sbe.ImagePositionDecoder;
 import com.rakestone.protocol.sbe.JournalGenerationDecoder;
+import com.rakestone.protocol.sbe.LimitsNoticeDecoder;
 import com.rakestone.protocol.sbe.LogonAcceptedDecoder;
 import com.rakestone.protocol.sbe.LogoutDecoder;
+import com.rakestone.protocol.sbe.RiskStatusEndDecoder;
 import com.rakestone.protocol.sbe.RoleAnnouncementDecoder;
 import com.rakestone.protocol.sbe.SendWindowDecoder;
 import com.rakestone.transport.FrameHandler;
@@ -27,6 +30,9 @@ final class InboundFrame implements FrameHandler {
         LOGON_ACCEPTED,
         LOGOUT,
         SEND_WINDOW,
+        HALT_NOTICE,
+        LIMITS_NOTICE,
+        RISK_STATUS_END,
         IMAGE_ORDER,
         IMAGE_POSITION,
         IMAGE_END,
@@ -41,6 +47,9 @@ final class InboundFrame implements FrameHandler {
     final LogoutDecoder logout = new LogoutDecoder();
     final ImageOrderDecoder imageOrder = new ImageOrderDecoder();
     final ImagePositionDecoder imagePosition = new ImagePositionDecoder();
+    final HaltNoticeDecoder haltNotice = new HaltNoticeDecoder();
+    final LimitsNoticeDecoder limitsNotice = new LimitsNoticeDecoder();
+    final RiskStatusEndDecoder riskStatusEnd = new RiskStatusEndDecoder();
     final Event event = new Event();
 
     private final EventCodec eventCodec = new EventCodec();
@@ -64,6 +73,9 @@ final class InboundFrame implements FrameHandler {
             case LogoutDecoder.TEMPLATE_ID -> wrapLogout(buffer, offset);
             case ImageOrderDecoder.TEMPLATE_ID -> wrapBody(imageOrder, buffer, offset, Kind.IMAGE_ORDER);
             case ImagePositionDecoder.TEMPLATE_ID -> wrapBody(imagePosition, buffer, offset, Kind.IMAGE_POSITION);
+            case HaltNoticeDecoder.TEMPLATE_ID -> wrapBody(haltNotice, buffer, offset, Kind.HALT_NOTICE);
+            case LimitsNoticeDecoder.TEMPLATE_ID -> wrapLimitsNotice(buffer, offset);
+            case RiskStatusEndDecoder.TEMPLATE_ID -> wrapBody(riskStatusEnd, buffer, offset, Kind.RISK_STATUS_END);
             case ImageEndDecoder.TEMPLATE_ID -> Kind.IMAGE_END;
             default -> eventCodec.decodeBody(type, buffer, offset, length, event) ? Kind.EVENT : Kind.MALFORMED;
         };
@@ -78,6 +90,14 @@ final class InboundFrame implements FrameHandler {
     private Kind wrapBody(MessageDecoderFlyweight decoder, DirectBuffer buffer, int offset, Kind validKind) {
         decoder.wrap(buffer, offset, decoder.sbeBlockLength(), decoder.sbeSchemaVersion());
         return bodyLength >= decoder.sbeBlockLength() ? validKind : Kind.MALFORMED;
+    }
+
+    private Kind wrapLimitsNotice(DirectBuffer buffer, int offset) {
+        limitsNotice.wrap(buffer, offset, LimitsNoticeDecoder.BLOCK_LENGTH, LimitsNoticeDecoder.SCHEMA_VERSION);
+        int minLength = LimitsNoticeDecoder.BLOCK_LENGTH + LimitsNoticeDecoder.LimitsDecoder.sbeHeaderSize();
+        return bodyLength >= minLength && bodyLength >= limitsNotice.sbeDecodedLength()
+                ? Kind.LIMITS_NOTICE
+                : Kind.MALFORMED;
     }
 
     private Kind wrapLogout(DirectBuffer buffer, int offset) {

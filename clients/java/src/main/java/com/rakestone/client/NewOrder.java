@@ -4,6 +4,7 @@ import static com.rakestone.protocol.LittleEndian.putLong;
 import static com.rakestone.protocol.LittleEndian.putShort;
 
 import com.rakestone.protocol.Names;
+import com.rakestone.protocol.OrderState;
 import com.rakestone.protocol.sbe.NewOrderEncoder;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
@@ -91,6 +92,22 @@ public final class NewOrder {
 
     String getVenue() {
         return venue;
+    }
+
+    OrderState toPendingState() {
+        return new OrderState(
+                clientOrderId,
+                clientOrderId,
+                venue,
+                account,
+                symbol,
+                side,
+                timeInForce,
+                quantity,
+                price,
+                0,
+                OrderState.Status.PENDING,
+                0);
     }
 
     /** Checks only that the order can be encoded. The gateway checks the values and answers with DENIED. */

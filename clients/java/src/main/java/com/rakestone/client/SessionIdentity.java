@@ -22,11 +22,18 @@ final class SessionIdentity {
 
     private boolean needsStateImage;
 
+    /** The cache starts in an earlier trading day, whose remaining executions precede the state image. */
+    private boolean isReadingEarlierDay;
+
+    private boolean hasReadWholeDay;
+
     SessionIdentity(ClientOptions options, int groupId, long instanceId) {
         this.options = options;
         this.instanceId = instanceId;
         needsStateImage = !options.resumePoints().containsKey(groupId);
-        ResumePoint resumePoint = options.resumePoints().getOrDefault(groupId, ResumePoint.START_OF_DAY);
+        ResumePoint resumePoint = options.cache()
+                .map(cache -> cache.getStartPoint(groupId))
+                .orElse(options.resumePoints().getOrDefault(groupId, ResumePoint.START_OF_DAY));
         tradingDay = resumePoint.tradingDay();
         lastSequence = resumePoint.lastSequence();
         journalGeneration = resumePoint.journalGeneration();
@@ -55,9 +62,11 @@ final class SessionIdentity {
                 .gracePeriodMs((int) gracePeriod.orElse(Duration.ZERO).toMillis())
                 .flags()
                 .clear()
-                .observer(options.isObserver())
+                .observer(options.isObserver() || isReadingEarlierDay)
                 .manual(options.isManual())
-                .stateImage(needsStateImage)
+                .stateImage(needsStateImage && !isReadingEarlierDay)
+                .cache(options.cache().isPresent())
+                .executionHistory(needsExecutionHistory())
                 .cancelOnDisconnect(gracePeriod.isPresent());
         return true;
     }
@@ -76,6 +85,50 @@ final class SessionIdentity {
     void advanceSequence(long sequence) {
         lastSequence = sequence;
         needsStateImage = false;
+    }
+
+    /** Records that the cache has the executions up to {@code sequence}. */
+    void advanceHistory(long sequence) {
+        lastSequence = sequence;
+    }
+
+    boolean needsExecutionHistory() {
+        return needsStateImage && options.cache().isPresent();
+    }
+
+    /** Returns whether the events that the cache has counted are part of the history of {@code reply}. */
+    boolean isInHistory(LogonAcceptedDecoder reply) {
+        return lastSequence == 0
+                || (lastSequence <= reply.lastSequence()
+                        && (isReadingEarlierDay || journalGeneration == announcedGeneration));
+    }
+
+    boolean isReadingEarlierDay() {
+        return isReadingEarlierDay;
+    }
+
+    /** Handles a logout with WRONG_TRADING_DAY, and returns whether the cache needs another logon. */
+    boolean onDayEnd(boolean wasLogonAccepted) {
+        if (!needsExecutionHistory()) {
+            hasReadWholeDay = wasLogonAccepted;
+            return false;
+        }
+        if (isReadingEarlierDay && !wasLogonAccepted) {
+            return false;
+        }
+        if (isReadingEarlierDay) {
+            tradingDay = 0;
+            lastSequence = 0;
+            journalGeneration = 0;
+        }
+        instanceNumber = 0;
+        isReadingEarlierDay = !isReadingEarlierDay;
+        return true;
+    }
+
+    /** Returns the point after which the next client of the cache adds executions. */
+    ResumePoint getCachePoint() {
+        return hasReadWholeDay ? ResumePoint.START_OF_DAY : getResumePoint();
     }
 
     boolean needsStateImage() {

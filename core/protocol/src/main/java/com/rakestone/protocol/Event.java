@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * A field that does not apply to the event's type is zero.
  */
 public final class Event {
-    /** The order of an execution whose trading day has ended, and which is therefore in no state image. */
-    public record EarlierOrder(String account, String symbol, Side side) {}
+    /** The order of an execution, which may have finished and then is in no state image. */
+    public record ExecutedOrder(String account, String symbol, Side side) {}
 
     /** Dense per strategy, group and trading day, from 1. Zero in the answer to a retry and in ID_CONFLICT. */
     public long sequence;
@@ -49,10 +49,16 @@ public final class Event {
     /** SESSION_DOWN and SESSION_UP: the venue. */
     public int venueId;
 
-    /** With the reason PREVIOUS_DAY, in a client: the order. Null if the gateway does not know its names. */
-    public @Nullable EarlierOrder earlierOrder;
+    /** FILLED and BUSTED, with the reason PREVIOUS_DAY or a cache. Null if the gateway does not know the names. */
+    public @Nullable ExecutedOrder executedOrder;
 
-    /** Stands for {@link #earlierOrder} inside a gateway. */
+    /** In a client with a cache: the order after this event. Null if there is none, or it has left the cache. */
+    public @Nullable OrderState order;
+
+    /** In a client with a cache: {@link #journalTimeNs} as Unix time, by the primary's clock at the logon. */
+    public long wallClockNs;
+
+    /** Stands for {@link #executedOrder} inside a gateway. */
     private long orderKey;
 
     /** See {@link OrderKeys}. */
@@ -78,8 +84,10 @@ public final class Event {
         if (this.reason != reason) {
             this.reason = reason;
         }
-        if (earlierOrder != null) {
-            earlierOrder = null;
+        if (executedOrder != null || wallClockNs != 0) {
+            executedOrder = null;
+            order = null;
+            wallClockNs = 0;
         }
         this.clientOrderId = clientOrderId;
         orderKey = OrderKeys.NONE;
@@ -123,8 +131,10 @@ public final class Event {
         requestedAmount = source.requestedAmount;
         isNotional = source.isNotional;
         venueId = source.venueId;
-        earlierOrder = source.earlierOrder;
+        executedOrder = source.executedOrder;
         orderKey = source.orderKey;
+        order = source.order;
+        wallClockNs = source.wallClockNs;
         return this;
     }
 
@@ -148,11 +158,22 @@ public final class Event {
         appendIfSet(text, "used", usedAmount, isNotional);
         appendIfSet(text, "requested", requestedAmount, isNotional);
         appendIfSet(text, "venue_id", venueId);
-        if (earlierOrder != null) {
-            text.append(" account=" + earlierOrder.account() + " symbol=" + earlierOrder.symbol() + " side="
-                    + earlierOrder.side());
+        if (executedOrder != null) {
+            text.append(" account=" + executedOrder.account() + " symbol=" + executedOrder.symbol() + " side="
+                    + executedOrder.side());
+        }
+        if (order != null) {
+            appendOrder(text, order);
         }
         return text.toString();
+    }
+
+    private void appendOrder(StringBuilder text, OrderState state) {
+        if (executedOrder == null) {
+            text.append(" account=" + state.account() + " symbol=" + state.symbol() + " side=" + state.side());
+        }
+        text.append(" venue=" + state.venue() + " filled=" + state.filledQuantity() + " remaining="
+                + state.getRemainingQuantity());
     }
 
     private static void appendIfSet(StringBuilder text, String fieldName, long value) {

@@ -10,8 +10,8 @@ import com.rakestone.protocol.sbe.DenialEventEncoder;
 import com.rakestone.protocol.sbe.EventFieldsEncoder;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.ExecutionEventEncoder;
-import com.rakestone.protocol.sbe.LateExecutionEventDecoder;
-import com.rakestone.protocol.sbe.LateExecutionEventEncoder;
+import com.rakestone.protocol.sbe.NamedExecutionEventDecoder;
+import com.rakestone.protocol.sbe.NamedExecutionEventEncoder;
 import com.rakestone.protocol.sbe.OrderEventEncoder;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.ReplaceEventEncoder;
@@ -20,10 +20,10 @@ import org.agrona.DirectBuffer;
 
 /** Converts between an {@link Event} and its wire messages. An instance belongs to one thread. */
 public final class EventCodec {
-    public static final int MAX_FRAME_LENGTH = Frame.HEADER_LENGTH + LateExecutionEventEncoder.BLOCK_LENGTH;
+    public static final int MAX_FRAME_LENGTH = Frame.HEADER_LENGTH + NamedExecutionEventEncoder.BLOCK_LENGTH;
 
-    /** The first strategy protocol version that has LateExecutionEvent. */
-    public static final int LATE_EXECUTION_VERSION = 3;
+    /** The first strategy protocol version that has NamedExecutionEvent. */
+    public static final int NAMED_EXECUTION_VERSION = 3;
 
     private static final EventType[] TYPES_BY_CODE = IntStream.range(0, 256)
             .mapToObj(code -> EventType.get((short) code))
@@ -57,15 +57,15 @@ public final class EventCodec {
     }
 
     /** As {@link #encodeFrame}, for an execution of {@code order}. */
-    public static int encodeLateExecution(Event event, Event.EarlierOrder order, byte[] bytes, int frameOffset) {
+    public static int encodeNamedExecution(Event event, Event.ExecutedOrder order, byte[] bytes, int frameOffset) {
         encodeFrame(event, bytes, frameOffset);
         int offset = Frame.putHeader(
-                bytes, frameOffset, LateExecutionEventEncoder.TEMPLATE_ID, LateExecutionEventEncoder.BLOCK_LENGTH);
-        Names.putName(bytes, offset + LateExecutionEventEncoder.accountEncodingOffset(), order.account());
-        Names.putName(bytes, offset + LateExecutionEventEncoder.symbolEncodingOffset(), order.symbol());
-        bytes[offset + LateExecutionEventEncoder.sideEncodingOffset()] =
+                bytes, frameOffset, NamedExecutionEventEncoder.TEMPLATE_ID, NamedExecutionEventEncoder.BLOCK_LENGTH);
+        Names.putName(bytes, offset + NamedExecutionEventEncoder.accountEncodingOffset(), order.account());
+        Names.putName(bytes, offset + NamedExecutionEventEncoder.symbolEncodingOffset(), order.symbol());
+        bytes[offset + NamedExecutionEventEncoder.sideEncodingOffset()] =
                 (byte) order.side().value();
-        return Frame.HEADER_LENGTH + LateExecutionEventEncoder.BLOCK_LENGTH;
+        return Frame.HEADER_LENGTH + NamedExecutionEventEncoder.BLOCK_LENGTH;
     }
 
     /** Returns whether the event frame at {@code frameOffset} has the reason PREVIOUS_DAY. */
@@ -152,10 +152,10 @@ public final class EventCodec {
             event.isNotional = body[DenialEventEncoder.isNotionalEncodingOffset()] != 0;
         } else if (frameType == ReplaceEventEncoder.TEMPLATE_ID) {
             event.orderId = getLong(body, ReplaceEventEncoder.orderIdEncodingOffset());
-        } else if (frameType == LateExecutionEventEncoder.TEMPLATE_ID) {
-            LateExecutionEventDecoder late = new LateExecutionEventDecoder().wrap(buffer, offset, bodyLength, 0);
-            event.executionId = late.executionId();
-            event.earlierOrder = new Event.EarlierOrder(late.account(), late.symbol(), late.side());
+        } else if (frameType == NamedExecutionEventEncoder.TEMPLATE_ID) {
+            NamedExecutionEventDecoder named = new NamedExecutionEventDecoder().wrap(buffer, offset, bodyLength, 0);
+            event.executionId = named.executionId();
+            event.executedOrder = new Event.ExecutedOrder(named.account(), named.symbol(), named.side());
         }
         return true;
     }
@@ -174,7 +174,7 @@ public final class EventCodec {
         return switch (frameType) {
             case OrderEventEncoder.TEMPLATE_ID -> OrderEventEncoder.BLOCK_LENGTH;
             case ExecutionEventEncoder.TEMPLATE_ID -> ExecutionEventEncoder.BLOCK_LENGTH;
-            case LateExecutionEventEncoder.TEMPLATE_ID -> LateExecutionEventEncoder.BLOCK_LENGTH;
+            case NamedExecutionEventEncoder.TEMPLATE_ID -> NamedExecutionEventEncoder.BLOCK_LENGTH;
             case DenialEventEncoder.TEMPLATE_ID -> DenialEventEncoder.BLOCK_LENGTH;
             case ReplaceEventEncoder.TEMPLATE_ID -> ReplaceEventEncoder.BLOCK_LENGTH;
             default -> Integer.MAX_VALUE;

@@ -2,7 +2,7 @@ package com.rakestone.protocol;
 
 import com.rakestone.protocol.sbe.Side;
 
-/** Packs an order's account ID, symbol ID and side into one non-zero word, for the event of a late execution. */
+/** Packs an order's account ID, symbol ID and side into one non-zero word, for the event of an execution. */
 public final class OrderKeys {
     public static final long NONE = 0;
 
@@ -19,8 +19,8 @@ public final class OrderKeys {
                 : ((long) accountId << ACCOUNT_SHIFT) | ((long) symbolId << SYMBOL_SHIFT) | side.value();
     }
 
-    public static Event.EarlierOrder resolveNames(long key, NameTable accounts, NameTable symbols) {
-        return new Event.EarlierOrder(
+    public static Event.ExecutedOrder resolveNames(long key, NameTable accounts, NameTable symbols) {
+        return new Event.ExecutedOrder(
                 accounts.getNameOrEmpty((int) (key >>> ACCOUNT_SHIFT)),
                 symbols.getNameOrEmpty((int) (key >>> SYMBOL_SHIFT) & Integer.MAX_VALUE),
                 Side.get((short) (key & SIDE_MASK)));

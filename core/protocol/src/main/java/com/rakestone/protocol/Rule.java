@@ -101,6 +101,8 @@ public enum Rule {
     NEGATED_PREVIOUS_DAY_ID(Versions.V3),
     /** A removed session stays logged on through the next trading day, to receive busts. */
     RETIRED_SESSIONS(Versions.V3),
+    /** The stored event of every execution has its account, symbol and side. */
+    NAMED_EXECUTIONS(Versions.V3),
     ;
 
     private final int version;

@@ -7,6 +7,7 @@ import com.rakestone.engine.api.KeyIdentity;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.UnsupportedJournalException;
 import com.rakestone.engine.order.EngineServices;
+import com.rakestone.engine.order.RiskNotifier;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.StagingTable;
 import com.rakestone.engine.strategy.LogonHandler;
@@ -50,9 +51,11 @@ public final class CommandHandler {
     private final SessionCommands sessions;
     private final AccountMoveCommands moves;
     private final QueryCommands queryCommands;
+    private final RiskNotifier notifier;
 
     public CommandHandler(EngineServices services, LogonHandler logons) {
         this.services = services;
+        notifier = new RiskNotifier(services);
         stagedRows = services.state().staging;
         reevaluation = new LimitReevaluation(services);
         appliedCommands = new AppliedCommands(services.state().commands, services.state().staging);
@@ -61,7 +64,7 @@ public final class CommandHandler {
         keys = new KeyCommands(services, logons);
         revaluation = new SellRevaluation(services);
         symbols = new SymbolCommands(services, revaluation);
-        limits = new LimitCommands(services.state(), reevaluation);
+        limits = new LimitCommands(services.state(), reevaluation, notifier);
         positions = new PositionCommands(services.state(), reevaluation);
         staging = new Staging(
                 services,
@@ -172,7 +175,11 @@ public final class CommandHandler {
     private CommandEffect applyChange(CommandEntryDecoder entry, Attribution attribution) {
         long commandId = entry.commandId();
         return switch (entry.type()) {
-            case APPLY_TOPOLOGY -> CommandEffect.ofCount(topology.applyTopology(false));
+            case APPLY_TOPOLOGY -> {
+                long changeCount = topology.applyTopology(false);
+                notifier.notifyTopologyChange();
+                yield CommandEffect.ofCount(changeCount);
+            }
             case REVOKE_KEYS -> CommandEffect.ofCount(keys.revokeKeys(entry));
             case APPLY_KEYS -> CommandEffect.ofCount(keys.applyKeys(entry));
             case REPLACE_KEY -> CommandEffect.ofCount(keys.replaceKey(entry));

@@ -5,6 +5,7 @@ import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.ResultData.OpenOrders;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.Kills;
+import com.rakestone.engine.order.RiskNotifier;
 import com.rakestone.engine.state.HaltTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.State;
@@ -19,12 +20,14 @@ final class HaltCommands {
     private final HaltTable halts;
     private final OrderTable orders;
     private final Kills kills;
+    private final RiskNotifier notifier;
 
     HaltCommands(EngineServices services) {
         state = services.state();
         halts = state.halts;
         orders = state.orders;
         kills = services.kills();
+        notifier = new RiskNotifier(services);
     }
 
     /** Returns 0 if the target was already halted. */
@@ -48,6 +51,7 @@ final class HaltCommands {
         if (halts.isSet(halt, HaltTable.NEXT_ORDER)) {
             throw CommandRefusal.ofTemporary("the kill of this target has not queued all its cancels yet");
         }
+        notifier.notifyHalt(halt, false);
         halts.deleteRow(halt);
         return 1;
     }
@@ -67,6 +71,7 @@ final class HaltCommands {
         }
         int halt = halts.findOrInsertRow(entry.scope().value(), resolveTargetId(entry));
         HaltTable.ATTRIBUTION.writeAttribution(halts, halt, attribution);
+        notifier.notifyHalt(halt, true);
         return halt;
     }
 

@@ -5,6 +5,7 @@ import static com.rakestone.engine.api.LimitValues.UNSET;
 import com.rakestone.engine.api.Attribution;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.ResultData.LimitChange;
+import com.rakestone.engine.order.RiskNotifier;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.Limits;
@@ -23,8 +24,10 @@ final class LimitCommands implements RowHandler {
     private final LimitReevaluation reevaluation;
     private final StagedLimitRow staged;
     private final LimitDiff diff;
+    private final RiskNotifier notifier;
 
-    LimitCommands(State state, LimitReevaluation reevaluation) {
+    LimitCommands(State state, LimitReevaluation reevaluation, RiskNotifier notifier) {
+        this.notifier = notifier;
         this.state = state;
         this.reevaluation = reevaluation;
         accounts = state.accounts;
@@ -88,6 +91,7 @@ final class LimitCommands implements RowHandler {
             reevaluation.scheduleReview(accountId, AccountTable.HAS_NEW_LIMITS);
         }
         state.limitHistory.appendChanges(changes);
+        notifier.notifyLimitChange(id -> id == accountId && !changes.isEmpty());
         return new CommandEffect(changes.size(), new ResultData.LimitChanges(changes));
     }
 
@@ -109,6 +113,7 @@ final class LimitCommands implements RowHandler {
                 storeAccountLimits(accountId);
             }
         }
+        notifier.notifyLimitChange(id -> accounts.isSet(id, AccountTable.HAS_STAGED_CHANGE));
         return createEffect(changes);
     }
 

@@ -8,6 +8,7 @@ import static com.rakestone.engine.state.StrategyTable.LOGON_NUMBER;
 import com.rakestone.engine.api.AcceptedLogon;
 import com.rakestone.engine.api.EngineOutput;
 import com.rakestone.engine.order.EngineServices;
+import com.rakestone.engine.order.RiskNotifier;
 import com.rakestone.engine.order.StateImages;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
@@ -30,6 +31,7 @@ public final class LogonHandler {
     private final EngineOutput output;
     private final DisconnectTimers timers;
     private final StateImages images;
+    private final RiskNotifier notifier;
 
     public LogonHandler(EngineServices services, DisconnectTimers timers) {
         this.timers = timers;
@@ -38,6 +40,7 @@ public final class LogonHandler {
         context = services.context();
         output = services.output();
         images = services.images();
+        notifier = new RiskNotifier(services);
     }
 
     public void applyLogon(LogonEntryDecoder entry) {
@@ -223,6 +226,9 @@ public final class LogonHandler {
                 strategies.get(strategyId, LAST_SEQUENCE),
                 strategies.get(strategyId, StrategyTable.HIGHEST_CLIENT_ORDER_ID),
                 state.group.getTradingDay()));
+        if (entry.flags().cache() && !entry.flags().observer()) {
+            notifier.sendStatus(strategyId);
+        }
         if (entry.flags().stateImage()) {
             images.startImage(strategyId, entry.connectionToken(), entry.flags().observer());
         }

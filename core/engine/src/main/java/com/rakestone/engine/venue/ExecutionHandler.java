@@ -149,7 +149,7 @@ public final class ExecutionHandler {
             boolean isNegated = reason == Reason.PREVIOUS_DAY && state.group.isActive(Rule.NEGATED_PREVIOUS_DAY_ID);
             Event event = services.events()
                     .prepareEvent(report.getType(), isNegated ? -report.clientOrderId : report.clientOrderId, reason);
-            if (isNegated) {
+            if (isNegated || state.group.isActive(Rule.NAMED_EXECUTIONS)) {
                 event.setOrderKey(OrderKeys.packKey(report.accountId, report.symbolId, report.getSide()));
             }
             event.executionId = report.executionId;

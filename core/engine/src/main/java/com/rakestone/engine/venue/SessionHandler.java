@@ -7,6 +7,7 @@ import static com.rakestone.engine.state.Strides.SESSIONS;
 
 import com.rakestone.engine.api.Attribution;
 import com.rakestone.engine.order.EngineServices;
+import com.rakestone.engine.order.RiskNotifier;
 import com.rakestone.engine.state.Alarms;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.HaltTable;
@@ -118,6 +119,7 @@ public final class SessionHandler {
                 new Attribution(
                         context.index, context.wallClockNs, "", "venue cancel-all --direct", Role.VENUE_CANCEL.name()));
         state.halts.setFlag(halt, HaltTable.IS_KILL, true);
+        new RiskNotifier(services).notifyHalt(halt, true);
         services.kills().startKill(halt);
     }
 

@@ -147,9 +147,9 @@ abstract class StrategyCommand extends BaseCommand {
     final void printEvent(int groupId, Event event) {
         if (isJson) {
             ObjectNode object = AdminJson.MAPPER.valueToTree(event);
-            object.remove("order_key");
-            if (event.earlierOrder == null) {
-                object.remove("earlier_order");
+            object.remove(List.of("order_key", "order", "wall_clock_ns"));
+            if (event.executedOrder == null) {
+                object.remove("executed_order");
             }
             if (event.isNotional) {
                 object.put("limit_amount", Report.toDecimal(event.limitAmount))

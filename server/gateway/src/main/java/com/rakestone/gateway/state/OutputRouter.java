@@ -43,6 +43,11 @@ final class OutputRouter implements EngineOutput {
     }
 
     @Override
+    public void onRiskNotice(long connectionToken, DirectBuffer frame, int frameLength) {
+        queue.appendFrame(connectionToken, frame, 0, frameLength);
+    }
+
+    @Override
     public void onLogout(long connectionToken, int strategyId, LogoutReason reason, String detail) {
         queue.appendMessage(new OutputMessage.LoggedOut(connectionToken, reason, detail));
     }

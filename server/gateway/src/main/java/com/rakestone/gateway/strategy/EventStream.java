@@ -4,8 +4,11 @@ import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.eventstore.EventReader;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventCodec;
+import com.rakestone.protocol.EventRecord;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.OrderKeys;
+import com.rakestone.protocol.sbe.ExecutionEventEncoder;
+import com.rakestone.protocol.sbe.Reason;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
@@ -20,14 +23,26 @@ final class EventStream {
     /** At least the events of one page, so that a replay reads each page from the disk once. */
     private static final int MAX_EVENTS_PER_READ = 1024;
 
+    /**
+     * The logon flags that affect events.
+     *
+     * @param hasCache every execution is sent with its account, symbol and side
+     * @param isHistoryFiltered of the events before the logon, only the executions and the last one are sent
+     */
+    record Format(boolean hasCache, boolean isHistoryFiltered) {
+        static final Format DEFAULT = new Format(false, false);
+    }
+
     private final HistoryAccess history;
     private final Supplier<ReferenceSnapshot> referenceData;
-    private final boolean sendsEarlierOrders;
+    private final boolean supportsNamedExecutions;
     private final LogonScope scope;
     private final FrameOutbox outbox;
     private final DiskRead diskRead;
     private long lastKnownSequence;
     private boolean hasDayEnded;
+    private boolean namesEveryExecution;
+    private long firstUnfilteredSequence;
 
     // The history thread owns these fields while a disk read is pending.
 
@@ -48,12 +63,18 @@ final class EventStream {
             long lastSequence) {
         this.history = history;
         this.referenceData = referenceData;
-        sendsEarlierOrders = outbox.getProtocolVersion() >= EventCodec.LATE_EXECUTION_VERSION;
+        supportsNamedExecutions = outbox.getProtocolVersion() >= EventCodec.NAMED_EXECUTION_VERSION;
         this.scope = scope;
         this.outbox = outbox;
         lastSentSequence = resumeSequence;
         lastKnownSequence = lastSequence;
         diskRead = new DiskRead(history, () -> readEvents(history.diskReader));
+    }
+
+    /** Must precede the first event. */
+    void setFormat(Format format) {
+        namesEveryExecution = format.hasCache();
+        firstUnfilteredSequence = format.isHistoryFiltered() ? lastKnownSequence : 0;
     }
 
     void onLiveEvent(long sequence, DirectBuffer buffer, int frameOffset) {
@@ -63,9 +84,12 @@ final class EventStream {
         }
         boolean isNext = lastSentSequence == lastKnownSequence && sequence == lastSentSequence + 1;
         lastKnownSequence = sequence;
-        // Only the stored event of a late execution has its order.
+        // Only the stored event of an execution has its order.
+        boolean needsNames = namesEveryExecution
+                ? Frame.getType(buffer, frameOffset) == ExecutionEventEncoder.TEMPLATE_ID
+                : EventCodec.isLateExecution(buffer, frameOffset);
         if (isNext
-                && !EventCodec.isLateExecution(buffer, frameOffset)
+                && !needsNames
                 && outbox.offerFrames(buffer, frameOffset, Frame.getFrameLength(buffer, frameOffset))) {
             lastSentSequence = sequence;
         }
@@ -123,15 +147,20 @@ final class EventStream {
     }
 
     private void encodeFrame(Event event) {
+        readCount++;
+        if (event.sequence < firstUnfilteredSequence && !EventRecord.isExecution(event.type.value())) {
+            return;
+        }
         // This grows the array.
         readFrames.checkLimit(readLength + EventCodec.MAX_FRAME_LENGTH);
-        if (sendsEarlierOrders && event.getOrderKey() != OrderKeys.NONE) {
+        if (supportsNamedExecutions
+                && (namesEveryExecution || event.reason == Reason.PREVIOUS_DAY)
+                && event.getOrderKey() != OrderKeys.NONE) {
             ReferenceSnapshot names = referenceData.get();
-            Event.EarlierOrder order = OrderKeys.resolveNames(event.getOrderKey(), names.accounts(), names.symbols());
-            readLength += EventCodec.encodeLateExecution(event, order, readFrames.byteArray(), readLength);
+            Event.ExecutedOrder order = OrderKeys.resolveNames(event.getOrderKey(), names.accounts(), names.symbols());
+            readLength += EventCodec.encodeNamedExecution(event, order, readFrames.byteArray(), readLength);
         } else {
             readLength += EventCodec.encodeFrame(event, readFrames.byteArray(), readLength);
         }
-        readCount++;
     }
 }

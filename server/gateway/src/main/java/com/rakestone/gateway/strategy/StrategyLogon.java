@@ -37,7 +37,8 @@ final class StrategyLogon implements RetryFilter.Journal {
             LogonScope scope,
             FrameOutbox outbox,
             long resumeSequence,
-            LogonAcceptedDecoder accepted) {
+            LogonAcceptedDecoder accepted,
+            EventStream.Format eventFormat) {
         this.stage = stage;
         this.scope = scope;
         this.outbox = outbox;
@@ -45,6 +46,7 @@ final class StrategyLogon implements RetryFilter.Journal {
         HistoryAccess history = Objects.requireNonNull(stage.history);
         events = new EventStream(
                 history, stage.context.referenceData(), scope, outbox, resumeSequence, accepted.lastSequence());
+        events.setFormat(eventFormat);
         retryResponder = new RetryResponder(stage.journal, scope, outbox, events);
         retryFilter = new RetryFilter(stage, scope, this, retryResponder);
         highestId = accepted.highestClientOrderId();

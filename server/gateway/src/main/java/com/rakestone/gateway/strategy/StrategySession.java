@@ -4,14 +4,18 @@ import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.gateway.pipeline.LogoutFrames;
 import com.rakestone.gateway.pipeline.Notification;
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.Versions;
+import com.rakestone.protocol.sbe.HaltNoticeDecoder;
 import com.rakestone.protocol.sbe.ImageEndDecoder;
 import com.rakestone.protocol.sbe.JournalGenerationDecoder;
 import com.rakestone.protocol.sbe.JournalGenerationEncoder;
+import com.rakestone.protocol.sbe.LimitsNoticeDecoder;
 import com.rakestone.protocol.sbe.LogonAcceptedDecoder;
 import com.rakestone.protocol.sbe.LogonDecoder;
 import com.rakestone.protocol.sbe.LogoutDecoder;
 import com.rakestone.protocol.sbe.LogoutReason;
 import com.rakestone.protocol.sbe.RefusalReason;
+import com.rakestone.protocol.sbe.RiskStatusEndDecoder;
 import com.rakestone.protocol.sbe.Role;
 import com.rakestone.protocol.sbe.RoleAnnouncementEncoder;
 import com.rakestone.protocol.sbe.ShedRunDecoder;
@@ -42,9 +46,10 @@ final class StrategySession implements FrameHandler, AutoCloseable {
     /** Set from a Logon until it ends. */
     private long logonToken = NO_TOKEN;
 
-    /** The Logon's lastSequence, or empty if it asked for a state image. */
+    /** The Logon's lastSequence, or empty if it asked only for a state image. */
     private OptionalLong resumeSequence = OptionalLong.empty();
 
+    private EventStream.Format eventFormat = EventStream.Format.DEFAULT;
     private @Nullable StrategyLogon logon;
     /** The journal generation that the client has stated for its next Logon, or 0. */
     private long statedGeneration;
@@ -259,6 +264,9 @@ final class StrategySession implements FrameHandler, AutoCloseable {
             sendLogout(request.epoch(), LogoutReason.NOT_PRIMARY, "this replica does not lead that epoch");
         } else if (logonToken != NO_TOKEN) {
             connection.refuse(RefusalReason.MALFORMED_FRAME, "a second Logon in epoch " + request.epoch());
+        } else if (request.flags().cache()
+                && stage.context.referenceData().get().activeVersion() < Versions.V3) {
+            sendLogout(request.epoch(), LogoutReason.PROTOCOL_ERROR, "a cache needs 'rakestone activate-version 3'");
         } else if (request.flags().observer() && !stage.observerPermits.tryAcquirePermit(getStrategyId())) {
             sendLogout(
                     request.epoch(), LogoutReason.PROTOCOL_ERROR, stage.observerPermits.describeUsage(getStrategyId()));
@@ -268,7 +276,11 @@ final class StrategySession implements FrameHandler, AutoCloseable {
             if (request.flags().stateImage()) {
                 image.beginImage(logonToken);
             }
-            resumeSequence = outbox.isImagePending() ? OptionalLong.empty() : OptionalLong.of(request.lastSequence());
+            eventFormat = new EventStream.Format(
+                    request.flags().cache(), request.flags().executionHistory());
+            resumeSequence = outbox.isImagePending() && !eventFormat.isHistoryFiltered()
+                    ? OptionalLong.empty()
+                    : OptionalLong.of(request.lastSequence());
             stage.journal.appendLogon(
                     request,
                     principal,
@@ -277,11 +289,14 @@ final class StrategySession implements FrameHandler, AutoCloseable {
         }
     }
 
-    /** Handles LogonAccepted, a part of a state image, or Logout. */
+    /** Handles LogonAccepted, a risk notice, a part of a state image, or Logout. */
     private void onLogonFrame(int logonNumber, DirectBuffer buffer, int frameOffset) {
         int type = Frame.getType(buffer, frameOffset);
         if (type == Notification.IMAGE_PART_END) {
             image.onPartAvailable();
+            return;
+        }
+        if (isRiskNotice(type) && !eventFormat.hasCache()) {
             return;
         }
         if (type == LogoutDecoder.TEMPLATE_ID
@@ -299,7 +314,9 @@ final class StrategySession implements FrameHandler, AutoCloseable {
                     .wrap(buffer, frameOffset + Frame.HEADER_LENGTH, LogonAcceptedDecoder.BLOCK_LENGTH, 0);
             image.onPartAvailable();
             LogonScope scope = new LogonScope(getStrategyId(), accepted.tradingDay(), logonNumber);
-            logon = new StrategyLogon(stage, scope, outbox, resumeSequence.orElse(accepted.lastSequence()), accepted);
+            // The state machine does not check the lastSequence of a logon with a state image.
+            long startSequence = Math.max(0, Math.min(resumeSequence.orElse(Long.MAX_VALUE), accepted.lastSequence()));
+            logon = new StrategyLogon(stage, scope, outbox, startSequence, accepted, eventFormat);
             // The stage may already have seen a change that was committed after this logon.
             checkAccess(stage.context.referenceData().get());
         } else if (type == ImageEndDecoder.TEMPLATE_ID) {
@@ -311,6 +328,12 @@ final class StrategySession implements FrameHandler, AutoCloseable {
             }
             clearLogon();
         }
+    }
+
+    private static boolean isRiskNotice(int type) {
+        return type == HaltNoticeDecoder.TEMPLATE_ID
+                || type == LimitsNoticeDecoder.TEMPLATE_ID
+                || type == RiskStatusEndDecoder.TEMPLATE_ID;
     }
 
     private long getJournalGeneration() {

@@ -109,10 +109,10 @@ final class Executions implements Invariant {
     }
 
     private static EventRow requireEarlierOrder(EventRow delivery, TraceRow order) {
-        Event.EarlierOrder expected = delivery.event.reason == Reason.PREVIOUS_DAY
-                ? new Event.EarlierOrder(order.account, order.symbol, order.side)
+        Event.ExecutedOrder expected = delivery.event.reason == Reason.PREVIOUS_DAY
+                ? new Event.ExecutedOrder(order.account, order.symbol, order.side)
                 : null;
-        if (!Objects.equals(delivery.event.earlierOrder, expected)) {
+        if (!Objects.equals(delivery.event.executedOrder, expected)) {
             throw new AssertionError(
                     "WRONG_ORDER: the strategy got " + delivery.event + "; expected the order " + expected);
         }

@@ -133,8 +133,8 @@ class VenueBreakScenarioTest extends ClusterScenario {
         assertThat(listEvents(lateOrder)).isEmpty();
         assertThat(strategy.getLog().getEvents())
                 .filteredOn(row -> row.event.clientOrderId == -lateOrder.clientOrderId)
-                .map(row -> row.event.type + " " + row.event.reason + " " + row.event.earlierOrder)
-                .containsExactly("FILLED PREVIOUS_DAY " + new Event.EarlierOrder("ACCOUNT1", "AAA", Side.BUY));
+                .map(row -> row.event.type + " " + row.event.reason + " " + row.event.executedOrder)
+                .containsExactly("FILLED PREVIOUS_DAY " + new Event.ExecutedOrder("ACCOUNT1", "AAA", Side.BUY));
         assertThat(venue.listRows(LedgerRowType.CANCELED)).hasSize(1);
     }
 

@@ -1,0 +1,247 @@
+package com.rakestone.client;
+
+import com.rakestone.protocol.Event;
+import com.rakestone.protocol.OrderState;
+import com.rakestone.protocol.OrderState.Status;
+import com.rakestone.protocol.sbe.EventType;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongArrayQueue;
+import org.agrona.collections.LongHashSet;
+import org.jspecify.annotations.Nullable;
+
+/** One group's orders, by the ID of each of their requests. */
+final class CachedOrders {
+    /** How many IDs of finished orders and completed requests stay in the index, for late events. */
+    static final int RETAINED_ID_COUNT = 65_536;
+
+    private static final class Entry {
+        /** The acked cancels and replaces that await the venue's answer, oldest first. */
+        final List<Long> ackedAmendmentIds = new ArrayList<>();
+
+        OrderState state;
+
+        Entry(OrderState state) {
+            this.state = state;
+        }
+
+        void setTerms(long clientOrderId, long quantity, long price, long filledQuantity) {
+            // A fill of a larger version can precede the confirmation of its replace.
+            boolean isTrading = state.status() == Status.WORKING || state.status() == Status.FILLED;
+            Status status = isTrading ? getFillStatus(quantity, filledQuantity) : state.status();
+            setState(clientOrderId, quantity, price, filledQuantity, status, state.pendingRequestCount());
+        }
+
+        void setStatus(Status status, int pendingRequestIncrement) {
+            setState(
+                    state.clientOrderId(),
+                    state.quantity(),
+                    state.price(),
+                    state.filledQuantity(),
+                    status,
+                    state.pendingRequestCount() + pendingRequestIncrement);
+        }
+
+        private void setState(
+                long clientOrderId, long quantity, long price, long filledQuantity, Status status, int pendingCount) {
+            state = new OrderState(
+                    state.orderId(),
+                    clientOrderId,
+                    state.venue(),
+                    state.account(),
+                    state.symbol(),
+                    state.side(),
+                    state.timeInForce(),
+                    quantity,
+                    price,
+                    filledQuantity,
+                    status,
+                    pendingCount);
+        }
+    }
+
+    private final Long2ObjectHashMap<Entry> entriesById = new Long2ObjectHashMap<>();
+    private final Set<Entry> openEntries = new LinkedHashSet<>();
+    private final LongHashSet unansweredIds = new LongHashSet();
+    private final LongArrayQueue retainedIds = new LongArrayQueue(0L);
+
+    void loadImage(StateImage image) {
+        for (StateImage.OpenOrder order : image.openOrders()) {
+            discardRequest(order.orderId());
+            discardRequest(order.clientOrderId());
+            Entry entry = new Entry(new OrderState(
+                    order.orderId(),
+                    order.clientOrderId(),
+                    order.venue(),
+                    order.account(),
+                    order.symbol(),
+                    order.side(),
+                    order.timeInForce(),
+                    order.quantity(),
+                    order.price(),
+                    order.filledQuantity(),
+                    getFillStatus(order.quantity(), order.filledQuantity()),
+                    0));
+            entriesById.put(order.orderId(), entry);
+            entriesById.put(order.clientOrderId(), entry);
+            updateOpenEntries(entry);
+        }
+    }
+
+    /** Ignores a retry. */
+    void addOrder(OrderState order) {
+        if (isUnusedId(order.orderId())) {
+            Entry entry = new Entry(order);
+            entriesById.put(order.orderId(), entry);
+            unansweredIds.add(order.orderId());
+            openEntries.add(entry);
+        }
+    }
+
+    /** Ignores a retry, and a cancel or replace of an unknown order. */
+    void addAmendment(long clientOrderId, long origClientOrderId) {
+        Entry entry = entriesById.get(origClientOrderId);
+        if (entry != null && isUnusedId(clientOrderId)) {
+            entriesById.put(clientOrderId, entry);
+            unansweredIds.add(clientOrderId);
+            entry.setStatus(entry.state.status(), 1);
+        }
+    }
+
+    /** Reverts the addition of a request that has no outcome. */
+    void discardRequest(long clientOrderId) {
+        if (unansweredIds.remove(clientOrderId)) {
+            Entry entry = Objects.requireNonNull(entriesById.remove(clientOrderId));
+            if (entry.state.orderId() == clientOrderId) {
+                entry.setStatus(Status.DENIED, 0);
+                openEntries.remove(entry);
+            } else {
+                entry.setStatus(entry.state.status(), -1);
+            }
+        }
+    }
+
+    /** Returns the event's order in its new state, or null if it has none in the index. */
+    @Nullable
+    OrderState applyEvent(Event event) {
+        long id = event.clientOrderId;
+        if (event.sequence == 0 && event.type != EventType.DENIED) {
+            // Without an outcome of its own, the request has repeated an ID of an earlier instance.
+            discardRequest(id);
+            return findOrder(id);
+        }
+        Entry entry = entriesById.get(event.type == EventType.REPLACED ? event.orderId : id);
+        if (entry == null) {
+            return null;
+        }
+        OrderState previous = entry.state;
+        switch (event.type) {
+            case ACKED, DENIED -> applyOutcome(entry, id, event.type == EventType.ACKED);
+            case FILLED ->
+                entry.setTerms(
+                        previous.clientOrderId(),
+                        previous.quantity(),
+                        previous.price(),
+                        previous.filledQuantity() + event.quantity);
+            case CANCELED -> endOrder(entry, Status.CANCELED);
+            case REJECTED -> endOrder(entry, Status.REJECTED);
+            case REPLACED -> {
+                discardRequest(id);
+                entriesById.put(id, entry);
+                entry.setTerms(id, event.quantity, event.price, previous.filledQuantity());
+                completeAmendment(entry, id);
+                if (previous.clientOrderId() != previous.orderId()) {
+                    retainId(previous.clientOrderId());
+                }
+            }
+            case REPLACE_REJECTED, CANCEL_REJECTED -> {
+                completeAmendment(entry, id);
+                retainId(id);
+            }
+            default -> {}
+        }
+        if (entry.state.isOpen() != previous.isOpen()) {
+            updateOpenEntries(entry);
+        }
+        return entry.state;
+    }
+
+    @Nullable
+    OrderState findOrder(long clientOrderId) {
+        Entry entry = entriesById.get(clientOrderId);
+        return entry == null ? null : entry.state;
+    }
+
+    Stream<OrderState> streamOpenOrders() {
+        return openEntries.stream().map(entry -> entry.state);
+    }
+
+    int getIndexSize() {
+        return entriesById.size();
+    }
+
+    private void applyOutcome(Entry entry, long id, boolean isAcked) {
+        if (!unansweredIds.remove(id)) {
+            return;
+        }
+        if (id == entry.state.orderId()) {
+            entry.setStatus(isAcked ? Status.WORKING : Status.DENIED, 0);
+        } else if (isAcked) {
+            entry.ackedAmendmentIds.add(id);
+        } else {
+            entry.setStatus(entry.state.status(), -1);
+            retainId(id);
+        }
+    }
+
+    private void endOrder(Entry entry, Status status) {
+        entry.setStatus(status, -entry.ackedAmendmentIds.size());
+        entry.ackedAmendmentIds.forEach(this::retainId);
+        entry.ackedAmendmentIds.clear();
+    }
+
+    private void completeAmendment(Entry entry, long id) {
+        if (entry.ackedAmendmentIds.remove(id)) {
+            entry.setStatus(entry.state.status(), -1);
+        }
+    }
+
+    private void updateOpenEntries(Entry entry) {
+        if (entry.state.isOpen()) {
+            openEntries.add(entry);
+            return;
+        }
+        openEntries.remove(entry);
+        retainId(entry.state.orderId());
+        if (entry.state.clientOrderId() != entry.state.orderId()) {
+            retainId(entry.state.clientOrderId());
+        }
+    }
+
+    /** Evicts the oldest retained ID, unless it is the first or the current ID of an open order. */
+    private void retainId(long id) {
+        retainedIds.addLong(id);
+        if (retainedIds.size() > RETAINED_ID_COUNT) {
+            long oldestId = retainedIds.pollLong();
+            OrderState order = findOrder(oldestId);
+            if (order != null
+                    && !unansweredIds.contains(oldestId)
+                    && !(order.isOpen() && (oldestId == order.orderId() || oldestId == order.clientOrderId()))) {
+                entriesById.remove(oldestId);
+            }
+        }
+    }
+
+    private boolean isUnusedId(long clientOrderId) {
+        return clientOrderId > 0 && !entriesById.containsKey(clientOrderId);
+    }
+
+    private static Status getFillStatus(long quantity, long filledQuantity) {
+        return filledQuantity < quantity ? Status.WORKING : Status.FILLED;
+    }
+}

@@ -1,0 +1,122 @@
+package com.rakestone.client;
+
+import com.rakestone.client.GroupCache.PositionKey;
+import com.rakestone.protocol.OrderState;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A strategy's orders, positions and halts. A client that has it in {@link ClientOptions.Builder#cache} updates it with
+ * each request, and before it delivers each event. It is complete once that client is ready, and belongs to its thread.
+ *
+ * <p>After a client has ended, for example with the trading day, the next one can take the same cache over.
+ */
+public final class OrderCache {
+    private final Map<PositionKey, Long> ownPositions = new LinkedHashMap<>();
+    private final Map<Integer, GroupCache> groupsById = new TreeMap<>();
+    private Map<Integer, ResumePoint> startPoints;
+
+    /** Creates a cache whose own positions count the executions from the start of the current trading day. */
+    public OrderCache() {
+        this(PositionCheckpoint.ofOpeningPositions(List.of()));
+    }
+
+    /** Creates a cache whose own positions continue from {@code checkpoint}. */
+    public OrderCache(PositionCheckpoint checkpoint) {
+        GroupCache.addPositions(checkpoint.positions(), ownPositions);
+        startPoints = checkpoint.resumePoints();
+    }
+
+    /** Returns the open or recently finished order to which the request {@code clientOrderId} belongs, or null. */
+    public @Nullable OrderState findOrder(long clientOrderId) {
+        for (GroupCache group : groupsById.values()) {
+            OrderState order = group.orders.findOrder(clientOrderId);
+            if (order != null) {
+                return order;
+            }
+        }
+        return null;
+    }
+
+    /** Returns the pending and the working orders. */
+    public List<OrderState> listOpenOrders() {
+        return groupsById.values().stream()
+                .flatMap(group -> group.orders.streamOpenOrders())
+                .toList();
+    }
+
+    /** Returns the strategy's own position: its fills minus its busted fills. It is negative if short. */
+    public long getPosition(String account, String symbol) {
+        return ownPositions.getOrDefault(new PositionKey(account, symbol), 0L);
+    }
+
+    /**
+     * Returns the account's position at the client's start, plus the strategy's executions since. It lacks what other
+     * strategies and operators have changed since.
+     */
+    public long getAccountPosition(String account, String symbol) {
+        PositionKey key = new PositionKey(account, symbol);
+        return groupsById.values().stream()
+                .mapToLong(group -> group.getAccountPosition(key))
+                .sum();
+    }
+
+    /** Returns whether a halt or a kill covers an order of the strategy with these names. */
+    public boolean isHalted(String venue, String account, String symbol) {
+        return groupsById.values().stream().anyMatch(group -> group.riskStatus.isHalted(venue, account, symbol));
+    }
+
+    /**
+     * Returns how many executions the current client has not added to a position: those from before the activation of
+     * version 3, and those whose account or symbol the gateway does not know.
+     */
+    public long getUnattributedExecutionCount() {
+        return groupsById.values().stream()
+                .mapToLong(GroupCache::getUnattributedExecutionCount)
+                .sum();
+    }
+
+    /** Returns what a later process needs to continue the own positions. It is consistent at any time. */
+    public PositionCheckpoint createCheckpoint() {
+        Map<Integer, ResumePoint> resumePoints = new HashMap<>(startPoints);
+        groupsById.forEach((groupId, group) -> resumePoints.put(groupId, group.identity.getCachePoint()));
+        resumePoints.values().removeIf(ResumePoint.START_OF_DAY::equals);
+        return new PositionCheckpoint(
+                ownPositions.entrySet().stream()
+                        .filter(entry -> entry.getValue() != 0)
+                        .map(entry -> new StateImage.Position(
+                                entry.getKey().account(), entry.getKey().symbol(), entry.getValue()))
+                        .toList(),
+                resumePoints);
+    }
+
+    /** Discards the state of the previous client, except for the own positions. */
+    void beginClient(List<GroupRoute> routes) {
+        if (groupsById.values().stream().anyMatch(group -> !group.isClosed)) {
+            throw new IllegalStateException("cache belongs to another client; close that client first");
+        }
+        Map<Integer, ResumePoint> resumePoints = createCheckpoint().resumePoints();
+        List<Integer> groupIds = routes.stream().map(GroupRoute::groupId).toList();
+        if (!groupIds.containsAll(resumePoints.keySet())) {
+            throw new IllegalArgumentException("cache has resume points of groups "
+                    + new TreeSet<>(resumePoints.keySet()) + ", but routes has " + groupIds);
+        }
+        startPoints = resumePoints;
+        groupsById.clear();
+    }
+
+    ResumePoint getStartPoint(int groupId) {
+        return startPoints.getOrDefault(groupId, ResumePoint.START_OF_DAY);
+    }
+
+    GroupCache addGroup(GroupRoute route, SessionIdentity identity) {
+        GroupCache group = new GroupCache(route, identity, ownPositions);
+        groupsById.put(route.groupId(), group);
+        return group;
+    }
+}

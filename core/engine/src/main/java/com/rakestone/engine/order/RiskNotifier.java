@@ -1,0 +1,123 @@
+package com.rakestone.engine.order;
+
+import static com.rakestone.protocol.Frame.HEADER_LENGTH;
+
+import com.rakestone.engine.api.EngineOutput;
+import com.rakestone.engine.state.EntryContext;
+import com.rakestone.engine.state.HaltTable;
+import com.rakestone.engine.state.PermissionTable;
+import com.rakestone.engine.state.State;
+import com.rakestone.engine.state.StrategyTable;
+import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.reference.LimitType;
+import com.rakestone.protocol.sbe.HaltNoticeEncoder;
+import com.rakestone.protocol.sbe.HaltScope;
+import com.rakestone.protocol.sbe.LimitsNoticeEncoder;
+import com.rakestone.protocol.sbe.RiskStatusEndEncoder;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
+
+/**
+ * Sends strategies the halts and limits that apply to them. Notices are output without a sequence, and not replicated
+ * state: each logon gets the complete status, from which its client derives what it missed.
+ */
+public final class RiskNotifier {
+    private final State state;
+    private final EntryContext context;
+    private final EngineOutput output;
+    private final ExpandableArrayBuffer frame = new ExpandableArrayBuffer();
+
+    public RiskNotifier(EngineServices services) {
+        state = services.state();
+        context = services.context();
+        output = services.output();
+    }
+
+    public void sendStatus(int strategyId) {
+        state.halts.forEachRow(halt -> sendHalt(strategyId, halt, true));
+        sendLimits(permission -> getStrategyId(permission) == strategyId);
+        sendMessage(
+                strategyId,
+                new RiskStatusEndEncoder()
+                        .wrap(frame, HEADER_LENGTH)
+                        .wallClockOffsetNs(context.wallClockNs - context.journalTimeNs));
+    }
+
+    /** Must follow a change of permissions or routes. */
+    public void notifyTopologyChange() {
+        streamLoggedOnIds().forEach(this::sendStatus);
+    }
+
+    /** {@code halt} is a row of the halt table, so a resume must precede its deletion. */
+    public void notifyHalt(int halt, boolean isHalted) {
+        streamLoggedOnIds().forEach(strategyId -> sendHalt(strategyId, halt, isHalted));
+    }
+
+    public void notifyLimitChange(IntPredicate accountIdFilter) {
+        sendLimits(permission -> accountIdFilter.test(getAccountId(permission)));
+    }
+
+    private void sendLimits(IntPredicate permissionFilter) {
+        int revision = state.limitHistory.getRevision();
+        state.permissions.streamRows().filter(permissionFilter).forEach(permission -> {
+            LimitsNoticeEncoder notice = new LimitsNoticeEncoder()
+                    .wrap(frame, HEADER_LENGTH)
+                    .revision(revision)
+                    .account(state.accounts.getName(getAccountId(permission)));
+            LimitsNoticeEncoder.LimitsEncoder limits = notice.limitsCount(LimitType.ALL.size());
+            LimitType.ALL.forEach(
+                    type -> limits.next().amount(state.limits.getAccountLimit(getAccountId(permission), type)));
+            sendMessage(getStrategyId(permission), notice);
+        });
+    }
+
+    private void sendHalt(int strategyId, int halt, boolean isHalted) {
+        HaltScope scope = state.halts.getScope(halt);
+        int targetId = state.halts.getInt(halt, HaltTable.TARGET_ID);
+        if ((scope == HaltScope.STRATEGY && targetId != strategyId)
+                || (scope == HaltScope.ACCOUNT && !state.permissions.isPermitted(strategyId, targetId))) {
+            return;
+        }
+        String name = switch (scope) {
+            case ACCOUNT -> state.accounts.getName(targetId);
+            case SYMBOL -> state.symbols.getName(targetId);
+            default -> "";
+        };
+        sendMessage(
+                strategyId,
+                new HaltNoticeEncoder()
+                        .wrap(frame, HEADER_LENGTH)
+                        .targetName(name)
+                        .venueId(scope == HaltScope.VENUE ? targetId : 0)
+                        .scope(scope.value())
+                        .isHalted((short) (isHalted ? 1 : 0)));
+    }
+
+    private void sendMessage(int strategyId, MessageEncoderFlyweight message) {
+        if (isLoggedOn(strategyId)) {
+            Frame.putHeader(frame, 0, message.sbeTemplateId(), message.encodedLength());
+            output.onRiskNotice(
+                    state.strategies.get(strategyId, StrategyTable.CONNECTION_TOKEN),
+                    frame,
+                    HEADER_LENGTH + message.encodedLength());
+        }
+    }
+
+    private IntStream streamLoggedOnIds() {
+        return state.strategies.streamIds().filter(this::isLoggedOn);
+    }
+
+    private boolean isLoggedOn(int strategyId) {
+        return state.strategies.isSet(strategyId, StrategyTable.IS_LOGGED_ON);
+    }
+
+    private int getStrategyId(int permission) {
+        return state.permissions.getInt(permission, PermissionTable.STRATEGY_ID);
+    }
+
+    private int getAccountId(int permission) {
+        return state.permissions.getInt(permission, PermissionTable.ACCOUNT_ID);
+    }
+}
