@@ -27,7 +27,9 @@ class SessionTestCase(unittest.TestCase):
 
     def setUp(self) -> None:
         # The client's clock advances only when it is read, so a stall of this process expires no timeout.
-        self.enterContext(mock.patch("rakestone.client.time", monotonic=itertools.count(0.0, CLOCK_STEP_S).__next__))
+        clock = mock.Mock(monotonic=itertools.count(0.0, CLOCK_STEP_S).__next__)
+        self.enterContext(mock.patch("rakestone.client.time", clock))
+        self.enterContext(mock.patch("rakestone._base_client.time", clock))
         self.replicas = [FakeReplica() for _ in range(6)]
         for replica in self.replicas:
             self.addCleanup(replica.close)

@@ -26,12 +26,7 @@ from rakestone import (
     TimeInForce,
     parse_price,
 )
-from support import TIMEOUT_S, poll_until, submit_buy
-
-
-def wait_for_event(client: GatewayClient, event_type: EventType) -> Event:
-    events = poll_until(client, lambda events: any(event.type is event_type for event in events))
-    return next(event for event in events if event.type is event_type)
+from support import TIMEOUT_S, poll_until, submit_buy, wait_for_event
 
 
 class ClusterTest(unittest.TestCase):

@@ -1,5 +1,7 @@
 """Strategy client for the Rakestone replicated order gateway. Start with `GatewayClient.connect`."""
 
+from .async_client import AsyncGatewayClient
+from .cache import OrderCache, PositionCheckpoint
 from .client import GatewayClient
 from .configuration import ClientConfiguration, Route
 from .errors import (
@@ -11,12 +13,29 @@ from .errors import (
     UnansweredRequestsWarning,
 )
 from .key import Key
-from .messages import Event, EventType, OpenOrder, Position, Reason, Side, StateImage, TerminationReason, TimeInForce
+from .messages import (
+    AccountLimits,
+    Event,
+    EventType,
+    Halt,
+    HaltScope,
+    OpenOrder,
+    Order,
+    OrderStatus,
+    Position,
+    Reason,
+    Side,
+    StateImage,
+    TerminationReason,
+    TimeInForce,
+)
 from .options import PREVIOUS_DAY, ClientOptions, ResumePoint
-from .prices import format_price, parse_price
+from .prices import format_price, parse_price, to_decimal
 
 __all__ = [
     "PREVIOUS_DAY",
+    "AccountLimits",
+    "AsyncGatewayClient",
     "BackPressureError",
     "ClientConfiguration",
     "ClientOptions",
@@ -27,9 +46,15 @@ __all__ = [
     "Event",
     "EventType",
     "GatewayClient",
+    "Halt",
+    "HaltScope",
     "Key",
     "OpenOrder",
+    "Order",
+    "OrderCache",
+    "OrderStatus",
     "Position",
+    "PositionCheckpoint",
     "Reason",
     "ResumePoint",
     "Route",
@@ -40,4 +65,5 @@ __all__ = [
     "UnansweredRequestsWarning",
     "format_price",
     "parse_price",
+    "to_decimal",
 ]

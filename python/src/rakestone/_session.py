@@ -8,6 +8,7 @@ from . import _wire
 from ._connection import ReplicaConnection
 from ._paths import PathSelector
 from ._pending import PendingRequests
+from ._risk_status import NOTICE_TYPES
 from ._stream import EventStream
 from ._wire import MessageType
 from .configuration import ClientConfiguration
@@ -96,7 +97,15 @@ class GroupSession:
             primary.write(frames)
             primary.flush()
 
+    def discard_unsent_orders(self) -> list[int]:
+        discarded_ids = self.pending.discard_unsent_orders()
+        if self.stream.cache:
+            for request_id in discarded_ids:
+                self.stream.cache.orders.discard_request(request_id)
+        return discarded_ids
+
     def close(self) -> None:
+        self.stream.is_closed = True
         for connection in self._epochs:
             connection.disconnect("the client is closed")
 
@@ -121,6 +130,7 @@ class GroupSession:
             raise ProtocolError(f"group {self.group_id} sent malformed message type {message_type}: {error}") from error
 
     def _handle_logon_frame(self, connection: ReplicaConnection, message_type: int, body: bytes) -> None:
+        cache = self.stream.cache
         if not self._is_logon_accepted:
             if message_type == MessageType.LOGON_ACCEPTED and self.stream.accept_logon(self._epochs[connection], body):
                 self._is_logon_accepted = True
@@ -129,11 +139,16 @@ class GroupSession:
             elif message_type == MessageType.JOURNAL_GENERATION:
                 self.stream.record_generation(body)
         elif message_type in _wire.EVENT_LAYOUTS:
+            if cache and self.stream.is_reading_history:
+                self.stream.apply_history_event(cache, message_type, body)
+                return
             event = self.stream.decode_event(message_type, body)
             if event.is_answer:
                 self.pending.remove_answered(event.client_order_id)
                 self._paths.handle_answer()
-            self._undelivered_events.append(event)
+            self._undelivered_events.append(cache.apply_event(event) if cache else event)
+        elif cache and message_type in NOTICE_TYPES:
+            self._undelivered_events += cache.risk_status.apply_notice(message_type, body)
         else:
             self.stream.apply_image_frame(message_type, body)
 
@@ -144,7 +159,8 @@ class GroupSession:
             if error.reason is not TerminationReason.WRONG_TRADING_DAY:
                 raise error
             # The events of an abandoned logon were dropped, so only the current one can end the trading day.
-            if connection is self._logon_connection and epoch == self._epochs[connection]:
+            is_current = connection is self._logon_connection and epoch == self._epochs[connection]
+            if is_current and not self.stream.handle_day_end(self._is_logon_accepted):
                 self.day_end = error
         if epoch == self._epochs[connection]:
             self._update_epoch(connection, 0)

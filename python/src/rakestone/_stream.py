@@ -1,9 +1,10 @@
 """The event sequence of one group, which continues across logons."""
 
 from . import _wire
+from ._group_cache import GroupCache
 from ._wire import LogonFlags, MessageType
-from .errors import ProtocolError
-from .messages import Event, StateImage
+from .errors import ClientTerminatedError, ProtocolError
+from .messages import Event, StateImage, TerminationReason
 from .options import ClientOptions, ResumePoint
 
 
@@ -22,6 +23,37 @@ class EventStream:
         self._logon_sequence: int | None = None
         self._needs_image = options.resume_points is None
         self._partial_image = StateImage()
+        self.cache: GroupCache | None = None
+        self.is_closed = False
+        self.is_reading_history = False
+        """Whether the cache receives the executions that precede its state image."""
+        self._is_reading_earlier_day = False
+        """Whether the cache starts in an earlier trading day, whose remaining executions come first."""
+        self._has_read_whole_day = False
+
+    def attach_cache(self, cache: GroupCache, start_point: ResumePoint) -> None:
+        self.cache = cache
+        self.trading_day, self.last_sequence = start_point
+        self.journal_generation = start_point.journal_generation
+
+    def get_cache_point(self) -> ResumePoint:
+        """Return the point after which the next client of the cache adds executions."""
+        if self._has_read_whole_day:
+            return ResumePoint()
+        return ResumePoint(self.trading_day, self.last_sequence, self.journal_generation)
+
+    def handle_day_end(self, was_logon_accepted: bool) -> bool:
+        """Apply a logout with WRONG_TRADING_DAY, and return whether the cache needs another logon."""
+        if not (self.cache and self._needs_image):
+            self._has_read_whole_day = was_logon_accepted
+            return False
+        if self._is_reading_earlier_day:
+            if not was_logon_accepted:
+                return False
+            self.trading_day = self.last_sequence = self.journal_generation = 0
+        self._instance_number = 0
+        self._is_reading_earlier_day = not self._is_reading_earlier_day
+        return True
 
     @property
     def has_started(self) -> bool:
@@ -36,10 +68,12 @@ class EventStream:
     def encode_logon(self, epoch: int) -> bytes:
         grace_period_ms = self._options.cancel_on_disconnect_ms
         flags = LogonFlags(0)
-        if self._options.is_observer:
+        if self._options.is_observer or self._is_reading_earlier_day:
             flags |= LogonFlags.OBSERVER
-        if self._needs_image:
+        if self._needs_image and not self._is_reading_earlier_day:
             flags |= LogonFlags.STATE_IMAGE
+        if self.cache:
+            flags |= LogonFlags.CACHE | (LogonFlags.EXECUTION_HISTORY if self._needs_image else 0)
         if grace_period_ms is not None:
             flags |= LogonFlags.CANCEL_ON_DISCONNECT
         body = _wire.LOGON.pack(
@@ -68,6 +102,10 @@ class EventStream:
         if epoch != expected_epoch:
             return False
         self._instance_number, self._logon_sequence, self.highest_client_order_id, self.trading_day = fields
+        if self.cache:
+            self._require_cache_point_in_history(self._logon_sequence or 0)
+            self.cache.risk_status.begin_logon()
+        self.is_reading_history = self._is_reading_earlier_day
         self.journal_generation = self._announced_generation
         self._partial_image = StateImage()
         return True
@@ -82,6 +120,15 @@ class EventStream:
             self.last_sequence = event.sequence
         return event
 
+    def apply_history_event(self, cache: GroupCache, message_type: int, body: bytes) -> None:
+        event = _wire.decode_event(self._group_id, message_type, body)
+        if not self.last_sequence < event.sequence <= (self._logon_sequence or 0):
+            raise ProtocolError(f"group {self._group_id} sent sequence {event.sequence} after {self.last_sequence}")
+        cache.update_positions(event)
+        self.last_sequence = event.sequence
+        if not self._is_reading_earlier_day:
+            self._complete_image()
+
     def apply_image_frame(self, message_type: int, body: bytes) -> None:
         match message_type:
             case MessageType.IMAGE_ORDER if self._needs_image:
@@ -89,8 +136,27 @@ class EventStream:
             case MessageType.IMAGE_POSITION if self._needs_image:
                 self._partial_image.positions.append(_wire.decode_position(body))
             case MessageType.IMAGE_END if self._needs_image:
-                self.state_image = self._partial_image
-                self.last_sequence = self._logon_sequence or 0
-                self._needs_image = False
+                self._complete_image()
             case _:
                 raise ProtocolError(f"group {self._group_id} sent unexpected message type {message_type}")
+
+    def _complete_image(self) -> None:
+        """Adopt the received image, unless the cache still lacks executions that precede it."""
+        if self.cache and self.cache.risk_status.wall_clock_offset_ns == 0:
+            raise ClientTerminatedError(TerminationReason.REFUSED, "a cache needs a gateway of release 0.3.0")
+        self.is_reading_history = self.cache is not None and self.last_sequence < (self._logon_sequence or 0)
+        if not self.is_reading_history:
+            self.state_image = self._partial_image
+            self.last_sequence = self._logon_sequence or 0
+            self._needs_image = False
+            if self.cache:
+                self.cache.load_image(self.state_image)
+
+    def _require_cache_point_in_history(self, logon_sequence: int) -> None:
+        is_same_generation = self._is_reading_earlier_day or self.journal_generation == self._announced_generation
+        if self._needs_image and self.last_sequence and (self.last_sequence > logon_sequence or not is_same_generation):
+            raise ClientTerminatedError(
+                TerminationReason.INVALID_SEQUENCE,
+                f"the cache's {self.get_cache_point()} is not in the history of group {self._group_id}; "
+                "start a cache from the day's opening positions",
+            )

@@ -4,7 +4,7 @@ from enum import IntEnum, IntFlag
 from functools import lru_cache
 from struct import Struct
 
-from .messages import Event, EventType, OpenOrder, Position, Reason, Side, TimeInForce
+from .messages import AccountLimits, Event, EventType, OpenOrder, Position, Reason, Side, TimeInForce
 
 PROTOCOL_VERSION = 3
 ROLE_STRATEGY = 2
@@ -34,6 +34,9 @@ class MessageType(IntEnum):
     IMAGE_END = 28
     REPLACE_EVENT = 29
     NAMED_EXECUTION_EVENT = 30
+    HALT_NOTICE = 31
+    LIMITS_NOTICE = 32
+    RISK_STATUS_END = 33
     JOURNAL_GENERATION = 40
     HELLO = 240
     CHALLENGE = 241
@@ -48,6 +51,8 @@ class LogonFlags(IntFlag):
     OBSERVER = 1
     STATE_IMAGE = 2
     CANCEL_ON_DISCONNECT = 4
+    CACHE = 16
+    EXECUTION_HISTORY = 32
 
 
 HEADER = Struct("<I")
@@ -65,6 +70,9 @@ LOGON_ACCEPTED = Struct("<qqqqi")
 LOGOUT = Struct("<qBH")
 IMAGE_ORDER = Struct("<qqqqq24s24sHBB")
 IMAGE_POSITION = Struct("<q24s24s")
+HALT_NOTICE = Struct("<24sHB?")
+LIMITS_NOTICE = Struct("<i24sHH")
+RISK_STATUS_END = Struct("<q")
 EVENT_LAYOUTS: dict[int, Struct] = {
     MessageType.ORDER_EVENT: Struct("<qqqqqqHBB"),
     MessageType.EXECUTION_EVENT: Struct("<qqqqqqHBBq"),
@@ -73,6 +81,14 @@ EVENT_LAYOUTS: dict[int, Struct] = {
     MessageType.REPLACE_EVENT: Struct("<qqqqqqHBBq"),
 }
 
+_LIMIT_NAMES = (
+    "max_gross_notional",
+    "max_long_position",
+    "max_short_position",
+    "max_orders_per_second",
+    "max_order_quantity",
+    "max_order_notional",
+)
 _REASONS = {reason.value: reason for reason in Reason}
 
 
@@ -97,7 +113,7 @@ def decode_event(group_id: int, message_type: int, body: bytes) -> Event:
     elif message_type == MessageType.NAMED_EXECUTION_EVENT:
         account, symbol, side = extension[1:]
         # The denial's four fields and order_id do not apply.
-        extension[1:] = [0, 0, 0, False, 0, _decode_name(account), _decode_name(symbol), Side(side)]
+        extension[1:] = [0, 0, 0, False, 0, decode_name(account), decode_name(symbol), Side(side)]
     order_id = extension.pop() if message_type == MessageType.REPLACE_EVENT else 0
     event = Event(
         group_id,
@@ -125,8 +141,8 @@ def decode_open_order(body: bytes) -> OpenOrder:
         quantity,
         filled_quantity,
         price,
-        _decode_name(account),
-        _decode_name(symbol),
+        decode_name(account),
+        decode_name(symbol),
         venue_id,
         Side(side),
         TimeInForce(time_in_force),
@@ -135,7 +151,14 @@ def decode_open_order(body: bytes) -> OpenOrder:
 
 def decode_position(body: bytes) -> Position:
     position, account, symbol = IMAGE_POSITION.unpack(body)
-    return Position(_decode_name(account), _decode_name(symbol), position)
+    return Position(decode_name(account), decode_name(symbol), position)
+
+
+def decode_limits(body: bytes) -> AccountLimits:
+    revision, account, _, count = LIMITS_NOTICE.unpack_from(body)
+    amounts = Struct(f"<{count}q").unpack(body[LIMITS_NOTICE.size :])
+    limits = {name: amount for name, amount in zip(_LIMIT_NAMES, amounts, strict=False) if amount >= 0}
+    return AccountLimits(decode_name(account), limits, revision)
 
 
 def decode_detail(layout: Struct, body: bytes) -> str:
@@ -143,5 +166,5 @@ def decode_detail(layout: Struct, body: bytes) -> str:
     return body[layout.size :].decode(errors="replace")
 
 
-def _decode_name(padded_name: bytes) -> str:
+def decode_name(padded_name: bytes) -> str:
     return padded_name.rstrip(b"\0").decode("ascii")

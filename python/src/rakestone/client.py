@@ -1,59 +1,21 @@
 """The strategy's interface to the gateway."""
 
-import os
-import selectors
 import time
-import warnings
-import weakref
-from collections.abc import Callable, Collection
-from contextlib import suppress
 from os import PathLike
-from struct import Struct
 from typing import Self
 
-from . import _wire
-from ._clock import CLOCK
-from ._day_end import DayEnd
-from ._session import GroupSession
-from ._signals import call_uninterrupted
-from ._wire import MessageType, encode_frame, encode_name
-from .configuration import ClientConfiguration, Route
-from .errors import (
-    BackPressureError,
-    ClientTerminatedError,
-    DeniedRequestsWarning,
-    DiscardedOrdersWarning,
-    UnansweredRequestsWarning,
-)
-from .messages import Event, EventType, Side, StateImage, TerminationReason, TimeInForce
-from .options import ClientOptions, ResumePoint, require_integer
-
-_TIMER_INTERVAL_S = 0.02
-
-_clients: "weakref.WeakSet[GatewayClient]" = weakref.WeakSet()
+from ._base_client import TIMER_INTERVAL_S, BaseClient
+from .configuration import ClientConfiguration
+from .messages import Event
+from .options import ClientOptions
 
 
-class GatewayClient:
+class GatewayClient(BaseClient):
     """One instance of one strategy. It is not thread-safe, and does its I/O only in `poll`, `flush` and `close`.
 
     A request method queues the request and returns its client order ID. The client sends the request, across
     failovers, until `poll` has returned its answer. Passing a used `client_order_id` makes the request a retry.
     """
-
-    def __init__(self, configuration: ClientConfiguration, options: ClientOptions | None = None) -> None:
-        """Create a client without waiting; `poll` connects it."""
-        self.configuration = configuration
-        self._options = options or ClientOptions()
-        self._selector = selectors.DefaultSelector()
-        self._undelivered_events: list[Event] = []
-        self._sessions = {
-            group_id: GroupSession(group_id, configuration, self._options, self._selector, self._undelivered_events)
-            for group_id in configuration.addresses
-        }
-        self._day_end = DayEnd(self._sessions.values())
-        self._highest_client_order_id = 0
-        self._termination: ClientTerminatedError | None = None
-        _clients.add(self)
 
     @classmethod
     def connect(
@@ -67,11 +29,11 @@ class GatewayClient:
         client = cls(ClientConfiguration.read(configuration_path, strategy_id), options)
         deadline_s = time.monotonic() + timeout_s
         try:
-            while not all(session.stream.has_started for session in client._sessions.values()):
+            while not client._has_started():
                 client._require_open()
                 if time.monotonic() > deadline_s:
                     raise TimeoutError(f"no logon within {timeout_s} s: {client.describe_status()}")
-                client._run_io(_TIMER_INTERVAL_S)
+                client._run_io(TIMER_INTERVAL_S)
         except BaseException:
             client.close()
             raise
@@ -82,123 +44,8 @@ class GatewayClient:
 
     def __exit__(self, exception_type: type[BaseException] | None, *_: object) -> None:
         """After an exception the unsent new orders and replaces are discarded, and the cancels are still sent."""
-        discarded_ids = self.discard_unsent_orders() if exception_type and self._termination is None else []
-        self.close()
-        if discarded_ids:
-            warnings.warn(DiscardedOrdersWarning(discarded_ids), stacklevel=2)
-
-    @property
-    def is_ready(self) -> bool:
-        """Whether every group can take requests now. Otherwise requests wait in the pending list."""
-        return all(session.is_ready for session in self._sessions.values())
-
-    @property
-    def pending_count(self) -> int:
-        return sum(len(session.pending) for session in self._sessions.values())
-
-    @property
-    def state_images(self) -> dict[int, StateImage]:
-        """The state images that have arrived, by group ID."""
-        return {
-            group_id: image for group_id, session in self._sessions.items() if (image := session.stream.state_image)
-        }
-
-    @property
-    def resume_points(self) -> dict[int, ResumePoint]:
-        """The value of `ClientOptions.resume_points` that continues after the events that `poll` has returned."""
-        return {group_id: session.get_resume_point() for group_id, session in self._sessions.items()}
-
-    def describe_status(self) -> str:
-        return "\n".join(session.describe_status() for session in self._sessions.values())
-
-    def submit_order(
-        self,
-        *,
-        venue: str,
-        account: str,
-        symbol: str,
-        side: Side,
-        quantity: int,
-        price: int,
-        time_in_force: TimeInForce = TimeInForce.DAY,
-        send_deadline_ns: int = 0,
-        creation_time_ns: int | None = None,
-        client_order_id: int | None = None,
-    ) -> int:
-        """Queue a new order. `price` is in units of 0.0001; `send_deadline_ns` is Unix time, or 0 for the default.
-
-        The gateway measures the order's age from `creation_time_ns`, a value of `time.monotonic_ns()`; by default now.
-        """
-        require_integer("quantity", quantity)
-        require_integer("price", price)
-        require_integer("send_deadline_ns", send_deadline_ns, 0)
-        route = self._get_route(venue)
-        return self._queue_request(
-            (self._sessions[route.group_id],),
-            MessageType.NEW_ORDER,
-            _wire.NEW_ORDER,
-            client_order_id,
-            quantity,
-            price,
-            send_deadline_ns,
-            encode_name("account", account),
-            encode_name("symbol", symbol),
-            route.venue_id,
-            Side(side),
-            TimeInForce(time_in_force),
-            _resolve_creation_time(creation_time_ns),
-        )
-
-    def cancel_order(self, *, venue: str, orig_client_order_id: int, client_order_id: int | None = None) -> int:
-        """Queue a cancel. `venue` is the order's venue, which selects the group."""
-        require_integer("orig_client_order_id", orig_client_order_id, 1)
-        sessions = (self._sessions[self._get_route(venue).group_id],)
-        return self._queue_request(
-            sessions, MessageType.CANCEL_ORDER, _wire.CANCEL_ORDER, client_order_id, orig_client_order_id
-        )
-
-    def replace_order(
-        self,
-        *,
-        venue: str,
-        orig_client_order_id: int,
-        quantity: int,
-        price: int,
-        creation_time_ns: int | None = None,
-        client_order_id: int | None = None,
-    ) -> int:
-        """Queue a replace. `quantity` is the new total, including what has filled."""
-        require_integer("orig_client_order_id", orig_client_order_id, 1)
-        require_integer("quantity", quantity)
-        require_integer("price", price)
-        sessions = (self._sessions[self._get_route(venue).group_id],)
-        return self._queue_request(
-            sessions,
-            MessageType.REPLACE_ORDER,
-            _wire.REPLACE_ORDER,
-            client_order_id,
-            orig_client_order_id,
-            quantity,
-            price,
-            _resolve_creation_time(creation_time_ns),
-        )
-
-    def cancel_all(self, *, client_order_id: int | None = None) -> int:
-        """Queue a cancel of all the strategy's orders. Each group answers it."""
-        return self._queue_request(self._sessions.values(), MessageType.CANCEL_ALL, _wire.CANCEL_ALL, client_order_id)
-
-    def discard_unsent_orders(self) -> list[int]:
-        """Remove the queued new orders and replaces that have never been sent, and return their IDs. Cancels stay."""
-        return call_uninterrupted(
-            lambda: [key for session in self._sessions.values() for key in session.pending.discard_unsent_orders()]
-        )
-
-    def flush(self) -> None:
-        """Send the queued requests that the sockets accept without blocking."""
-        for session in self._sessions.values():
-            if session.pending.has_unsent_request:
-                call_uninterrupted(self._update_sessions, self._flush_sessions)
-                return
+        with self._discard_orders_on_error(exception_type):
+            self.close()
 
     def poll(self, timeout_s: float = 0.0) -> list[Event]:
         """Send queued requests, and return the next events, waiting up to `timeout_s` for one.
@@ -209,7 +56,7 @@ class GatewayClient:
         self.flush()
         while not self._undelivered_events:
             self._require_open()
-            self._run_io(min(deadline_s - time.monotonic(), _TIMER_INTERVAL_S))
+            self._run_io(min(deadline_s - time.monotonic(), TIMER_INTERVAL_S))
             if self._termination is None and time.monotonic() >= deadline_s:
                 break
         # CPython runs signal handlers only at calls and loops, so none can raise between the removal and the return.
@@ -224,133 +71,8 @@ class GatewayClient:
         reports them with an UnansweredRequestsWarning. `poll` still returns the events that arrived meanwhile; a
         DeniedRequestsWarning reports the denials among them.
         """
-        was_open = self._termination is None
         deadline_s = time.monotonic() + timeout_s
-        try:
-            self.flush()
+        with self._close_afterwards():
             while self._termination is None and self.pending_count and time.monotonic() < deadline_s:
-                self._run_io(_TIMER_INTERVAL_S)
-        finally:
-            call_uninterrupted(self._terminate, ClientTerminatedError(TerminationReason.CLOSED, "the client is closed"))
-            request_ids = sorted({key for session in self._sessions.values() for key in session.pending.request_ids})
-            if request_ids and was_open:
-                warnings.warn(UnansweredRequestsWarning(request_ids), stacklevel=2)
-        denials = [
-            event for event in self._undelivered_events if event.type in (EventType.DENIED, EventType.ID_CONFLICT)
-        ]
-        if denials and was_open:
-            warnings.warn(DeniedRequestsWarning(denials), stacklevel=2)
-        return request_ids
-
-    def _run_io(self, timeout_s: float) -> None:
-        select_time_s = time.monotonic()
-        try:
-            ready_keys = self._selector.select(timeout_s)
-        except (OSError, ValueError):
-            if self._termination is None:
-                raise
-            return  # A signal handler has closed the client.
-
-        def exchange_frames() -> None:
-            for key, _ in ready_keys:
-                key.data.handle_readiness(time.monotonic())
-            self._day_end.raise_if_complete(select_time_s)
-            for session in self._sessions.values():
-                session.run_timers(select_time_s)
-            self._flush_sessions()
-
-        call_uninterrupted(self._update_sessions, exchange_frames)
-
-    def _flush_sessions(self) -> None:
-        for session in self._sessions.values():
-            session.flush()
-
-    def _update_sessions(self, update: Callable[[], None]) -> None:
-        """An exception may leave `update` incomplete, so it terminates the client."""
-        try:
-            if self._termination is None:
-                update()
-        except ClientTerminatedError as error:
-            self._terminate(error)
-        except BaseException as error:
-            self._terminate(ClientTerminatedError(TerminationReason.CLOSED, f"{error!r} aborted the client's I/O"))
-            raise
-
-    def _get_route(self, venue: str) -> Route:
-        route = self.configuration.routes.get(venue)
-        if route is None:
-            raise ValueError(f"venue must be one of {', '.join(self.configuration.routes)}, but is {venue!r}")
-        return route
-
-    def _select_request_id(self, client_order_id: int | None) -> int:
-        if client_order_id is None:
-            highest_id = self._highest_client_order_id
-            for session in self._sessions.values():
-                if not session.stream.has_started:
-                    raise RuntimeError(
-                        f"client_order_id is required before the first logon to group {session.group_id}"
-                    )
-                highest_id = max(highest_id, session.stream.highest_client_order_id)
-            client_order_id = highest_id + 1
-        require_integer("client_order_id", client_order_id, 1)
-        return client_order_id
-
-    def _queue_request(
-        self,
-        sessions: Collection[GroupSession],
-        message_type: MessageType,
-        layout: Struct,
-        client_order_id: int | None,
-        *fields: object,
-    ) -> int:
-        def add_request() -> int:
-            self._require_open()
-            if self._options.is_observer:
-                raise RuntimeError("an observer cannot send requests")
-            request_id = self._select_request_id(client_order_id)
-            frame = encode_frame(message_type, layout.pack(request_id, *fields))
-            for session in sessions:
-                if len(session.pending) >= self._options.max_pending_requests:
-                    raise BackPressureError(f"group {session.group_id} has {len(session.pending)} pending requests")
-            for session in sessions:
-                session.pending.add_request(request_id, frame)
-            self._highest_client_order_id = max(self._highest_client_order_id, request_id)
-            return request_id
-
-        return call_uninterrupted(add_request)
-
-    def _require_open(self) -> None:
-        if self._termination is not None:
-            raise self._termination.with_traceback(None)
-
-    def _terminate(self, error: ClientTerminatedError) -> None:
-        if self._termination is None:
-            self._termination = error
-            for session in self._sessions.values():
-                session.close()
-            self._selector.close()
-
-    def _close_in_child_process(self) -> None:
-        # The parent shares the epoll instance. Closing the selector first keeps the parent's sockets registered.
-        with suppress(OSError):  # A kqueue descriptor is not inherited.
-            self._selector.close()
-        self._undelivered_events.clear()
-        detail = "the client belongs to the parent process; create a new client after a fork"
-        self._terminate(ClientTerminatedError(TerminationReason.CLOSED, detail))
-
-
-def _close_inherited_clients() -> None:
-    for client in _clients:
-        client._close_in_child_process()
-
-
-if hasattr(os, "register_at_fork"):
-    os.register_at_fork(after_in_child=_close_inherited_clients)
-
-
-def _resolve_creation_time(creation_time_ns: int | None) -> int:
-    if creation_time_ns is None:
-        return CLOCK.read_time_ns()
-    now_ns = time.monotonic_ns()
-    require_integer("creation_time_ns (a value of time.monotonic_ns())", creation_time_ns, -(2**63), now_ns)
-    return CLOCK.convert_earlier_time(creation_time_ns)
+                self._run_io(TIMER_INTERVAL_S)
+        return self._list_pending_ids()

@@ -1,8 +1,12 @@
 """The values that a strategy sends and receives. docs/using/protocol.md defines each one."""
 
+from collections.abc import Mapping
 from dataclasses import dataclass, field
+from decimal import Decimal
 from enum import IntEnum
 from typing import NamedTuple
+
+from .prices import to_decimal
 
 
 class Side(IntEnum):
@@ -30,6 +34,10 @@ class EventType(IntEnum):
     SESSION_DOWN = 12
     SESSION_UP = 13
     DAY_CLOSED = 14
+    # Only with a cache. The client creates these events, with sequence 0 and a `notice`.
+    HALTED = -1
+    RESUMED = -2
+    LIMITS_CHANGED = -3
 
 
 class Reason(IntEnum):
@@ -85,6 +93,74 @@ class TerminationReason(IntEnum):
     PROTOCOL_ERROR = 7
 
 
+class OrderStatus(IntEnum):
+    """An order is PENDING until its outcome, and WORKING from its ack until it ends."""
+
+    PENDING = 1
+    WORKING = 2
+    FILLED = 3
+    CANCELED = 4
+    REJECTED = 5
+    DENIED = 6
+
+
+_OPEN_STATUSES = (OrderStatus.PENDING, OrderStatus.WORKING)
+
+
+class Order(NamedTuple):
+    """An order in a cache, at one point in the event sequence."""
+
+    order_id: int
+    client_order_id: int
+    """The current ID: that of the last confirmed replace, or `order_id`."""
+    venue: str
+    account: str
+    symbol: str
+    side: Side
+    time_in_force: TimeInForce
+    quantity: int
+    price: int
+    filled_quantity: int = 0
+    """Includes busted fills, whose quantity does not reopen."""
+    status: OrderStatus = OrderStatus.PENDING
+    pending_request_count: int = 0
+    """The cancels and replaces of this client instance that the venue has not answered."""
+
+    @property
+    def is_open(self) -> bool:
+        return self.status in _OPEN_STATUSES
+
+    @property
+    def remaining_quantity(self) -> int:
+        return self.quantity - self.filled_quantity if self.is_open else 0
+
+    @property
+    def decimal_price(self) -> Decimal:
+        return to_decimal(self.price)
+
+
+class HaltScope(IntEnum):
+    FIRM = 1
+    ACCOUNT = 2
+    STRATEGY = 3
+    VENUE = 4
+    SYMBOL = 5
+
+
+class Halt(NamedTuple):
+    scope: HaltScope
+    target: str
+    """The name of the account, venue or symbol; empty for the firm and for the strategy itself."""
+
+
+class AccountLimits(NamedTuple):
+    account: str
+    limits: Mapping[str, int]
+    """The account-wide limits that are set, by their column names in limits.csv."""
+    revision: int
+    """Changes with any limit of the group."""
+
+
 class Event(NamedTuple):
     """A field that does not apply is 0. So is `sequence` in the answer to a retry and in `ID_CONFLICT`."""
 
@@ -104,10 +180,20 @@ class Event(NamedTuple):
     requested_amount: int = 0
     is_notional: bool = False
     order_id: int = 0
-    # Only with the reason PREVIOUS_DAY, whose client_order_id is the negated ID of the earlier day's order.
+    # Of an execution, with a cache or the reason PREVIOUS_DAY, whose client_order_id is the order's negated ID.
     account: str = ""
     symbol: str = ""
     side: Side | None = None
+    # Only with a cache.
+    order: Order | None = None
+    """The order after this event; None if there is none, or it has left the cache."""
+    wall_clock_ns: int = 0
+    """`journal_time_ns` as Unix time, by the primary's clock at the logon."""
+    notice: Halt | AccountLimits | None = None
+
+    @property
+    def decimal_price(self) -> Decimal:
+        return to_decimal(self.price)
 
     @property
     def is_answer(self) -> bool:

@@ -2,7 +2,10 @@
 
 from collections.abc import Mapping
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
+
+if TYPE_CHECKING:
+    from .cache import OrderCache
 
 PREVIOUS_DAY = -1
 """The `trading_day` that selects the last day with a request or an execution before the current one."""
@@ -42,7 +45,19 @@ class ClientOptions:
     max_pending_requests: int = 65_536
     """The limit on unanswered requests in each group."""
 
+    cache: "OrderCache | None" = None
+    """The client maintains it, sets each event's `order` and `wall_clock_ns`, and delivers halts and limits as events.
+
+    Off by default because it slows each event; turn it on unless the strategy tracks its orders itself.
+    journal/order-cache.md has its cost.
+    """
+
     def __post_init__(self) -> None:
+        if self.cache and (self.is_observer or self.resume_points is not None):
+            raise ValueError(
+                "cache cannot be set with is_observer or resume_points, "
+                "because the events of other instances lack the terms of their orders"
+            )
         require_integer("cancel_on_disconnect_ms", self.cancel_on_disconnect_ms or 0, 0, 2**31 - 1)
         require_integer("max_pending_requests", self.max_pending_requests, 1)
         for resume_point in (self.resume_points or {}).values():

@@ -1,0 +1,164 @@
+"""One group's orders, by the ID of each of their requests."""
+
+from collections import deque
+from dataclasses import dataclass, field
+
+from .messages import Event, EventType, Order, OrderStatus
+
+RETAINED_ID_COUNT = 65_536
+"""How many IDs of finished orders and completed requests stay in the index, for late events."""
+
+
+@dataclass(slots=True)
+class _Entry:
+    order: Order
+    acked_amendment_ids: list[int] = field(default_factory=list)
+    """The acked cancels and replaces that await the venue's answer."""
+
+    def set_status(self, status: OrderStatus, pending_request_increment: int = 0) -> None:
+        # This is faster than `_replace`, and runs for each outcome.
+        self.order = Order._make(
+            (*self.order[:-2], status, self.order.pending_request_count + pending_request_increment)
+        )
+
+    def set_terms(self, client_order_id: int, quantity: int, price: int, filled_quantity: int) -> None:
+        status = self.order.status
+        # A fill of a larger version can precede the confirmation of its replace.
+        if status in (OrderStatus.WORKING, OrderStatus.FILLED):
+            status = get_fill_status(quantity, filled_quantity)
+        self.order = self.order._replace(
+            client_order_id=client_order_id,
+            quantity=quantity,
+            price=price,
+            filled_quantity=filled_quantity,
+            status=status,
+        )
+
+    def complete_amendment(self, request_id: int) -> None:
+        if request_id in self.acked_amendment_ids:
+            self.acked_amendment_ids.remove(request_id)
+            self.set_status(self.order.status, -1)
+
+
+def get_fill_status(quantity: int, filled_quantity: int) -> OrderStatus:
+    return OrderStatus.WORKING if filled_quantity < quantity else OrderStatus.FILLED
+
+
+class CachedOrders:
+    def __init__(self) -> None:
+        self._entries: dict[int, _Entry] = {}
+        self._open_entries: dict[int, _Entry] = {}
+        self._unanswered_ids: set[int] = set()
+        self._retained_ids: deque[int] = deque()
+
+    def find_order(self, request_id: int) -> Order | None:
+        entry = self._entries.get(request_id)
+        return entry.order if entry else None
+
+    def list_open_orders(self) -> list[Order]:
+        return [entry.order for entry in self._open_entries.values()]
+
+    def load_order(self, order: Order) -> None:
+        """Add an order of the state image."""
+        self.discard_request(order.order_id)
+        self.discard_request(order.client_order_id)
+        self._entries[order.order_id] = self._entries[order.client_order_id] = entry = _Entry(order)
+        self._update_open_entries(entry)
+
+    def add_order(self, order: Order) -> None:
+        """Ignores a retry."""
+        if order.order_id not in self._entries:
+            self._entries[order.order_id] = self._open_entries[order.order_id] = _Entry(order)
+            self._unanswered_ids.add(order.order_id)
+
+    def add_amendment(self, request_id: int, orig_client_order_id: int) -> None:
+        """Ignores a retry, and a cancel or replace of an unknown order."""
+        entry = self._entries.get(orig_client_order_id)
+        if entry and request_id not in self._entries:
+            self._entries[request_id] = entry
+            self._unanswered_ids.add(request_id)
+            entry.set_status(entry.order.status, 1)
+
+    def discard_request(self, request_id: int) -> None:
+        """Revert the addition of a request that has no outcome."""
+        if request_id in self._unanswered_ids:
+            self._unanswered_ids.remove(request_id)
+            entry = self._entries.pop(request_id)
+            if entry.order.order_id == request_id:
+                entry.set_status(OrderStatus.DENIED)
+                self._open_entries.pop(request_id, None)
+            else:
+                entry.set_status(entry.order.status, -1)
+
+    def apply_event(self, event: Event) -> Order | None:
+        """Return the event's order in its new state, or None if it has none in the index."""
+        request_id = event.client_order_id
+        if not event.sequence and event.type is not EventType.DENIED:
+            # Without an outcome of its own, the request has repeated an ID of an earlier instance.
+            self.discard_request(request_id)
+            return self.find_order(request_id)
+        entry = self._entries.get(event.order_id or request_id)
+        if entry is None:
+            return None
+        was_open = entry.order.is_open
+        if event.is_answer:
+            self._apply_outcome(entry, request_id, event.type is EventType.ACKED)
+        else:
+            self._apply_report(entry, event)
+        if entry.order.is_open != was_open:
+            self._update_open_entries(entry)
+        return entry.order
+
+    def _apply_outcome(self, entry: _Entry, request_id: int, is_acked: bool) -> None:
+        if request_id not in self._unanswered_ids:
+            return
+        self._unanswered_ids.remove(request_id)
+        if request_id == entry.order.order_id:
+            entry.set_status(OrderStatus.WORKING if is_acked else OrderStatus.DENIED)
+        elif is_acked:
+            entry.acked_amendment_ids.append(request_id)
+        else:
+            entry.set_status(entry.order.status, -1)
+            self._retain_id(request_id)
+
+    def _apply_report(self, entry: _Entry, event: Event) -> None:
+        order, request_id = entry.order, event.client_order_id
+        match event.type:
+            case EventType.FILLED:
+                entry.set_terms(
+                    order.client_order_id, order.quantity, order.price, order.filled_quantity + event.quantity
+                )
+            case EventType.CANCELED | EventType.REJECTED:
+                status = OrderStatus.CANCELED if event.type is EventType.CANCELED else OrderStatus.REJECTED
+                entry.set_status(status, -len(entry.acked_amendment_ids))
+                while entry.acked_amendment_ids:
+                    self._retain_id(entry.acked_amendment_ids.pop())
+            case EventType.REPLACED:
+                self.discard_request(request_id)
+                self._entries[request_id] = entry
+                entry.set_terms(request_id, event.quantity, event.price, order.filled_quantity)
+                entry.complete_amendment(request_id)
+                if order.client_order_id != order.order_id:
+                    self._retain_id(order.client_order_id)
+            case EventType.REPLACE_REJECTED | EventType.CANCEL_REJECTED:
+                entry.complete_amendment(request_id)
+                self._retain_id(request_id)
+
+    def _update_open_entries(self, entry: _Entry) -> None:
+        order = entry.order
+        if order.is_open:
+            self._open_entries[order.order_id] = entry
+            return
+        self._open_entries.pop(order.order_id, None)
+        for request_id in {order.order_id, order.client_order_id}:
+            self._retain_id(request_id)
+
+    def _retain_id(self, request_id: int) -> None:
+        """Evict the oldest retained ID, unless it is the first or the current ID of an open order."""
+        self._retained_ids.append(request_id)
+        if len(self._retained_ids) > RETAINED_ID_COUNT:
+            oldest_id = self._retained_ids.popleft()
+            order = self.find_order(oldest_id)
+            is_in_use = order and order.is_open and oldest_id in (order.order_id, order.client_order_id)
+            if not is_in_use and oldest_id not in self._unanswered_ids:
+                self._entries.pop(oldest_id, None)

@@ -1,0 +1,49 @@
+"""One group's part of an `OrderCache`, for the life of one client."""
+
+from collections import Counter
+
+from ._cached_orders import CachedOrders, get_fill_status
+from ._risk_status import RiskStatus
+from .configuration import ClientConfiguration
+from .messages import Event, EventType, Order, Side, StateImage
+
+_EXECUTION_TYPES = (EventType.FILLED, EventType.BUSTED)
+_ORDER_INDEX = Event._fields.index("order")
+
+
+class GroupCache:
+    def __init__(
+        self, group_id: int, configuration: ClientConfiguration, own_positions: Counter[tuple[str, str]]
+    ) -> None:
+        """All groups share `own_positions`, whose keys are an account and a symbol."""
+        self._venue_names = {
+            route.venue_id: name for name, route in configuration.routes.items() if route.group_id == group_id
+        }
+        self._own_positions = own_positions
+        self.orders = CachedOrders()
+        self.risk_status = RiskStatus(group_id, self._venue_names)
+        self.account_positions: Counter[tuple[str, str]] = Counter()
+        self.unattributed_execution_count = 0
+
+    def load_image(self, image: StateImage) -> None:
+        self.account_positions = Counter({(row.account, row.symbol): row.position for row in image.positions})
+        for order in image.orders:
+            fields = order._asdict()
+            venue = self._venue_names.get(fields.pop("venue_id"), f"venue {order.venue_id}")
+            status = get_fill_status(order.quantity, order.filled_quantity)
+            self.orders.load_order(Order(**fields, venue=venue, status=status))
+
+    def apply_event(self, event: Event) -> Event:
+        """Return the event with its order and wall-clock time."""
+        self.update_positions(event)
+        wall_clock_ns = event.journal_time_ns + self.risk_status.wall_clock_offset_ns
+        return Event._make((*event[:_ORDER_INDEX], self.orders.apply_event(event), wall_clock_ns, None))
+
+    def update_positions(self, event: Event) -> None:
+        if event.side is not None:
+            is_increase = (event.side is Side.BUY) == (event.type is EventType.FILLED)
+            change = event.quantity if is_increase else -event.quantity
+            self._own_positions[event.account, event.symbol] += change
+            self.account_positions[event.account, event.symbol] += change
+        elif event.type in _EXECUTION_TYPES:
+            self.unattributed_execution_count += 1
