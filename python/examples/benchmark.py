@@ -5,7 +5,7 @@ import json
 import time
 from collections import Counter
 
-from rakestone import GatewayClient, Side, parse_price
+from rakestone import ClientOptions, GatewayClient, OrderCache, Side, parse_price
 
 MAX_PENDING_COUNT = 2048
 MAX_BURST_LENGTH = 128
@@ -51,10 +51,12 @@ def main() -> None:
     parser.add_argument("--strategy", type=int, default=1)
     parser.add_argument("--rate", type=int, default=10_000, help="requests per second")
     parser.add_argument("--duration", type=int, default=5, help="seconds")
+    parser.add_argument("--cache", action="store_true", help="maintain an OrderCache")
     arguments = parser.parse_args()
     if arguments.rate < 1 or arguments.duration < 1:
         parser.error(f"--rate ({arguments.rate}) and --duration ({arguments.duration}) must be positive")
-    with GatewayClient.connect(arguments.config, arguments.strategy) as client:
+    options = ClientOptions(cache=OrderCache() if arguments.cache else None)
+    with GatewayClient.connect(arguments.config, arguments.strategy, options) as client:
         print(json.dumps(run_benchmark(client, arguments.rate, arguments.rate * arguments.duration)))
 
 

@@ -52,6 +52,12 @@ class ClusterTest(unittest.TestCase):
         )
         self.assertEqual(json.loads(report)["answers"], {"ACKED": 100})
 
+    def test_invalid_order_names_its_cause(self) -> None:
+        client = self.connect_client(1)
+        submit_buy(client, price="125")
+        cause = wait_for_event(client, EventType.DENIED).describe_cause()
+        self.assertEqual(cause, "price 125 is above the band's top 110")
+
     def test_failover_after_crash_loses_and_repeats_nothing(self) -> None:
         self.addCleanup(self.cluster.start_nodes)
         self.verify_failover(2, self.cluster.find_primary_pid(), signal.SIGKILL)

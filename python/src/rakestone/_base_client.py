@@ -102,7 +102,9 @@ class BaseClient:
         price_units = convert_price(price)
         require_integer("send_deadline_ns", send_deadline_ns, 0)
         route = self._get_route(venue)
-        terms = (venue, account, symbol, Side(side), TimeInForce(time_in_force), quantity, price_units)
+        if type(side) is not Side or type(time_in_force) is not TimeInForce:
+            side, time_in_force = Side(side), TimeInForce(time_in_force)
+        terms = (venue, account, symbol, side, time_in_force, quantity, price_units)
         return self._queue_request(
             (self._sessions[route.group_id],),
             lambda orders, order_id: orders.add_order(Order(order_id, order_id, *terms)),

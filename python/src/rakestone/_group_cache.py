@@ -37,7 +37,7 @@ class GroupCache:
         """Return the event with its order and wall-clock time."""
         self.update_positions(event)
         wall_clock_ns = event.journal_time_ns + self.risk_status.wall_clock_offset_ns
-        return Event._make((*event[:_ORDER_INDEX], self.orders.apply_event(event), wall_clock_ns, None))
+        return tuple.__new__(Event, (*event[:_ORDER_INDEX], self.orders.apply_event(event), wall_clock_ns, None))
 
     def update_positions(self, event: Event) -> None:
         if event.side is not None:

@@ -115,7 +115,10 @@ class GroupSession:
 
     def handle_frame(self, connection: ReplicaConnection, message_type: int, body: bytes) -> None:
         try:
-            if message_type == MessageType.ROLE_ANNOUNCEMENT:
+            if message_type in _wire.EVENT_LAYOUTS:
+                if connection is self._logon_connection and self._is_logon_accepted:
+                    self._handle_event(message_type, body)
+            elif message_type == MessageType.ROLE_ANNOUNCEMENT:
                 (connection.last_announced_epoch,) = _wire.ROLE_ANNOUNCEMENT.unpack(body)
                 self._update_epoch(connection, connection.last_announced_epoch)
             elif message_type == MessageType.LOGOUT:
@@ -129,6 +132,17 @@ class GroupSession:
         except (struct.error, ValueError) as error:
             raise ProtocolError(f"group {self.group_id} sent malformed message type {message_type}: {error}") from error
 
+    def _handle_event(self, message_type: int, body: bytes) -> None:
+        cache = self.stream.cache
+        if cache and self.stream.is_reading_history:
+            self.stream.apply_history_event(cache, message_type, body)
+            return
+        event = self.stream.decode_event(message_type, body)
+        if event.is_answer:
+            self.pending.remove_answered(event.client_order_id)
+            self._paths.handle_answer()
+        self._undelivered_events.append(cache.apply_event(event) if cache else event)
+
     def _handle_logon_frame(self, connection: ReplicaConnection, message_type: int, body: bytes) -> None:
         cache = self.stream.cache
         if not self._is_logon_accepted:
@@ -138,15 +152,6 @@ class GroupSession:
                 self._paths.handle_answer()
             elif message_type == MessageType.JOURNAL_GENERATION:
                 self.stream.record_generation(body)
-        elif message_type in _wire.EVENT_LAYOUTS:
-            if cache and self.stream.is_reading_history:
-                self.stream.apply_history_event(cache, message_type, body)
-                return
-            event = self.stream.decode_event(message_type, body)
-            if event.is_answer:
-                self.pending.remove_answered(event.client_order_id)
-                self._paths.handle_answer()
-            self._undelivered_events.append(cache.apply_event(event) if cache else event)
         elif cache and message_type in NOTICE_TYPES:
             self._undelivered_events += cache.risk_status.apply_notice(message_type, body)
         else:

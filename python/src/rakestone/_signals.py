@@ -23,7 +23,8 @@ def call_uninterrupted(function: Callable[[*_Arguments], _Result], *arguments: *
     deferred_frames: dict[int, FrameType | None] = {}
     is_deferring = True
 
-    def defer_signal(signal_number: int, frame: FrameType | None) -> None:
+    # An unquoted union would be evaluated in every call.
+    def defer_signal(signal_number: int, frame: "FrameType | None") -> None:
         if is_deferring:
             deferred_frames[signal_number] = frame
         else:  # Another signal's handler raised before this one was restored.

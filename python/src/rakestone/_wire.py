@@ -3,6 +3,7 @@
 from enum import IntEnum, IntFlag
 from functools import lru_cache
 from struct import Struct
+from typing import Any
 
 from .messages import AccountLimits, Event, EventType, OpenOrder, Position, Reason, Side, TimeInForce
 
@@ -89,7 +90,11 @@ _LIMIT_NAMES = (
     "max_order_quantity",
     "max_order_notional",
 )
-_REASONS = {reason.value: reason for reason in Reason}
+_REASONS = dict.fromkeys(range(256), Reason.UNKNOWN) | {reason.value: reason for reason in Reason}
+_EVENT_TYPES = {event_type.value: event_type for event_type in EventType}
+_COMMON_FIELD_COUNT = 9
+_EXTENSION_DEFAULTS = tuple(Event._field_defaults.values())
+_NO_DENIAL = (0, 0, 0, False)
 
 
 def encode_frame(message_type: int, body: bytes = b"") -> bytes:
@@ -105,30 +110,24 @@ def encode_name(field_name: str, name: str) -> bytes:
 
 
 def decode_event(group_id: int, message_type: int, body: bytes) -> Event:
-    sequence, index, time_ns, client_order_id, quantity, price, venue_id, event_type, reason, *extension = (
-        EVENT_LAYOUTS[message_type].unpack(body)
-    )
+    """Avoids enum calls and the constructor of `Event`, which took most of its time (journal/order-cache.md)."""
+    fields = EVENT_LAYOUTS[message_type].unpack(body)
+    extension = _EXTENSION_DEFAULTS if len(fields) == _COMMON_FIELD_COUNT else _decode_extension(message_type, fields)
+    event_type = _EVENT_TYPES.get(fields[7]) or EventType(fields[7])
+    return tuple.__new__(Event, (group_id, *fields[:7], event_type, _REASONS[fields[8]], *extension))
+
+
+def _decode_extension(message_type: int, fields: tuple[Any, ...]) -> tuple[object, ...]:
+    """Return the fields of `Event` that follow `reason`."""
+    extension = fields[_COMMON_FIELD_COUNT:]
     if message_type == MessageType.DENIAL_EVENT:
-        extension.insert(0, 0)  # A denial has no execution_id.
+        extension = (0, *extension)  # A denial has no execution_id.
+    elif message_type == MessageType.REPLACE_EVENT:
+        extension = (0, *_NO_DENIAL, *extension)
     elif message_type == MessageType.NAMED_EXECUTION_EVENT:
-        account, symbol, side = extension[1:]
-        # The denial's four fields and order_id do not apply.
-        extension[1:] = [0, 0, 0, False, 0, decode_name(account), decode_name(symbol), Side(side)]
-    order_id = extension.pop() if message_type == MessageType.REPLACE_EVENT else 0
-    event = Event(
-        group_id,
-        sequence,
-        index,
-        time_ns,
-        client_order_id,
-        quantity,
-        price,
-        venue_id,
-        EventType(event_type),
-        _REASONS.get(reason, Reason.UNKNOWN),
-        *extension,
-    )
-    return event._replace(order_id=order_id) if order_id else event
+        execution_id, account, symbol, side = extension
+        extension = (execution_id, *_NO_DENIAL, 0, decode_name(account), decode_name(symbol), Side(side))
+    return extension + _EXTENSION_DEFAULTS[len(extension) :]
 
 
 def decode_open_order(body: bytes) -> OpenOrder:

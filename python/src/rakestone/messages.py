@@ -6,7 +6,7 @@ from decimal import Decimal
 from enum import IntEnum
 from typing import NamedTuple
 
-from .prices import to_decimal
+from .prices import format_price, to_decimal
 
 
 class Side(IntEnum):
@@ -200,7 +200,30 @@ class Event(NamedTuple):
         """Whether this event is the single answer that each request gets."""
         return self.type in _ANSWER_TYPES
 
+    def describe_cause(self) -> str:
+        """Return the cause of a denial with INVALID_ORDER in the user's units; otherwise an empty string."""
+        limit, used, requested = self.limit_amount, self.used_amount, self.requested_amount
+        if self.reason is not Reason.INVALID_ORDER:
+            return ""
+        if not limit:
+            return _UNRESOLVED_CAUSES.get(used, "")
+        if self.is_notional:
+            edge = "below the band's bottom" if requested < limit else "above the band's top"
+            relation = "not a multiple of the tick size" if used else edge
+            return f"price {format_price(requested)} is {relation} {format_price(limit)}"
+        if requested <= 0:
+            return "the quantity or price is not positive"
+        if used < 0:
+            return f"quantity {requested} is not a multiple of the lot size {limit}"
+        return f"quantity {requested} is not above the filled quantity {used}" if requested <= used else ""
 
+
+_UNRESOLVED_CAUSES = {
+    1: "the account is unknown",
+    2: "the symbol is unknown",
+    3: "the account has no route to the venue",
+    4: "the side or the time in force is undefined",
+}
 _ANSWER_TYPES = frozenset({EventType.ACKED, EventType.DENIED, EventType.ID_CONFLICT})
 
 

@@ -67,6 +67,8 @@ class ClientOptions:
 
 
 def require_integer(name: str, value: object, minimum: int = -(2**63), maximum: int = 2**63 - 1) -> None:
+    if type(value) is int and minimum <= value <= maximum:
+        return
     # __index__ admits NumPy's integers and excludes floats.
     if not hasattr(value, "__index__") or not minimum <= value.__index__() <= maximum:
         raise ValueError(f"{name} must be an integer from {minimum} to {maximum}, but is {value!r}")

@@ -50,6 +50,9 @@
       <validValue name="ACTIVATE_VERSION" description="targetId is the version">50</validValue>
       <validValue name="APPLY_KEYS">95</validValue>
       <validValue name="REPLACE_KEY" description="minKeyGeneration is the latest generation that the client knows">96</validValue>
+      <validValue name="QUERY_ORDERS" description="From version 3. minKeyGeneration is the page cursor">110</validValue>
+      <validValue name="QUERY_SYMBOLS" description="From version 3">111</validValue>
+      <validValue name="SET_REFERENCE_PRICES" description="From version 3. Its StagedSymbol rows have a tickSize and a lotSize of 0">112</validValue>
       <validValue name="REOPEN_DAY">80</validValue>
       <validValue name="OPEN_CONFIRMED_DAY">81</validValue>
       <validValue name="LOAD_CLOSING_POSITIONS">82</validValue>

@@ -34,6 +34,7 @@
     <validValue name="ADMIN_RISK">6</validValue>
     <validValue name="ADMIN_OPERATE">7</validValue>
     <validValue name="GROUP">8</validValue>
+    <validValue name="OBSERVER" description="Reads the events of the strategy with its principal ID and key generation">9</validValue>
   </enum>
   <enum name="EventType" encodingType="uint8">
     <validValue name="ACKED">1</validValue>

@@ -4,6 +4,7 @@ import com.rakestone.client.ClientOptions;
 import com.rakestone.client.GatewayClient;
 import com.rakestone.client.GroupRoute;
 import com.rakestone.client.NewOrder;
+import com.rakestone.client.OrderCache;
 import com.rakestone.protocol.Prices;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.transport.Credential;
@@ -31,7 +32,9 @@ public final class StandaloneStrategy {
                 .map(uri -> new InetSocketAddress(uri.getHost(), uri.getPort()))
                 .toList();
         GroupRoute route = new GroupRoute(1, replicas, Map.of("ALPHA", 1));
-        ClientOptions options = ClientOptions.builder(key, List.of(route)).build();
+        ClientOptions options = ClientOptions.builder(key, List.of(route))
+                .cache(new OrderCache())
+                .build();
 
         try (GatewayClient client = GatewayClient.connect(options, (groupId, event) -> System.out.println(event))) {
             if (!client.awaitReady(TIMEOUT)) {

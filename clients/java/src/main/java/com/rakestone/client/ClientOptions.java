@@ -3,7 +3,7 @@ package com.rakestone.client;
 import static com.rakestone.protocol.Arguments.requireRange;
 
 import com.rakestone.protocol.Frame;
-import com.rakestone.protocol.sbe.Role;
+import com.rakestone.protocol.WireProtocol;
 import com.rakestone.transport.Credential;
 import java.time.Duration;
 import java.util.HashMap;
@@ -35,7 +35,7 @@ public record ClientOptions(
     public ClientOptions {
         routes = List.copyOf(routes);
         resumePoints = Map.copyOf(resumePoints);
-        if (credential.getPrincipal().role() != Role.STRATEGY) {
+        if (WireProtocol.ofRole(credential.getPrincipal().role()) != WireProtocol.STRATEGY) {
             throw new IllegalArgumentException(
                     "credential is the key of " + credential.getPrincipal() + "; expected a STRATEGY key");
         }

@@ -4,6 +4,7 @@ import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.JournalGenerationEncoder;
 import com.rakestone.protocol.sbe.LogonAcceptedDecoder;
 import com.rakestone.protocol.sbe.LogonEncoder;
+import com.rakestone.protocol.sbe.Role;
 import com.rakestone.transport.Connection;
 import java.time.Duration;
 import java.util.Optional;
@@ -65,7 +66,8 @@ final class SessionIdentity {
                 .observer(options.isObserver() || isReadingEarlierDay)
                 .manual(options.isManual())
                 .stateImage(needsStateImage && !isReadingEarlierDay)
-                .cache(options.cache().isPresent())
+                .cache(options.cache().isPresent()
+                        || options.credential().getPrincipal().role() == Role.OBSERVER)
                 .executionHistory(needsExecutionHistory())
                 .cancelOnDisconnect(gracePeriod.isPresent());
         return true;

@@ -10,6 +10,7 @@ import com.rakestone.engine.api.LimitValues;
 import com.rakestone.protocol.Names;
 import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.OpeningPosition;
+import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.sbe.CommandEntryEncoder;
 import com.rakestone.protocol.sbe.CommandType;
 import com.rakestone.protocol.sbe.HaltScope;
@@ -25,6 +26,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class CommandEncoder {
     private static final Set<CommandType> FILE_TYPES = EnumSet.of(
             CommandType.APPLY_SYMBOLS,
+            CommandType.SET_REFERENCE_PRICES,
             CommandType.APPLY_LIMITS,
             CommandType.QUERY_LIMIT_CHANGES,
             CommandType.LOAD_POSITIONS,
@@ -50,6 +52,15 @@ public final class CommandEncoder {
      */
     public static List<byte[]> encodeFrames(long commandId, String author, String reason, Command command) {
         return streamFrames(commandId, author, reason, command).toList();
+    }
+
+    /** Returns whether a replica of an earlier build would stop at the entry of {@code command}. */
+    public static boolean needsVersion3(Command command) {
+        return command instanceof Command.QueryOrders
+                || command instanceof Command.QuerySymbols
+                || command instanceof Command.SetReferencePrices
+                || (command instanceof Command.PackedFile file && file.type() == CommandType.SET_REFERENCE_PRICES)
+                || (command instanceof Command.QueryPage page && needsVersion3(page.query()));
     }
 
     /** Converts a command with a file's rows to a {@link Command.PackedFile}. Returns any other command unchanged. */
@@ -112,6 +123,10 @@ public final class CommandEncoder {
         } else if (command instanceof Command.ApplySymbols apply) {
             apply.symbols().forEach(rows::stageSymbol);
             return CommandType.APPLY_SYMBOLS;
+        } else if (command instanceof Command.SetReferencePrices set) {
+            set.pricesBySymbol()
+                    .forEach((symbol, price) -> rows.stageSymbol(new SymbolDefinition(symbol, price, 0, 0, 0)));
+            return CommandType.SET_REFERENCE_PRICES;
         } else if (command instanceof Command.SetLimits set) {
             rows.stageLimits(set.limits());
             return CommandType.SET_LIMITS;
@@ -216,6 +231,9 @@ public final class CommandEncoder {
         } else if (command instanceof Command.QueryGroupState) {
             return CommandType.QUERY_GROUP_STATE;
         } else if (command instanceof Command.QueryPage page) {
+            if (page.query() instanceof Command.QueryOrders) {
+                entry.minKeyGeneration(page.cursor());
+            }
             entry.targetId(page.cursor());
             return encodePagedQuery(page.query());
         }
@@ -229,6 +247,10 @@ public final class CommandEncoder {
                     query.account());
         } else if (command instanceof Command.QueryLimits query) {
             return encodeName(CommandType.QUERY_LIMITS, query.account());
+        } else if (command instanceof Command.QueryOrders query) {
+            return encodeTarget(CommandType.QUERY_ORDERS, query.target());
+        } else if (command instanceof Command.QuerySymbols query) {
+            return encodeName(CommandType.QUERY_SYMBOLS, query.symbol());
         } else if (command instanceof Command.QueryBookedPositions) {
             return CommandType.QUERY_BOOKED_POSITIONS;
         } else if (command instanceof Command.QueryAllocations query) {

@@ -2,6 +2,7 @@ package com.rakestone.engine;
 
 import com.rakestone.engine.admin.AccountPage;
 import com.rakestone.engine.admin.ExposureScan;
+import com.rakestone.engine.admin.ListQueries;
 import com.rakestone.engine.admin.Queries;
 import com.rakestone.engine.admin.VersionActivation;
 import com.rakestone.engine.allocation.Allocations;
@@ -32,6 +33,7 @@ import com.rakestone.protocol.Versions;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -222,6 +224,11 @@ public final class Engine {
     /** Returns every account's exposure, without its positions. */
     public List<ResultData.AccountExposure> getExposures() {
         return queries.getExposures(AccountPage.selectAccounts(state, "")).accounts();
+    }
+
+    /** Returns the open or unanswered order that has or had the ID {@code clientOrderId}. */
+    public Optional<ResultData.OrderRow> findOrder(int strategyId, long clientOrderId) {
+        return new ListQueries(state).findOrder(strategyId, clientOrderId);
     }
 
     public ExposureScan startExposureScan() {

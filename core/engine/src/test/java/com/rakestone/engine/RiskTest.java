@@ -152,8 +152,8 @@ class RiskTest {
         fixture.applyCommand(new Command.ApplySymbols(List.of(new SymbolDefinition("XYZ", 1000, 5, 10, 1000))));
         fixture.setLimit(LimitType.MAX_ORDER_QUANTITY, 100);
         fixture.setLimit(LimitType.MAX_ORDER_NOTIONAL, 100_000);
-        assertDenied(fixture.submitOrder(buy(1, 15, 1000)), Reason.INVALID_ORDER, 10, 0, 15);
-        assertDenied(fixture.submitOrder(buy(2, 10, 1001)), Reason.INVALID_ORDER, 5, 0, 1001);
+        assertDenied(fixture.submitOrder(buy(1, 15, 1000)), Reason.INVALID_ORDER, 10, -1, 15);
+        assertDenied(fixture.submitOrder(buy(2, 10, 1001)), Reason.INVALID_ORDER, 5, 1, 1001);
         assertDenied(fixture.submitOrder(buy(3, 10, 895)), Reason.INVALID_ORDER, 900, 0, 895);
         assertDenied(fixture.submitOrder(buy(4, 10, 1105)), Reason.INVALID_ORDER, 1100, 0, 1105);
         assertDenied(fixture.submitOrder(buy(5, 110, 900)), Reason.ORDER_LIMIT, 100, 0, 110);

@@ -115,6 +115,11 @@ public final class Event {
         return type == EventType.ACKED || type == EventType.DENIED;
     }
 
+    /** Returns the cause of a denial with INVALID_ORDER in the user's units; otherwise an empty string. */
+    public String describeCause() {
+        return InvalidOrders.describeCause(this);
+    }
+
     public Event copyFrom(Event source) {
         sequence = source.sequence;
         journalIndex = source.journalIndex;
@@ -157,6 +162,9 @@ public final class Event {
         appendIfSet(text, "limit", limitAmount, isNotional);
         appendIfSet(text, "used", usedAmount, isNotional);
         appendIfSet(text, "requested", requestedAmount, isNotional);
+        if (!describeCause().isEmpty()) {
+            text.append(" cause=\"").append(describeCause()).append('"');
+        }
         appendIfSet(text, "venue_id", venueId);
         if (executedOrder != null) {
             text.append(" account=" + executedOrder.account() + " symbol=" + executedOrder.symbol() + " side="

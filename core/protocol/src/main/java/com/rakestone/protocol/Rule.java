@@ -103,6 +103,10 @@ public enum Rule {
     RETIRED_SESSIONS(Versions.V3),
     /** The stored event of every execution has its account, symbol and side. */
     NAMED_EXECUTIONS(Versions.V3),
+    /** The amounts of a denial with INVALID_ORDER identify its cause, and its prices are marked as notional. */
+    INVALID_ORDER_CAUSES(Versions.V3),
+    /** A symbol keeps its reference price and band width, so that a command can move the price alone. */
+    REFERENCE_PRICE_UPDATES(Versions.V3),
     ;
 
     private final int version;

@@ -24,7 +24,7 @@ public enum WireProtocol {
 
     public static WireProtocol ofRole(Role role) {
         return switch (role) {
-            case STRATEGY -> STRATEGY;
+            case STRATEGY, OBSERVER -> STRATEGY;
             case VENUE_TRADE, VENUE_CANCEL -> VENUE;
             case REPLICA -> REPLICATION;
             case GROUP -> GROUP;

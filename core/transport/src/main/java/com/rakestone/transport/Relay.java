@@ -1,6 +1,6 @@
 package com.rakestone.transport;
 
-import com.rakestone.protocol.sbe.Role;
+import com.rakestone.protocol.WireProtocol;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -111,6 +111,7 @@ public final class Relay implements Agent, AutoCloseable {
             }
         }
         return roleCount < MAX_TUNNELS_PER_ROLE
-                && (principal.role() != Role.STRATEGY || ownCount < MAX_TUNNELS_PER_STRATEGY);
+                && (WireProtocol.ofRole(principal.role()) != WireProtocol.STRATEGY
+                        || ownCount < MAX_TUNNELS_PER_STRATEGY);
     }
 }

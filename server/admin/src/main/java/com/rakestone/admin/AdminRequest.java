@@ -26,6 +26,8 @@ public sealed interface AdminRequest {
                 Command.QueryAllocations.class,
                 Command.QueryOpenOrders.class,
                 Command.QueryPage.class,
+                Command.QueryOrders.class,
+                Command.QuerySymbols.class,
                 Command.QueryGroupState.class,
                 Command.QueryBookedPositions.class,
                 Command.QueryTopology.class);
@@ -37,6 +39,7 @@ public sealed interface AdminRequest {
                 Command.ApplyLimits.class,
                 Command.EditLimits.class,
                 Command.ApplySymbols.class,
+                Command.SetReferencePrices.class,
                 Command.LoadPositions.class,
                 Command.LoadClosingPositions.class,
                 Command.PackedFile.class);

@@ -17,6 +17,10 @@ final class ResultPages {
             return new ResultData.LimitRows(joinRows(pages, page -> ((ResultData.LimitRows) page).rows()));
         } else if (lastPage instanceof ResultData.BookedPositions) {
             return new ResultData.BookedPositions(joinRows(pages, page -> ((ResultData.BookedPositions) page).rows()));
+        } else if (lastPage instanceof ResultData.OrderRows) {
+            return new ResultData.OrderRows(joinRows(pages, page -> ((ResultData.OrderRows) page).rows()));
+        } else if (lastPage instanceof ResultData.SymbolRows) {
+            return new ResultData.SymbolRows(joinRows(pages, page -> ((ResultData.SymbolRows) page).rows()));
         } else if (lastPage instanceof ResultData.Allocations allocations) {
             return new ResultData.Allocations(
                     joinRows(pages, page -> ((ResultData.Allocations) page).rows()), allocations.summary());

@@ -37,6 +37,15 @@ class TrailExportTest {
     }
 
     @Test
+    void everyRequestAndEventOfAnOrderHasItsAccountAndSymbol() {
+        venue.tradeOrderChain();
+        assertThat(exportDay(journal.writeJournal(), JournalScript.FIRST_DAY).lines())
+                .filteredOn(row -> row.matches(".*,(REQUEST,.*|EVENT,(ACKED|ACCEPTED|REPLACED|CANCELED),.*)"))
+                .hasSize(9)
+                .allMatch(row -> row.contains(",ALPHA,'=ACCOUNT,XYZ,BUY,"));
+    }
+
+    @Test
     void operatorTextStaysText() {
         journal.addCommand(new Command.Halt(HaltTarget.FIRM), "=SUM(1,\"2\")\n@x");
         assertThat(exportDay(journal.writeJournal(), TradingDays.ALL))

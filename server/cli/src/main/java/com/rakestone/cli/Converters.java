@@ -2,6 +2,8 @@ package com.rakestone.cli;
 
 import com.rakestone.protocol.Prices;
 import com.rakestone.protocol.TradingDays;
+import com.rakestone.protocol.sbe.Side;
+import com.rakestone.protocol.sbe.TimeInForce;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.format.DateTimeFormatter;
@@ -42,7 +44,15 @@ public final class Converters {
 
     static void registerAll(CommandLine commandLine) {
         commandLine.registerConverter(LocalDate.class, Converters::parseDate);
+        commandLine.registerConverter(Side.class, text -> parseConstant(text, Side.BUY, Side.SELL));
+        commandLine.registerConverter(TimeInForce.class, text -> parseConstant(text, TimeInForce.DAY, TimeInForce.IOC));
         commandLine.registerConverter(Duration.class, Converters::parseSeconds);
+    }
+
+    /** The generated enumerations have further constants, which no user may choose. */
+    private static <E extends Enum<E>> E parseConstant(String text, E first, E second) {
+        requireMatch(text, "(?i)" + first + "|" + second, first + " or " + second);
+        return first.name().equalsIgnoreCase(text) ? first : second;
     }
 
     private static LocalDate parseDate(String text) {

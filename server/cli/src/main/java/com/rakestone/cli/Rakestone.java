@@ -15,7 +15,9 @@ import com.rakestone.cli.admin.KeysCommand;
 import com.rakestone.cli.admin.KillCommand;
 import com.rakestone.cli.admin.LimitsCommand;
 import com.rakestone.cli.admin.MoveReplicaCommand;
+import com.rakestone.cli.admin.OrdersCommand;
 import com.rakestone.cli.admin.PositionsCommand;
+import com.rakestone.cli.admin.PreflightCommand;
 import com.rakestone.cli.admin.ResumeCommand;
 import com.rakestone.cli.admin.SessionCommand;
 import com.rakestone.cli.admin.StatusCommand;
@@ -37,6 +39,7 @@ import com.rakestone.cli.node.NodeLibraries;
 import com.rakestone.cli.node.RestoreCommand;
 import com.rakestone.cli.node.VenueCommand;
 import com.rakestone.cli.simulation.SimulateCommand;
+import com.rakestone.cli.strategy.DropCopyCommand;
 import com.rakestone.cli.strategy.EventsCommand;
 import com.rakestone.cli.strategy.OrderCommand;
 import com.rakestone.transport.AddressCachePolicy;
@@ -63,8 +66,11 @@ public final class Rakestone {
             GatewayCommand.class,
             VenueCommand.class,
             StatusCommand.class,
+            PreflightCommand.class,
             OrderCommand.class,
+            OrdersCommand.class,
             EventsCommand.class,
+            DropCopyCommand.class,
             KillCommand.class,
             HaltCommand.class,
             ResumeCommand.class,

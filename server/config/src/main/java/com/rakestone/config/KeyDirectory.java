@@ -122,6 +122,11 @@ public final class KeyDirectory {
         return configuration.keyDirectory().resolve("strategy-" + strategyId + ".key");
     }
 
+    /** Returns the file of the strategy's read-only key, which is revoked together with its trading key. */
+    public Path getObserverKeyFile(int strategyId) {
+        return configuration.keyDirectory().resolve("observer-" + strategyId + ".key");
+    }
+
     public Path getAdminKeyFile(String name) {
         return configuration.keyDirectory().resolve("admin-" + name + ".key");
     }
@@ -145,6 +150,9 @@ public final class KeyDirectory {
             principals.put(
                     getStrategyKeyFile(strategy.id()),
                     new Principal(Role.STRATEGY, strategy.id(), strategy.keyGeneration()));
+            principals.put(
+                    getObserverKeyFile(strategy.id()),
+                    new Principal(Role.OBSERVER, strategy.id(), strategy.keyGeneration()));
         }
         return principals;
     }

@@ -34,7 +34,7 @@ class KeyDirectoryTest {
     @Test
     void onlyOwnerCanReadKeys() {
         assertThat(generatedFiles)
-                .hasSize(1 + 8 + 3 + 2)
+                .hasSize(1 + 8 + 3 + 2 * 2)
                 .allSatisfy(file -> assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
                         .isEqualTo("rw-------"));
     }
@@ -45,7 +45,8 @@ class KeyDirectoryTest {
                 new ClusterBuilder().strategies(List.of(new StrategyConfiguration(2, List.of("ACCOUNT2"), 2)));
         KeyDirectory newKeys = new KeyDirectory(ClusterConfigurationTest.build(builder, directory));
 
-        assertThat(newKeys.generateKeys(new SecureRandom())).containsExactly(keys.getStrategyKeyFile(2));
+        assertThat(newKeys.generateKeys(new SecureRandom()))
+                .containsExactly(keys.getStrategyKeyFile(2), keys.getObserverKeyFile(2));
         assertThat(newKeys.loadStrategyKey(2).getPrincipal()).isEqualTo(new Principal(Role.STRATEGY, 2, 2));
     }
 

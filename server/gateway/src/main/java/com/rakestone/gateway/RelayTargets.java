@@ -29,10 +29,11 @@ final class RelayTargets implements Relay.TargetSource {
 
     @Override
     public @Nullable InetSocketAddress findTarget(Principal principal) {
-        if (principal.keyGeneration() < pipeline.referenceData.getMinKeyGeneration(principal.role(), principal.id())) {
+        Role role = principal.role() == Role.OBSERVER ? Role.STRATEGY : principal.role();
+        if (principal.keyGeneration() < pipeline.referenceData.getMinKeyGeneration(role, principal.id())) {
             return null;
         }
-        return principal.role() == Role.STRATEGY ? findPrimaryAddress() : venueStage.findVenueAddress(principal);
+        return role == Role.STRATEGY ? findPrimaryAddress() : venueStage.findVenueAddress(principal);
     }
 
     private @Nullable InetSocketAddress findPrimaryAddress() {

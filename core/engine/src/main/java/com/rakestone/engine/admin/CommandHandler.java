@@ -152,6 +152,13 @@ public final class CommandHandler {
         if (entry.type() == CommandType.QUERY_TOPOLOGY_CHANGE) {
             return createSuccess(entry, CommandEffect.ofCount(topology.applyTopology(true)));
         }
+        if (entry.type() == CommandType.SET_REFERENCE_PRICES) {
+            // A feed would displace the operators' commands from the applied commands.
+            return createSuccess(
+                    entry,
+                    CommandEffect.ofCount(staging.requirePreparedRows(entry.commandId(), symbols)
+                            .setReferencePrices()));
+        }
         ResultData answer = queryCommands.answerQuery(entry);
         return answer != null
                 ? createSuccess(entry, new CommandEffect(0, answer))

@@ -75,7 +75,7 @@ final class HaltCommands {
         return halt;
     }
 
-    private int resolveTargetId(CommandEntryDecoder entry) {
+    int resolveTargetId(CommandEntryDecoder entry) {
         int id = entry.targetId();
         return switch (entry.scope()) {
             case FIRM -> 0;

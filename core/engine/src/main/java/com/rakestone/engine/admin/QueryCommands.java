@@ -29,6 +29,10 @@ final class QueryCommands {
             case QUERY_ALLOCATIONS -> answerPage(entry, false, page -> queries.getAllocations(page, false));
             case QUERY_SYMBOL_ALLOCATIONS -> answerPage(entry, true, page -> queries.getAllocations(page, true));
             case QUERY_OPEN_ORDERS -> halts.findOpenOrders(entry);
+            case QUERY_ORDERS ->
+                new ListQueries(state)
+                        .listOrders(entry.scope(), halts.resolveTargetId(entry), entry.minKeyGeneration());
+            case QUERY_SYMBOLS -> new ListQueries(state).listSymbols(entry.targetName(), entry.targetId());
             case QUERY_TOPOLOGY -> new ResultData.CurrentTopology(queries.getTopology());
             case QUERY_GROUP_STATE -> queries.getGroupState();
             case QUERY_BOOKED_POSITIONS -> answerPage(entry, true, queries::getBookedPositions);

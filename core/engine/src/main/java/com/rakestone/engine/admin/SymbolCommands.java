@@ -8,6 +8,7 @@ import com.rakestone.engine.risk.Amounts;
 import com.rakestone.engine.state.StagingStatusTable;
 import com.rakestone.engine.state.StagingTable;
 import com.rakestone.engine.state.SymbolTable;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.StagedSymbolDecoder;
 
 /** Adds symbols and moves their price bands. */
@@ -29,7 +30,12 @@ final class SymbolCommands implements RowHandler {
 
     @Override
     public void validateRow(int row) {
-        if (findSymbolId(row) < 0) {
+        int symbolId = findSymbolId(row);
+        if (isPriceUpdate()) {
+            validatePriceUpdate(Validation.requireKnownName("symbol", symbols, decoder.symbol()));
+            return;
+        }
+        if (symbolId < 0) {
             if (Validation.requireName("symbol", decoder.symbol()).equals(LimitValues.ALL_SYMBOLS)) {
                 throw new CommandRefusal("symbol '" + LimitValues.ALL_SYMBOLS + "' is reserved");
             }
@@ -53,6 +59,23 @@ final class SymbolCommands implements RowHandler {
 
     /** Returns the number of prepared rows. */
     long applySymbols() {
+        long rowCount = storeRows();
+        services.output().onReferenceDataChanged(services.state().copyReferenceData());
+        return rowCount;
+    }
+
+    /** As {@link #applySymbols}, for rows that add no name to the reference data. */
+    long setReferencePrices() {
+        for (int row = 1; row <= staging.size(); row++) {
+            staging.decodeRow(row, decoder);
+            if (!isPriceUpdate()) {
+                throw new CommandRefusal("row " + row + " must have only a symbol and a referencePrice");
+            }
+        }
+        return storeRows();
+    }
+
+    private long storeRows() {
         int rowCount = staging.size();
         long[] raisedPrices = new long[symbols.size()];
         boolean hasRaisedPrice = false;
@@ -68,8 +91,23 @@ final class SymbolCommands implements RowHandler {
         for (int row = 1; row <= rowCount; row++) {
             storeRow(row);
         }
-        services.output().onReferenceDataChanged(services.state().copyReferenceData());
         return rowCount;
+    }
+
+    /** Returns whether the decoded row keeps the symbol's tick size, lot size and band width. */
+    private boolean isPriceUpdate() {
+        return decoder.tickSize() == 0
+                && decoder.lotSize() == 0
+                && services.state().group.isActive(Rule.REFERENCE_PRICE_UPDATES);
+    }
+
+    private void validatePriceUpdate(int symbolId) {
+        if (!symbols.isSet(symbolId, SymbolTable.REFERENCE_PRICE)) {
+            throw new CommandRefusal("symbol '" + decoder.symbol()
+                    + "' has no stored band width; run 'symbols apply' once with version 3 active");
+        }
+        requireRange(
+                "referencePrice", decoder.referencePrice(), 1, Long.MAX_VALUE / Math.max(1, getBasisPoints(symbolId)));
     }
 
     private int findSymbolId(int row) {
@@ -81,26 +119,36 @@ final class SymbolCommands implements RowHandler {
         int symbolId = staging.getInt(row, StagingTable.TARGET);
         staging.decodeRow(row, decoder);
         boolean isRaised = symbols.isSet(symbolId, SymbolTable.MAX_PRICE)
-                && getMaxPrice() > symbols.get(symbolId, SymbolTable.SELL_VALUATION_PRICE);
-        raisedPrices[symbolId] = isRaised ? getMaxPrice() : 0;
+                && getMaxPrice(symbolId) > symbols.get(symbolId, SymbolTable.SELL_VALUATION_PRICE);
+        raisedPrices[symbolId] = isRaised ? getMaxPrice(symbolId) : 0;
         return isRaised;
     }
 
     private void storeRow(int row) {
         int symbolId = staging.getInt(row, StagingTable.TARGET);
         staging.decodeRow(row, decoder);
-        symbols.set(symbolId, SymbolTable.TICK_SIZE, decoder.tickSize());
-        symbols.set(symbolId, SymbolTable.LOT_SIZE, decoder.lotSize());
-        symbols.set(symbolId, SymbolTable.MIN_PRICE, Math.max(1, decoder.referencePrice() - getBandDistance()));
-        symbols.set(symbolId, SymbolTable.MAX_PRICE, getMaxPrice());
-        symbols.set(symbolId, SymbolTable.SELL_VALUATION_PRICE, getMaxPrice());
+        if (!isPriceUpdate()) {
+            symbols.set(symbolId, SymbolTable.TICK_SIZE, decoder.tickSize());
+            symbols.set(symbolId, SymbolTable.LOT_SIZE, decoder.lotSize());
+        }
+        if (services.state().group.isActive(Rule.REFERENCE_PRICE_UPDATES)) {
+            symbols.set(symbolId, SymbolTable.REFERENCE_PRICE, decoder.referencePrice());
+            symbols.set(symbolId, SymbolTable.BAND_BASIS_POINTS, getBasisPoints(symbolId));
+        }
+        symbols.set(symbolId, SymbolTable.MIN_PRICE, Math.max(1, decoder.referencePrice() - getBandDistance(symbolId)));
+        symbols.set(symbolId, SymbolTable.MAX_PRICE, getMaxPrice(symbolId));
+        symbols.set(symbolId, SymbolTable.SELL_VALUATION_PRICE, getMaxPrice(symbolId));
     }
 
-    private long getMaxPrice() {
-        return Amounts.addSaturated(decoder.referencePrice(), getBandDistance());
+    private long getMaxPrice(int symbolId) {
+        return Amounts.addSaturated(decoder.referencePrice(), getBandDistance(symbolId));
     }
 
-    private long getBandDistance() {
-        return decoder.referencePrice() * decoder.priceBandBasisPoints() / BASIS_POINTS_PER_UNIT;
+    private long getBandDistance(int symbolId) {
+        return decoder.referencePrice() * getBasisPoints(symbolId) / BASIS_POINTS_PER_UNIT;
+    }
+
+    private long getBasisPoints(int symbolId) {
+        return isPriceUpdate() ? symbols.get(symbolId, SymbolTable.BAND_BASIS_POINTS) : decoder.priceBandBasisPoints();
     }
 }

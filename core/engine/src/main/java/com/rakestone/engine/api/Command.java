@@ -6,6 +6,7 @@ import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.sbe.CommandType;
 import com.rakestone.protocol.sbe.Role;
 import java.util.List;
+import java.util.Map;
 
 /** An admin command or query. Each takes effect at one journal index, completely or not at all. */
 public sealed interface Command {
@@ -26,6 +27,9 @@ public sealed interface Command {
 
     /** Adds or updates these symbols and keeps the others. */
     record ApplySymbols(List<SymbolDefinition> symbols) implements Command {}
+
+    /** Moves the price bands of known symbols. It is idempotent, so the group does not remember its command ID. */
+    record SetReferencePrices(Map<String, Long> pricesBySymbol) implements Command {}
 
     /** Changes the limits that are set in {@code limits}. Returns {@link ResultData.LimitChanges}. */
     record SetLimits(LimitValues limits) implements Command {}
@@ -133,6 +137,12 @@ public sealed interface Command {
     /** Returns {@link ResultData.OpenOrders}: after a kill, what the venues have not confirmed yet. */
     record QueryOpenOrders(HaltTarget target) implements Command {}
 
+    /** Returns {@link ResultData.OrderRows}: every open order of the target. */
+    record QueryOrders(HaltTarget target) implements Command {}
+
+    /** Returns {@link ResultData.SymbolRows} of one symbol, or of all if {@code symbol} is empty. */
+    record QuerySymbols(String symbol) implements Command {}
+
     /** Returns {@link ResultData.CurrentTopology}. */
     record QueryTopology() implements Command {}
 
@@ -148,6 +158,6 @@ public sealed interface Command {
     /** Returns {@link ResultData.Allocations} of one account, or of all if {@code account} is empty. */
     record QueryAllocations(String account, boolean includesSymbols) implements Command {}
 
-    /** Continues a query of exposure, limits or allocations from the cursor of a {@link ResultData.Page}. */
+    /** Continues a query from the cursor of a {@link ResultData.Page}. */
     record QueryPage(Command query, int cursor) implements Command {}
 }

@@ -2,6 +2,7 @@ package com.rakestone.engine.api;
 
 import com.rakestone.protocol.reference.ExposureAmounts;
 import com.rakestone.protocol.reference.LimitType;
+import com.rakestone.protocol.sbe.Side;
 import java.util.List;
 
 /** What a command returns besides its status. A limit that is not set is {@link LimitValues#UNSET}. */
@@ -28,6 +29,27 @@ public sealed interface ResultData {
     record OpenOrders(long orderCount, List<OpenOrder> sample) implements ResultData {
         public static final int MAX_SAMPLE_SIZE = 100;
     }
+
+    record OrderRows(List<OrderRow> rows) implements ResultData {}
+
+    /** {@code orderId} is the ID of the new order, and {@code clientOrderId} the current ID. */
+    record OrderRow(
+            int strategyId,
+            long orderId,
+            long clientOrderId,
+            int venueId,
+            String account,
+            String symbol,
+            Side side,
+            long quantity,
+            long filledQuantity,
+            long price,
+            boolean isCancelPending) {}
+
+    record SymbolRows(List<SymbolRow> rows) implements ResultData {}
+
+    /** {@code referencePrice} is 0 if the symbol was last applied before version 3. */
+    record SymbolRow(String symbol, long referencePrice, long minPrice, long maxPrice, long tickSize, long lotSize) {}
 
     record CurrentTopology(Topology topology) implements ResultData {}
 

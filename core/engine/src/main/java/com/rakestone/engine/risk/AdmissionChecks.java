@@ -12,6 +12,8 @@ import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.engine.state.SymbolTable;
+import com.rakestone.protocol.InvalidOrders;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.Reason;
 
 /**
@@ -43,7 +45,7 @@ public final class AdmissionChecks {
         long symbol = SYMBOLS.getOffset(candidate.symbolId);
         long lotSize = SymbolTable.LOT_SIZE.get(words, symbol);
         if (candidate.quantity <= candidate.filledQuantity || candidate.quantity % lotSize != 0) {
-            return outcome.deny(Reason.INVALID_ORDER, lotSize, candidate.filledQuantity, candidate.quantity);
+            return denyQuantity(lotSize, candidate.filledQuantity, candidate.quantity);
         }
         if (candidate.isReducing) {
             return true;
@@ -52,10 +54,21 @@ public final class AdmissionChecks {
         long minPrice = SymbolTable.MIN_PRICE.get(words, symbol);
         long maxPrice = SymbolTable.MAX_PRICE.get(words, symbol);
         if (price < minPrice || price > maxPrice) {
-            return outcome.deny(Reason.INVALID_ORDER, price < minPrice ? minPrice : maxPrice, 0, price);
+            return denyPrice(price < minPrice ? minPrice : maxPrice, 0, price);
         }
         long tickSize = SymbolTable.TICK_SIZE.get(words, symbol);
-        return price % tickSize == 0 || outcome.deny(Reason.INVALID_ORDER, tickSize, 0, price);
+        return price % tickSize == 0 || denyPrice(tickSize, price % tickSize, price);
+    }
+
+    private boolean denyQuantity(long lotSize, long filledQuantity, long quantity) {
+        boolean isOffLot = quantity > filledQuantity && group.isActive(Rule.INVALID_ORDER_CAUSES);
+        return outcome.deny(Reason.INVALID_ORDER, lotSize, isOffLot ? InvalidOrders.OFF_LOT : filledQuantity, quantity);
+    }
+
+    private boolean denyPrice(long limit, long tickRemainder, long price) {
+        boolean statesCause = group.isActive(Rule.INVALID_ORDER_CAUSES);
+        outcome.deny(Reason.INVALID_ORDER, limit, statesCause ? tickRemainder : 0, price);
+        return statesCause && outcome.markNotional();
     }
 
     private boolean checkSession(Candidate candidate) {

@@ -63,6 +63,14 @@ public final class ReplaceChainIndex {
         return orders.findRow(strategyId, replaceChains.get(alias, ReplaceChainTable.ORDER_ID));
     }
 
+    /** As {@link #resolveAlias}, but changes nothing. */
+    public int findOrder(int strategyId, long clientOrderId) {
+        int alias = replaceChains.findRow(strategyId, clientOrderId);
+        return replaceChains.isSet(alias, IS_EVICTABLE)
+                ? orders.findRow(strategyId, replaceChains.get(alias, ReplaceChainTable.ORDER_ID))
+                : replaceChains.getInt(alias, ORDER);
+    }
+
     public int addPendingAlias(int order, long clientOrderId, long quantity, long price) {
         int alias = insertAlias(order, clientOrderId, quantity, price);
         pending.addAlias(alias);

@@ -10,6 +10,7 @@ public final class SymbolTable extends NamedTable {
     private static final RowLayout LAYOUT = new RowLayout();
     private static final Column NAME_HASH = LAYOUT.addBits("name_hash", Integer.SIZE);
 
+    public static final Column BAND_BASIS_POINTS = LAYOUT.addBits("band_basis_points", Integer.SIZE);
     public static final Column TICK_SIZE = LAYOUT.addLong("tick_size");
     public static final Column LOT_SIZE = LAYOUT.addLong("lot_size");
 
@@ -20,6 +21,9 @@ public final class SymbolTable extends NamedTable {
 
     /** The top of the band, or the higher one to which a command is about to move it. */
     public static final Column SELL_VALUATION_PRICE = LAYOUT.addLong("sell_valuation_price");
+
+    /** 0, like the band's width, if the symbol was last applied before version 3. */
+    public static final Column REFERENCE_PRICE = LAYOUT.addLong("reference_price");
 
     private static final BytesColumn NAME = LAYOUT.addBytes("name", Names.LENGTH);
 

@@ -18,6 +18,7 @@ import com.rakestone.engine.state.ReplaceChainTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.engine.state.SymbolTable;
+import com.rakestone.protocol.InvalidOrders;
 import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.RequestRecord;
 import com.rakestone.protocol.Rule;
@@ -137,7 +138,7 @@ final class OrderAdmission {
         if (!OrderTerms.hasValidCodes(entry.attributes)
                 || entry.accountId < 0
                 || OrderTerms.getSymbolId(entry.attributes) < 0) {
-            return outcome.deny(Reason.INVALID_ORDER);
+            return denyUnresolvedOrder(entry);
         }
         candidate.order = NO_ROW;
         candidate.filledQuantity = 0;
@@ -150,7 +151,19 @@ final class OrderAdmission {
         candidate.position = state.positions.findRow(candidate.accountId, candidate.symbolId);
         candidate.sessionId = state.routes.findSessionId(candidate.accountId, OrderTerms.getVenueId(entry.attributes));
 
-        return candidate.sessionId != 0 || outcome.deny(Reason.INVALID_ORDER);
+        return candidate.sessionId != 0 || denyUnresolvedOrder(entry);
+    }
+
+    private boolean denyUnresolvedOrder(RequestEntry entry) {
+        int cause = InvalidOrders.NO_ROUTE;
+        if (entry.accountId < 0) {
+            cause = InvalidOrders.UNKNOWN_ACCOUNT;
+        } else if (OrderTerms.getSymbolId(entry.attributes) < 0) {
+            cause = InvalidOrders.UNKNOWN_SYMBOL;
+        } else if (!OrderTerms.hasValidCodes(entry.attributes)) {
+            cause = InvalidOrders.UNDEFINED_CODE;
+        }
+        return outcome.deny(Reason.INVALID_ORDER, 0, state.group.isActive(Rule.INVALID_ORDER_CAUSES) ? cause : 0, 0);
     }
 
     private boolean checkDeadline(long sendDeadlineNs) {

@@ -29,6 +29,7 @@ final class TrailBuilder implements ReplayListener {
     private final Consumer<TrailRecord> consumer;
     private final RequestRecords requests;
     private final EventRecords events;
+    private final OrderFields orderFields;
     private final UnsafeBuffer currentEntry = new UnsafeBuffer();
     private @Nullable VenueReport currentReport;
 
@@ -39,6 +40,7 @@ final class TrailBuilder implements ReplayListener {
         this.consumer = consumer;
         requests = new RequestRecords(replay);
         events = new EventRecords(replay);
+        orderFields = new OrderFields(replay);
     }
 
     @Override
@@ -48,7 +50,7 @@ final class TrailBuilder implements ReplayListener {
         int type = Frame.getType(buffer, frameOffset);
         if (RequestRecords.isRequest(type)) {
             if (isSelected(requests.decodeStrategyId(buffer, frameOffset))) {
-                consumer.accept(requests.decodeRequest(buffer, frameOffset));
+                consumer.accept(orderFields.completeRequest(requests.decodeRequest(buffer, frameOffset)));
             }
         } else if (!isRecordedByItsOutput(type)) {
             String[] nameAndFields =
@@ -66,7 +68,7 @@ final class TrailBuilder implements ReplayListener {
     @Override
     public void onEvent(int strategyId, Event event) {
         if (isSelected(strategyId)) {
-            consumer.accept(events.convertEvent(strategyId, event, currentReport));
+            consumer.accept(orderFields.completeEvent(events.convertEvent(strategyId, event, currentReport), event));
         }
     }
 

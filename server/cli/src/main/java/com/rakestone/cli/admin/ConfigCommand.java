@@ -18,8 +18,8 @@ import picocli.CommandLine.Option;
 /** {@code rakestone config}. */
 @CommandLine.Command(
         name = "config",
-        description = "Apply an edited configuration.",
-        subcommands = ConfigCommand.Apply.class)
+        description = "Check or apply an edited configuration.",
+        subcommands = {ConfigCheckCommand.class, ConfigCommand.Apply.class})
 public final class ConfigCommand {
 
     @CommandLine.Command(

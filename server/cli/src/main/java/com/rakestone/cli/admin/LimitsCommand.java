@@ -1,12 +1,15 @@
 package com.rakestone.cli.admin;
 
 import com.rakestone.admin.CommandOrigin;
+import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.change.LimitLoad;
+import com.rakestone.cli.ExitCodes;
 import com.rakestone.cli.Report;
 import com.rakestone.config.AdminRole;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.LimitsFile;
 import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.LimitTable;
 import java.nio.file.Path;
@@ -51,7 +54,10 @@ public final class LimitsCommand {
         @Parameters(paramLabel = "FILE", description = "A limits.csv file.")
         Path file = Path.of("");
 
-        @Option(names = "--dry-run", description = "Print the changes without making them.")
+        @Option(
+                names = "--dry-run",
+                description =
+                        "Print the changes, and the accounts that would be over a limit, without changing anything.")
         boolean isDryRun;
 
         Apply() {
@@ -70,6 +76,11 @@ public final class LimitsCommand {
             GroupResults results =
                     new GroupResults(LimitLoad.replaceLimits(session.createRequests(origin), limits, isDryRun, origin));
             LimitTables.addFileChanges(results, report);
+            if (isDryRun && results.getExitCode() == ExitCodes.DONE) {
+                GroupResults exposures = session.query(HaltTarget.FIRM, new Command.QueryExposure("", true));
+                exposures.results().forEach(GroupResult::requireDone);
+                LimitExcess.reportExcesses(limits, exposures, report);
+            }
             return isDryRun ? results.reportOutcomes(report) : AllocationTables.awaitCut(session, results, report);
         }
     }

@@ -1,24 +1,59 @@
 package com.rakestone.cli.admin;
 
 import com.rakestone.cli.Report;
+import com.rakestone.cli.Table;
 import com.rakestone.config.AdminRole;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.SymbolsFile;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.engine.api.ResultData;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import picocli.CommandLine;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code rakestone symbols}. */
 @CommandLine.Command(
         name = "symbols",
-        description = "Change symbol reference data.",
-        subcommands = SymbolsCommand.Apply.class)
+        description = "Show or change symbol reference data.",
+        subcommands = {SymbolsCommand.Show.class, SymbolsCommand.Apply.class, SymbolsFeedCommand.class})
 public final class SymbolsCommand {
+
+    @CommandLine.Command(name = "show", description = "Print the price bands, tick sizes and lot sizes in force.")
+    static final class Show extends AdminCommand {
+        @Option(names = "--symbol", paramLabel = "NAME", description = "Only this symbol.")
+        String symbol = "";
+
+        Show() {
+            super(AdminRole.VIEW);
+        }
+
+        @Override
+        protected int runRequests(AdminSession session, Report report) {
+            GroupResults results = session.query(HaltTarget.FIRM, new Command.QuerySymbols(symbol));
+            Table table = report.addTable(
+                    "symbols", "group", "symbol", "reference_price", "min_price", "max_price", "tick_size", "lot_size");
+            results.forEachData(
+                    ResultData.SymbolRows.class,
+                    (groupId, symbols) -> symbols.rows()
+                            .forEach(row -> table.addRow(
+                                    groupId,
+                                    row.symbol(),
+                                    Optional.of(row.referencePrice())
+                                            .filter(price -> price != 0)
+                                            .map(Report::toDecimal),
+                                    Report.toDecimal(row.minPrice()),
+                                    Report.toDecimal(row.maxPrice()),
+                                    Report.toDecimal(row.tickSize()),
+                                    row.lotSize())));
+            return results.reportFailures(report);
+        }
+    }
 
     @CommandLine.Command(
             name = "apply",

@@ -3,6 +3,7 @@ package com.rakestone.cli.node;
 import com.rakestone.admin.AdminException;
 import com.rakestone.admin.Outcome;
 import com.rakestone.cli.ExitCodes;
+import com.rakestone.cli.InitialCommands;
 import com.rakestone.cli.Report;
 import com.rakestone.cli.ReportingCommand;
 import com.rakestone.cli.node.NewReplicaOptions.Target;

@@ -145,21 +145,23 @@ abstract class StrategyCommand extends BaseCommand {
     }
 
     final void printEvent(int groupId, Event event) {
-        if (isJson) {
-            ObjectNode object = AdminJson.MAPPER.valueToTree(event);
-            object.remove(List.of("order_key", "order", "wall_clock_ns"));
-            if (event.executedOrder == null) {
-                object.remove("executed_order");
-            }
-            if (event.isNotional) {
-                object.put("limit_amount", Report.toDecimal(event.limitAmount))
-                        .put("used_amount", Report.toDecimal(event.usedAmount))
-                        .put("requested_amount", Report.toDecimal(event.requestedAmount));
-            }
-            getOutput()
-                    .println(object.put("price", Report.toDecimal(event.price)).put("group", groupId));
-        } else {
-            getOutput().println(event + " group=" + groupId);
+        getOutput().println(isJson ? convertToJson(groupId, event) : event + " group=" + groupId);
+    }
+
+    static ObjectNode convertToJson(int groupId, Event event) {
+        ObjectNode object = AdminJson.MAPPER.valueToTree(event);
+        object.remove(List.of("order_key", "order", "wall_clock_ns"));
+        if (event.executedOrder == null) {
+            object.remove("executed_order");
         }
+        if (event.isNotional) {
+            object.put("limit_amount", Report.toDecimal(event.limitAmount))
+                    .put("used_amount", Report.toDecimal(event.usedAmount))
+                    .put("requested_amount", Report.toDecimal(event.requestedAmount));
+        }
+        if (!event.describeCause().isEmpty()) {
+            object.put("cause", event.describeCause());
+        }
+        return object.put("price", Report.toDecimal(event.price)).put("group", groupId);
     }
 }

@@ -118,10 +118,10 @@ final class EventStream {
         return lastSentSequence < lastKnownSequence;
     }
 
-    /** Sends the next stored events if the stream is behind. */
-    void replayEvents() {
+    /** Sends the next stored events if the stream is behind. Returns whether the filter dropped all of them. */
+    boolean replayEvents() {
         if (!isBehind() || diskRead.isPending()) {
-            return;
+            return false;
         }
         if (readCount == 0) {
             long sendableCount =
@@ -129,14 +129,16 @@ final class EventStream {
             maxReadCount = (int) Math.min(sendableCount, MAX_EVENTS_PER_READ);
             if (maxReadCount > 0 && readEvents(history.memoryReader) == EventReader.NOT_IN_MEMORY) {
                 diskRead.start();
-                return;
+                return false;
             }
         }
+        boolean isDropped = readCount > 0 && readLength == 0;
         if (readCount > 0 && outbox.offerFrames(readFrames, 0, readLength)) {
             lastSentSequence += readCount;
             readCount = 0;
             readLength = 0;
         }
+        return isDropped && readCount == 0;
     }
 
     private int readEvents(EventReader reader) {

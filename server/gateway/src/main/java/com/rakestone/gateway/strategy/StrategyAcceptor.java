@@ -4,6 +4,7 @@ import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.gateway.pipeline.Pipeline;
 import com.rakestone.gateway.pipeline.ProgressFlag;
 import com.rakestone.gateway.pipeline.StrategyChannel;
+import com.rakestone.protocol.WireProtocol;
 import com.rakestone.protocol.sbe.Role;
 import com.rakestone.transport.Acceptor;
 import com.rakestone.transport.BufferSizes;
@@ -34,10 +35,11 @@ public final class StrategyAcceptor implements Agent, AutoCloseable {
         this.secret = secret;
         stageProgress = pipeline.acceptorProgress;
         // Whether the strategy exists and its key is current is decided by the state machine, at the logon.
-        strategyKeys = principal ->
-                principal.role() == Role.STRATEGY && principal.id() > 0 && principal.id() <= ClusterConfiguration.MAX_ID
-                        ? secret.deriveCredential(principal)
-                        : null;
+        strategyKeys = principal -> WireProtocol.ofRole(principal.role()) == WireProtocol.STRATEGY
+                        && principal.id() > 0
+                        && principal.id() <= ClusterConfiguration.MAX_ID
+                ? secret.deriveCredential(principal)
+                : null;
         acceptor = new Acceptor(transport, address, secret.getClusterId(), strategyKeys, bufferSizes);
         dispatcher = (principal, connection) -> {
             StrategyChannel channel = pipeline.getChannel(principal.id());

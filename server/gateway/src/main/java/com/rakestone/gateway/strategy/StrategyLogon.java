@@ -165,7 +165,10 @@ final class StrategyLogon implements RetryFilter.Journal {
 
     /** Writes to the socket unless the {@link WritePacer} defers that, and returns the number of bytes. */
     int sendEvents(long nowNs) {
-        events.replayEvents();
+        if (events.replayEvents()) {
+            // Without a write the duty cycle counts as idle, and the thread would block before each further read.
+            stage.channel.wakeup.run();
+        }
         int byteCount = writePacer.isWriteDeferred(nowNs, outbox.getUnsentByteCount())
                         && !events.isBehind()
                         && !outbox.hasBacklog()

@@ -264,9 +264,14 @@ final class StrategySession implements FrameHandler, AutoCloseable {
             sendLogout(request.epoch(), LogoutReason.NOT_PRIMARY, "this replica does not lead that epoch");
         } else if (logonToken != NO_TOKEN) {
             connection.refuse(RefusalReason.MALFORMED_FRAME, "a second Logon in epoch " + request.epoch());
+        } else if (principal.role() == Role.OBSERVER && !request.flags().observer()) {
+            sendLogout(request.epoch(), LogoutReason.PROTOCOL_ERROR, "the key of " + principal + " can only observe");
         } else if (request.flags().cache()
                 && stage.context.referenceData().get().activeVersion() < Versions.V3) {
-            sendLogout(request.epoch(), LogoutReason.PROTOCOL_ERROR, "a cache needs 'rakestone activate-version 3'");
+            sendLogout(
+                    request.epoch(),
+                    LogoutReason.PROTOCOL_ERROR,
+                    "a cache or an observer key needs 'rakestone activate-version 3'");
         } else if (request.flags().observer() && !stage.observerPermits.tryAcquirePermit(getStrategyId())) {
             sendLogout(
                     request.epoch(), LogoutReason.PROTOCOL_ERROR, stage.observerPermits.describeUsage(getStrategyId()));

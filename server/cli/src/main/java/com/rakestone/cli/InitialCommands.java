@@ -1,4 +1,4 @@
-package com.rakestone.cli.node;
+package com.rakestone.cli;
 
 import com.rakestone.admin.GroupCommands;
 import com.rakestone.config.ClusterConfiguration;
@@ -10,11 +10,11 @@ import com.rakestone.engine.api.Topology;
 import com.rakestone.protocol.reference.LimitTable;
 
 /** Checks the size of the commands with which a new group journals its configuration. */
-final class InitialCommands {
+public final class InitialCommands {
     private InitialCommands() {}
 
     /** Throws {@link InvalidInputException} if a group's topology or limits do not fit one command. */
-    static void validateCommands(ClusterConfiguration configuration, LimitTable limits) {
+    public static void validateCommands(ClusterConfiguration configuration, LimitTable limits) {
         for (GroupConfiguration group : configuration.groups()) {
             GroupCommands commands = new GroupCommands(configuration, group.id());
             Topology topology = commands.buildTopology();

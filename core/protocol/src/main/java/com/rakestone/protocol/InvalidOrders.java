@@ -1,0 +1,61 @@
+package com.rakestone.protocol;
+
+import com.rakestone.protocol.sbe.Reason;
+
+/** The causes of a denial with INVALID_ORDER, which its three amounts distinguish from version 3. */
+public final class InvalidOrders {
+    // The used amounts of a denial without a limit amount.
+
+    public static final int UNKNOWN_ACCOUNT = 1;
+    public static final int UNKNOWN_SYMBOL = 2;
+    public static final int NO_ROUTE = 3;
+    public static final int UNDEFINED_CODE = 4;
+
+    /** The used amount of a quantity that is not a multiple of the limit amount. */
+    public static final int OFF_LOT = -1;
+
+    private InvalidOrders() {}
+
+    /** Returns the cause in the user's units, or an empty string if {@code event} has another reason or states none. */
+    public static String describeCause(Event event) {
+        if (event.reason != Reason.INVALID_ORDER) {
+            return "";
+        }
+        if (event.clientOrderId < 1) {
+            return "the client order ID is below 1";
+        }
+        if (event.limitAmount == 0) {
+            return switch ((int) event.usedAmount) {
+                case UNKNOWN_ACCOUNT -> "the account is unknown";
+                case UNKNOWN_SYMBOL -> "the symbol is unknown";
+                case NO_ROUTE -> "the account has no route to the venue";
+                case UNDEFINED_CODE -> "the side or the time in force is undefined";
+                default -> "";
+            };
+        }
+        return event.isNotional ? describePrice(event) : describeQuantity(event);
+    }
+
+    private static String describePrice(Event event) {
+        String relation =
+                event.requestedAmount < event.limitAmount ? "below the band's bottom" : "above the band's top";
+        return "price %s is %s %s"
+                .formatted(
+                        Prices.format(event.requestedAmount),
+                        event.usedAmount == 0 ? relation : "not a multiple of the tick size",
+                        Prices.format(event.limitAmount));
+    }
+
+    private static String describeQuantity(Event event) {
+        if (event.requestedAmount <= 0) {
+            return "the quantity or price is not positive";
+        }
+        if (event.requestedAmount <= event.usedAmount) {
+            return "quantity " + event.requestedAmount + " is not above the filled quantity " + event.usedAmount;
+        }
+        // Before version 3, a denial of a price has such amounts too.
+        return event.usedAmount == OFF_LOT
+                ? "quantity " + event.requestedAmount + " is not a multiple of the lot size " + event.limitAmount
+                : "";
+    }
+}

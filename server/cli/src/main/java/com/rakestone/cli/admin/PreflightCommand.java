@@ -1,0 +1,162 @@
+package com.rakestone.cli.admin;
+
+import com.rakestone.admin.GroupCommands;
+import com.rakestone.admin.status.ClusterStatus;
+import com.rakestone.cli.Converters;
+import com.rakestone.cli.ExitCodes;
+import com.rakestone.cli.Report;
+import com.rakestone.cli.Table;
+import com.rakestone.config.AdminRole;
+import com.rakestone.config.SymbolsFile;
+import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.engine.api.LimitValues;
+import com.rakestone.engine.api.ResultData;
+import com.rakestone.engine.api.Topology;
+import com.rakestone.protocol.TradingDays;
+import com.rakestone.protocol.reference.LimitType;
+import com.rakestone.protocol.reference.SymbolDefinition;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+
+/** {@code rakestone preflight}. */
+@CommandLine.Command(
+        name = "preflight",
+        description = "Check that the cluster is ready for a trading day. Changes nothing.")
+public final class PreflightCommand extends AdminCommand {
+    private static final int MAX_LISTED_PROBLEM_COUNT = 10;
+
+    @Option(
+            names = "--day",
+            paramLabel = "YYYYMMDD",
+            converter = Converters.TradingDay.class,
+            description = "The trading day that must be open (default: today in UTC).")
+    int tradingDay = TradingDays.fromDate(LocalDate.now(ZoneOffset.UTC));
+
+    PreflightCommand() {
+        super(AdminRole.VIEW);
+    }
+
+    @Override
+    protected int runRequests(AdminSession session, Report report) {
+        ClusterStatus status = session.getStatus();
+        Map<String, List<String>> problemsByCheck = new LinkedHashMap<>();
+        problemsByCheck.put(
+                "status",
+                status.problems().stream()
+                        .map(problem -> problem.description() + "; next: " + problem.nextStep())
+                        .toList());
+        // Without a primary, each query would wait for its timeout.
+        if (status.streamPrimaryEngines().count() == status.groups().size()) {
+            Map<Integer, ResultData.GroupState> states =
+                    queryGroups(session, new Command.QueryGroupState(), ResultData.GroupState.class);
+            problemsByCheck.put("trading_day", checkGroups(states, (groupId, state) -> checkDay(state)));
+            problemsByCheck.put(
+                    "configuration",
+                    checkGroups(
+                            states,
+                            (groupId, state) -> checkTopology(
+                                    state.topology(),
+                                    new GroupCommands(session.configuration(), groupId).buildTopology())));
+            problemsByCheck.put("limits", checkLimits(session));
+            List<SymbolDefinition> symbols =
+                    SymbolsFile.read(session.configuration().symbolsFile());
+            problemsByCheck.put(
+                    "symbols",
+                    checkGroups(
+                            queryGroups(session, new Command.QuerySymbols(""), ResultData.SymbolRows.class),
+                            (groupId, rows) -> checkSymbols(rows.rows(), symbols)));
+        }
+        boolean isReady = problemsByCheck.values().stream().allMatch(List::isEmpty);
+        report.addValue("ready", isReady);
+        Table table = report.addTable("checks", "check", "result", "problem");
+        problemsByCheck.forEach((check, problems) -> addRows(table, check, problems));
+        return isReady ? ExitCodes.DONE : ExitCodes.REFUSED;
+    }
+
+    private static void addRows(Table table, String check, List<String> problems) {
+        problems.stream().limit(MAX_LISTED_PROBLEM_COUNT).forEach(problem -> table.addRow(check, "FAIL", problem));
+        if (problems.isEmpty()) {
+            table.addRow(check, "PASS", "");
+        } else if (problems.size() > MAX_LISTED_PROBLEM_COUNT) {
+            table.addRow(check, "FAIL", "and " + (problems.size() - MAX_LISTED_PROBLEM_COUNT) + " more");
+        }
+    }
+
+    private Stream<String> checkDay(ResultData.GroupState state) {
+        return state.isDayOpen() && state.tradingDay() == tradingDay
+                ? Stream.empty()
+                : Stream.of("trading day " + state.tradingDay() + " is " + state.dayState() + "; expected " + tradingDay
+                        + " to be OPEN");
+    }
+
+    private static Stream<String> checkTopology(Topology current, Topology planned) {
+        return collectElements(current).equals(collectElements(planned))
+                ? Stream.empty()
+                : Stream.of(
+                        "the file's strategies, routes, sessions or capacities are not in force; next: rakestone config apply");
+    }
+
+    /** A group lists its topology in another order than the file. */
+    private static Set<Object> collectElements(Topology topology) {
+        Set<Object> elements = new HashSet<>(topology.routes());
+        elements.addAll(topology.sessions());
+        elements.add(topology.capacities());
+        topology.strategies()
+                .forEach(strategy -> elements.add(
+                        List.of(strategy.strategyId(), Set.copyOf(strategy.accounts()), strategy.sendDeadlineMs())));
+        return elements;
+    }
+
+    private static List<String> checkLimits(AdminSession session) {
+        Set<String> completeAccounts =
+                queryGroups(session, new Command.QueryLimits(""), ResultData.LimitRows.class).values().stream()
+                        .flatMap(limits -> limits.rows().stream())
+                        .filter(row -> LimitType.ALL.stream()
+                                .noneMatch(type -> type.isRequired() && row.getLimit(type) == LimitType.UNSET))
+                        .map(LimitValues::account)
+                        .collect(Collectors.toSet());
+        return ConfigCheckCommand.streamTradedAccounts(session.configuration())
+                .filter(account -> !completeAccounts.contains(account))
+                .map(account -> "account '" + account + "' lacks a limit; next: rakestone limits apply FILE")
+                .toList();
+    }
+
+    /** Ignores the reference prices, which a feed may have moved. */
+    private static Stream<String> checkSymbols(List<ResultData.SymbolRow> current, List<SymbolDefinition> planned) {
+        Set<List<Object>> terms = new HashSet<>();
+        current.forEach(row -> terms.add(List.of(row.symbol(), row.tickSize(), row.lotSize())));
+        return planned.stream()
+                .filter(row -> !terms.contains(List.<Object>of(row.symbol(), row.tickSize(), row.lotSize())))
+                .map(row -> "symbol '" + row.symbol()
+                        + "' is missing, or has another tick or lot size; next: rakestone symbols apply FILE");
+    }
+
+    private static <T> List<String> checkGroups(
+            Map<Integer, T> dataByGroupId, BiFunction<Integer, T, Stream<String>> check) {
+        return dataByGroupId.entrySet().stream()
+                .flatMap(group -> check.apply(group.getKey(), group.getValue())
+                        .map(problem -> "group " + group.getKey() + ": " + problem))
+                .toList();
+    }
+
+    private static <T extends ResultData> Map<Integer, T> queryGroups(
+            AdminSession session, Command query, Class<T> type) {
+        Map<Integer, T> dataByGroupId = new TreeMap<>();
+        session.query(HaltTarget.FIRM, query)
+                .results()
+                .forEach(result -> dataByGroupId.put(result.groupId(), result.getData(type)));
+        return dataByGroupId;
+    }
+}
