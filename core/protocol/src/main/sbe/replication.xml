@@ -140,6 +140,11 @@
     <field name="streamId" id="1" type="int64"/>
   </sbe:message>
 
+  <!-- From protocol 3. Precedes a transfer's first request. The int64 hashes of the files to omit follow the fields. -->
+  <sbe:message name="SnapshotFileOffer" id="30">
+    <field name="transferId" id="1" type="int64"/>
+  </sbe:message>
+
   <!-- Asks for one more chunk. A new transferId starts a transfer of the latest snapshot. -->
   <sbe:message name="SnapshotChunkRequest" id="16">
     <field name="transferId" id="1" type="int64"/>

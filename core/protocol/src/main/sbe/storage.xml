@@ -69,4 +69,10 @@
     <field name="fileLength" id="1" type="int64"/>
     <data name="fileName" id="2" type="Text"/>
   </sbe:message>
+
+  <sbe:message name="SnapshotManifestDigest" id="20" description="Either none, or one for each file after the last SnapshotManifestFile">
+    <field name="digestedLength" id="1" type="int64"/>
+    <field name="hash" id="2" type="int64"/>
+    <field name="lastSectorChecksum" id="3" type="int32"/>
+  </sbe:message>
 </sbe:messageSchema>

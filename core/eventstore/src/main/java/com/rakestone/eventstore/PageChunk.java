@@ -40,7 +40,10 @@ final class PageChunk {
 
     void addPage(Page page) {
         int offset = pageCount * pageLength;
-        buffer.putBytes(offset, page.bytes);
+        int usedLength = page.getUsedLength();
+        buffer.putBytes(offset, page.bytes, 0, usedLength);
+        // The unused bytes depend on when the replica last started. Zeroing them makes all replicas' files identical.
+        buffer.setMemory(offset + usedLength, pageLength - usedLength, (byte) 0);
         buffer.putInt(offset + Page.PAGE_INDEX_OFFSET, firstPageIndex + pageCount, ByteOrder.LITTLE_ENDIAN);
         buffer.putByte(offset + Page.VERSION_OFFSET, FORMAT_VERSION);
         checksum.seal(buffer, offset, pageLength);

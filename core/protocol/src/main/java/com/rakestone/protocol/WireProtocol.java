@@ -10,7 +10,7 @@ import java.util.Locale;
 public enum WireProtocol {
     STRATEGY(1, 3),
     VENUE(2, 3),
-    REPLICATION(2, 2),
+    REPLICATION(2, 3),
     GROUP(2, 2),
     ADMIN(1, 3);
 

@@ -13,6 +13,7 @@ import com.rakestone.protocol.sbe.RefusalReason;
 import com.rakestone.protocol.sbe.SnapshotCancelDecoder;
 import com.rakestone.protocol.sbe.SnapshotChunkDecoder;
 import com.rakestone.protocol.sbe.SnapshotChunkRequestDecoder;
+import com.rakestone.protocol.sbe.SnapshotFileOfferDecoder;
 import com.rakestone.protocol.sbe.SnapshotUnavailableDecoder;
 import com.rakestone.protocol.sbe.StateDigestReportDecoder;
 import com.rakestone.protocol.sbe.StreamAckDecoder;
@@ -104,6 +105,8 @@ final class PeerReader implements FrameHandler {
             case StreamBatchDecoder.TEMPLATE_ID -> onStreamBatch((StreamBatchDecoder) message, payloadLength);
             case StreamAckDecoder.TEMPLATE_ID -> log.getSender(peer).onAck((StreamAckDecoder) message);
             case StreamReplyDecoder.TEMPLATE_ID -> onStreamReply((StreamReplyDecoder) message);
+            case SnapshotFileOfferDecoder.TEMPLATE_ID ->
+                log.getUpload(peer).onFileOffer((SnapshotFileOfferDecoder) message, payloadLength);
             case SnapshotChunkRequestDecoder.TEMPLATE_ID ->
                 log.getUpload(peer).onRequest((SnapshotChunkRequestDecoder) message);
             case SnapshotChunkDecoder.TEMPLATE_ID ->

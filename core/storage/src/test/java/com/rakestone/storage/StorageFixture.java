@@ -158,6 +158,7 @@ public final class StorageFixture implements AutoCloseable {
             UnsafeBuffer part = new UnsafeBuffer(state, offset, Math.min(1000, state.length - offset));
             runUntil(() -> writer.offer(part, 0, part.capacity()));
         }
+        writer.enableFileDigests();
         writer.finish(derivedFiles);
         assertThat(runJob(writer)).isEqualTo(SnapshotStatus.COMPLETED);
         return getSnapshots().getLatest();

@@ -1,6 +1,6 @@
 package com.rakestone.gateway;
 
-import com.rakestone.eventstore.EventStoreCorruptedException;
+import com.rakestone.storage.snapshot.DerivedFileCorruptedException;
 import com.rakestone.storage.snapshot.SnapshotStore;
 
 /**
@@ -12,7 +12,7 @@ final class SnapshotInvalidation {
 
     void recordFailure(Throwable failure) {
         for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
-            if (cause instanceof EventStoreCorruptedException) {
+            if (cause instanceof DerivedFileCorruptedException) {
                 isEventStoreCorrupted = true;
             }
         }

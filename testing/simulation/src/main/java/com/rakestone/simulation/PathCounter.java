@@ -6,6 +6,7 @@ import com.rakestone.protocol.sbe.HandoverRequestDecoder;
 import com.rakestone.protocol.sbe.PositionReplyDecoder;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.SnapshotChunkDecoder;
+import com.rakestone.protocol.sbe.SnapshotFileOfferDecoder;
 import com.rakestone.protocol.sbe.SnapshotUnavailableDecoder;
 import com.rakestone.protocol.sbe.StreamReplyDecoder;
 import com.rakestone.protocol.sbe.VenueStatusReplyDecoder;
@@ -85,6 +86,7 @@ final class PathCounter implements ClusterListener {
             case PositionReplyDecoder.TEMPLATE_ID -> "RECOVERY_ANSWER";
             case VoteRefusalDecoder.TEMPLATE_ID -> "VOTE_REFUSED";
             case HandoverRequestDecoder.TEMPLATE_ID -> "HANDOVER";
+            case SnapshotFileOfferDecoder.TEMPLATE_ID -> "SNAPSHOT_FILE_OFFER";
             case SnapshotChunkDecoder.TEMPLATE_ID -> "SNAPSHOT_CHUNK";
             case SnapshotUnavailableDecoder.TEMPLATE_ID -> "SNAPSHOT_UNAVAILABLE";
             default -> null;

@@ -5,19 +5,21 @@ import com.rakestone.replication.peer.Peer;
 import com.rakestone.replication.peer.Peers;
 import com.rakestone.storage.snapshot.SnapshotReceiver;
 import com.rakestone.storage.snapshot.SnapshotStore;
+import java.util.Set;
 
 /**
  * Requests the chunks of one snapshot transfer and passes them to storage. It requests only what storage has buffer
  * space for, so the transfer runs at storage's paced rate and never blocks the connection.
  */
 final class ChunkFetcher {
-    private static final int MAX_OUTSTANDING_REQUESTS = 16;
+    private static final int MAX_OUTSTANDING_REQUESTS = 64;
 
     final Peer source;
     final long transferId;
     final SnapshotReceiver receiver;
     private final long minimumIndex;
     private final int chunkLength;
+    private boolean isOfferComplete;
     private int outstandingCount;
     private long receivedLength;
     private long totalLength;
@@ -26,7 +28,7 @@ final class ChunkFetcher {
         this.source = source;
         this.minimumIndex = minimumIndex;
         transferId = peers.createRequestId();
-        receiver = snapshots.openReceiver();
+        receiver = snapshots.openReceiver(source.writer.getMaxOfferedFiles());
         chunkLength = Math.min(maxChunkLength, receiver.getWritableLength());
     }
 
@@ -49,11 +51,26 @@ final class ChunkFetcher {
     }
 
     void requestChunks() {
+        isOfferComplete = isOfferComplete || tryOfferFiles();
+        if (!isOfferComplete) {
+            return;
+        }
         int requestLimit = Math.min(MAX_OUTSTANDING_REQUESTS, receiver.getWritableLength() / chunkLength);
         while (!isComplete() && outstandingCount < requestLimit) {
             source.writer.sendSnapshotChunkRequest(transferId, minimumIndex, chunkLength);
             outstandingCount++;
         }
+    }
+
+    private boolean tryOfferFiles() {
+        Set<Long> hashes = receiver.getOfferedHashes();
+        if (hashes == null || !source.writer.hasPayloadSpace()) {
+            return false;
+        }
+        if (!hashes.isEmpty()) {
+            source.writer.sendSnapshotFileOffer(transferId, hashes);
+        }
+        return true;
     }
 
     String describeProgress() {

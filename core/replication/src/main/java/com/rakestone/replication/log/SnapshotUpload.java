@@ -2,12 +2,16 @@ package com.rakestone.replication.log;
 
 import com.rakestone.protocol.sbe.SnapshotCancelDecoder;
 import com.rakestone.protocol.sbe.SnapshotChunkRequestDecoder;
+import com.rakestone.protocol.sbe.SnapshotFileOfferDecoder;
 import com.rakestone.replication.peer.Peer;
 import com.rakestone.replication.peer.PeerWriter;
 import com.rakestone.storage.journal.Journal;
 import com.rakestone.storage.snapshot.SnapshotSender;
 import com.rakestone.storage.snapshot.SnapshotStatus;
 import com.rakestone.storage.snapshot.SnapshotStore;
+import java.nio.ByteOrder;
+import java.util.HashSet;
+import java.util.Set;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +24,8 @@ public final class SnapshotUpload {
     private final PeerWriter writer;
     private final UnsafeBuffer chunk;
     private @Nullable SnapshotSender sender;
+    private long offerTransferId;
+    private Set<Long> offeredHashes = Set.of();
     private long transferId;
     private int maxChunkLength;
     private long requestedChunkCount;
@@ -38,6 +44,19 @@ public final class SnapshotUpload {
         this.digests = digests;
         this.writer = writer;
         chunk = new UnsafeBuffer(new byte[chunkLength]);
+    }
+
+    /** Returns false if the offer violates the protocol. */
+    public boolean onFileOffer(SnapshotFileOfferDecoder offer, int payloadLength) {
+        if (payloadLength % Long.BYTES != 0) {
+            return false;
+        }
+        offerTransferId = offer.transferId();
+        offeredHashes = new HashSet<>();
+        for (int offset = 0; offset < payloadLength; offset += Long.BYTES) {
+            offeredHashes.add(offer.buffer().getLong(offer.limit() + offset, ByteOrder.LITTLE_ENDIAN));
+        }
+        return true;
     }
 
     /** Returns false if the request violates the protocol. */
@@ -97,9 +116,10 @@ public final class SnapshotUpload {
 
     /** A snapshot that predates a confirmation is correct, even if the state has diverged since. */
     private @Nullable SnapshotSender openSender(long minimumIndex) {
+        Set<Long> hashes = offerTransferId == transferId ? offeredHashes : Set.of();
         long confirmedIndex = digests.getConfirmedSnapshotIndex();
-        SnapshotSender confirmed = confirmedIndex >= minimumIndex ? snapshots.openSender(confirmedIndex) : null;
-        return confirmed == null && isStateTrusted() ? snapshots.openSender() : confirmed;
+        SnapshotSender confirmed = confirmedIndex >= minimumIndex ? snapshots.openSender(confirmedIndex, hashes) : null;
+        return confirmed == null && isStateTrusted() ? snapshots.openSender(Long.MAX_VALUE, hashes) : confirmed;
     }
 
     /**

@@ -11,6 +11,7 @@ import com.rakestone.protocol.sbe.PreVoteRequestDecoder;
 import com.rakestone.protocol.sbe.SnapshotCancelDecoder;
 import com.rakestone.protocol.sbe.SnapshotChunkDecoder;
 import com.rakestone.protocol.sbe.SnapshotChunkRequestDecoder;
+import com.rakestone.protocol.sbe.SnapshotFileOfferDecoder;
 import com.rakestone.protocol.sbe.SnapshotUnavailableDecoder;
 import com.rakestone.protocol.sbe.StateDigestReportDecoder;
 import com.rakestone.protocol.sbe.StreamAckDecoder;
@@ -53,6 +54,7 @@ public final class FrameDecoders {
                         new StreamBatchDecoder(),
                         new StreamAckDecoder(),
                         new StreamCancelDecoder(),
+                        new SnapshotFileOfferDecoder(),
                         new SnapshotChunkRequestDecoder(),
                         new SnapshotChunkDecoder(),
                         new SnapshotUnavailableDecoder(),

@@ -9,6 +9,7 @@ import com.rakestone.protocol.sbe.PreVoteRequestEncoder;
 import com.rakestone.protocol.sbe.SnapshotCancelEncoder;
 import com.rakestone.protocol.sbe.SnapshotChunkEncoder;
 import com.rakestone.protocol.sbe.SnapshotChunkRequestEncoder;
+import com.rakestone.protocol.sbe.SnapshotFileOfferEncoder;
 import com.rakestone.protocol.sbe.SnapshotUnavailableEncoder;
 import com.rakestone.protocol.sbe.StateDigestReportEncoder;
 import com.rakestone.protocol.sbe.StreamAckEncoder;
@@ -24,7 +25,10 @@ import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.journal.Batch;
 import com.rakestone.storage.metadata.MemberTable;
 import com.rakestone.transport.Connection;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Objects;
+import java.util.Set;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
@@ -34,6 +38,8 @@ import org.agrona.sbe.MessageEncoderFlyweight;
  * a gap. Nothing is written to the socket until {@link #flush}.
  */
 public final class PeerWriter {
+    private static final int FILE_OFFER_PROTOCOL_VERSION = 3;
+
     private final MemberReportEncoder memberReport = new MemberReportEncoder();
     private final PositionRequestEncoder positionRequest = new PositionRequestEncoder();
     private final PreVoteRequestEncoder preVoteRequest = new PreVoteRequestEncoder();
@@ -47,6 +53,7 @@ public final class PeerWriter {
     private final StreamBatchEncoder streamBatch = new StreamBatchEncoder();
     private final StreamAckEncoder streamAck = new StreamAckEncoder();
     private final StreamCancelEncoder streamCancel = new StreamCancelEncoder();
+    private final SnapshotFileOfferEncoder snapshotFileOffer = new SnapshotFileOfferEncoder();
     private final SnapshotChunkRequestEncoder snapshotChunkRequest = new SnapshotChunkRequestEncoder();
     private final SnapshotChunkEncoder snapshotChunk = new SnapshotChunkEncoder();
     private final SnapshotUnavailableEncoder snapshotUnavailable = new SnapshotUnavailableEncoder();
@@ -164,6 +171,21 @@ public final class PeerWriter {
 
     public void sendStreamCancel(long streamId) {
         sendControlFrame(streamCancel.wrap(body, 0).streamId(streamId));
+    }
+
+    /** Returns the limit for {@link #sendSnapshotFileOffer}, which is 0 if the peer's build lacks that frame. */
+    public int getMaxOfferedFiles() {
+        Connection connection = peer.getConnection();
+        return connection != null && connection.getProtocolVersion() >= FILE_OFFER_PROTOCOL_VERSION
+                ? chunkLength / Long.BYTES
+                : 0;
+    }
+
+    public void sendSnapshotFileOffer(long transferId, Set<Long> hashes) {
+        ByteBuffer payload = ByteBuffer.allocate(hashes.size() * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        hashes.forEach(payload::putLong);
+        snapshotFileOffer.wrap(body, 0).transferId(transferId);
+        sendPayloadFrame(snapshotFileOffer, new UnsafeBuffer(payload), 0, payload.capacity());
     }
 
     public void sendSnapshotChunkRequest(long transferId, long minimumIndex, int maxLength) {

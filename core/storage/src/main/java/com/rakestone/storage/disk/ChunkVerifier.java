@@ -7,6 +7,6 @@ import org.agrona.DirectBuffer;
 public interface ChunkVerifier {
     ChunkVerifier NONE = (fileOffset, chunk) -> {};
 
-    /** Throws if {@code chunk} is corrupted. {@code fileOffset} is a multiple of {@link Disk#getChunkLength}. */
+    /** Throws if {@code chunk} is corrupted. {@code fileOffset} is a multiple of {@link Disk#getChunkLength} after 0 or after a length that a snapshot listed. */
     void verifyChunk(long fileOffset, DirectBuffer chunk);
 }

@@ -6,7 +6,7 @@ import java.util.List;
 /**
  * One flat data directory. Every method may block and throws {@link StorageException} on failure.
  *
- * <p>File contents survive a power loss after {@link DiskFile#sync()}. Creations, renames and deletions survive it
+ * <p>File contents survive a power loss after {@link DiskFile#sync()}. Creations, links, renames and deletions survive it
  * after {@link #syncDirectory()}.
  */
 public interface Disk {
@@ -20,6 +20,12 @@ public interface Disk {
 
     /** Renames atomically, replacing {@code targetName} if it exists. */
     void rename(String sourceName, String targetName);
+
+    /** Creates the hard link {@code linkName}, which must not exist, to the file {@code existingName}. */
+    void createLink(String existingName, String linkName);
+
+    /** Returns how many names an existing file has. */
+    int getLinkCount(String name);
 
     /** Deletes a file if it exists. Reads through its open handles may then find it shorter. */
     void delete(String name);

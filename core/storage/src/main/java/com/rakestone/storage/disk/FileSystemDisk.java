@@ -120,6 +120,18 @@ public final class FileSystemDisk implements Disk {
     }
 
     @Override
+    public void createLink(String existingName, String linkName) {
+        Path existing = directory.resolve(existingName);
+        IoCalls.run("create a hard link to", existing, () -> Files.createLink(directory.resolve(linkName), existing));
+    }
+
+    @Override
+    public int getLinkCount(String name) {
+        Path path = directory.resolve(name);
+        return IoCalls.call("inspect", path, () -> (Integer) Files.getAttribute(path, "unix:nlink"));
+    }
+
+    @Override
     public void delete(String name) {
         Path path = directory.resolve(name);
         IoCalls.run("delete", path, () -> Files.deleteIfExists(path));

@@ -32,6 +32,16 @@ public abstract class ForwardingDisk implements Disk {
     }
 
     @Override
+    public void createLink(String existingName, String linkName) {
+        delegate.createLink(existingName, linkName);
+    }
+
+    @Override
+    public int getLinkCount(String name) {
+        return delegate.getLinkCount(name);
+    }
+
+    @Override
     public void delete(String name) {
         delegate.delete(name);
     }

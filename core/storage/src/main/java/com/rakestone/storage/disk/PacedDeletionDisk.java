@@ -66,8 +66,9 @@ public final class PacedDeletionDisk extends ForwardingDisk implements Agent {
         return "file-deletion";
     }
 
+    /** A file with another link must not be truncated, and deleting one of its names frees no block. */
     private boolean needsPacing(String name) {
-        return getFileLength(name) > getChunkLength() && getFreeBytes() >= lowSpaceBytes;
+        return getLinkCount(name) == 1 && getFileLength(name) > getChunkLength() && getFreeBytes() >= lowSpaceBytes;
     }
 
     private void truncateStep(String name) {

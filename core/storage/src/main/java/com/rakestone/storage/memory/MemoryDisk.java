@@ -6,6 +6,7 @@ import com.rakestone.storage.disk.OpenMode;
 import com.rakestone.storage.disk.StorageException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -99,7 +100,10 @@ public final class MemoryDisk implements Disk {
     }
 
     public long getUsedBytes() {
-        return directory.values().stream().mapToLong(Inode::getLength).sum();
+        return directory.values().stream()
+                .distinct()
+                .mapToLong(Inode::getLength)
+                .sum();
     }
 
     /** Crashes the process and deletes every file. */
@@ -158,6 +162,21 @@ public final class MemoryDisk implements Disk {
         beginDirectoryChange(sourceName);
         directory.remove(sourceName);
         directory.put(targetName, inode);
+    }
+
+    @Override
+    public void createLink(String existingName, String linkName) {
+        Inode inode = getInode(existingName);
+        if (exists(linkName)) {
+            throw new StorageException("Cannot create the link " + linkName + ": File exists");
+        }
+        beginDirectoryChange(linkName);
+        directory.put(linkName, inode);
+    }
+
+    @Override
+    public int getLinkCount(String name) {
+        return Collections.frequency(directory.values(), getInode(name));
     }
 
     @Override

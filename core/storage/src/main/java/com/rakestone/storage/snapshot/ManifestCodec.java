@@ -1,6 +1,8 @@
 package com.rakestone.storage.snapshot;
 
 import com.rakestone.protocol.sbe.SnapshotManifestDecoder;
+import com.rakestone.protocol.sbe.SnapshotManifestDigestDecoder;
+import com.rakestone.protocol.sbe.SnapshotManifestDigestEncoder;
 import com.rakestone.protocol.sbe.SnapshotManifestEncoder;
 import com.rakestone.protocol.sbe.SnapshotManifestFileDecoder;
 import com.rakestone.protocol.sbe.SnapshotManifestFileEncoder;
@@ -11,6 +13,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -32,6 +35,7 @@ final class ManifestCodec {
                     .fileName(file.name())
                     .encodedLength();
         }
+        length = encodeDigests(snapshot.derivedFiles(), buffer, length);
         new SnapshotManifestEncoder()
                 .wrap(buffer, 0)
                 .formatVersion(FormatVersion.CURRENT)
@@ -78,7 +82,8 @@ final class ManifestCodec {
         List<DerivedFile> files = new ArrayList<>();
         SnapshotManifestFileDecoder decoder = new SnapshotManifestFileDecoder();
         try {
-            for (int offset = HEADER_LENGTH; files.size() < header.derivedFileCount(); offset = decoder.limit()) {
+            int offset = HEADER_LENGTH;
+            for (; files.size() < header.derivedFileCount(); offset = decoder.limit()) {
                 decoder.wrap(
                         header.buffer(),
                         offset,
@@ -86,10 +91,41 @@ final class ManifestCodec {
                         SnapshotManifestFileDecoder.SCHEMA_VERSION);
                 files.add(new DerivedFile(decoder.fileName(), decoder.fileLength()));
             }
+            if (offset < header.buffer().capacity()) {
+                decodeDigests(header.buffer(), offset, files);
+            }
         } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
             throw new IOException("The manifest has an invalid derived file at index " + files.size(), e);
         }
         return List.copyOf(files);
+    }
+
+    /** Returns the offset after the digests. */
+    private static int encodeDigests(List<DerivedFile> files, ExpandableArrayBuffer buffer, int startOffset) {
+        if (files.stream().allMatch(file -> file.digest().length() == 0)) {
+            return startOffset;
+        }
+        SnapshotManifestDigestEncoder encoder = new SnapshotManifestDigestEncoder();
+        int offset = startOffset;
+        for (DerivedFile file : files) {
+            FileDigest digest = file.digest();
+            offset += encoder.wrap(buffer, offset)
+                    .digestedLength(digest.length())
+                    .hash(digest.hash())
+                    .lastSectorChecksum(digest.lastSectorChecksum())
+                    .encodedLength();
+        }
+        return offset;
+    }
+
+    private static void decodeDigests(DirectBuffer buffer, int offset, List<DerivedFile> files) {
+        SnapshotManifestDigestDecoder decoder = new SnapshotManifestDigestDecoder();
+        int length = SnapshotManifestDigestDecoder.BLOCK_LENGTH;
+        for (int i = 0; i < files.size(); i++) {
+            decoder.wrap(buffer, offset + i * length, length, SnapshotManifestDigestDecoder.SCHEMA_VERSION);
+            FileDigest digest = new FileDigest(decoder.digestedLength(), decoder.hash(), decoder.lastSectorChecksum());
+            files.set(i, files.get(i).withDigest(digest));
+        }
     }
 
     private static SnapshotManifestDecoder wrapHeader(byte[] bytes) {

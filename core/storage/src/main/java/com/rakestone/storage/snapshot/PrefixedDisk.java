@@ -38,6 +38,16 @@ final class PrefixedDisk extends ForwardingDisk {
     }
 
     @Override
+    public void createLink(String existingName, String linkName) {
+        super.createLink(prefix + existingName, prefix + linkName);
+    }
+
+    @Override
+    public int getLinkCount(String name) {
+        return super.getLinkCount(prefix + name);
+    }
+
+    @Override
     public void delete(String name) {
         super.delete(prefix + name);
     }

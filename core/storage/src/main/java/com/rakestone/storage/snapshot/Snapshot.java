@@ -1,7 +1,10 @@
 package com.rakestone.storage.snapshot;
 
 import com.rakestone.storage.LogPosition;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The manifest of the state at one committed batch boundary.
@@ -21,5 +24,26 @@ public record Snapshot(
     public long getContentLength() {
         return stateLength
                 + derivedFiles.stream().mapToLong(DerivedFile::length).sum();
+    }
+
+    /**
+     * Returns the files that a transfer omits for a receiver that offered {@code offeredHashes}. Each hash is used once,
+     * because two links to one file could not be appended to separately.
+     */
+    List<DerivedFile> listReusedFiles(Set<Long> offeredHashes) {
+        Set<Long> unusedHashes = new HashSet<>(offeredHashes);
+        List<DerivedFile> reusedFiles = new ArrayList<>();
+        for (DerivedFile file : derivedFiles) {
+            if (file.hasCompleteDigest() && unusedHashes.remove(file.digest().hash())) {
+                reusedFiles.add(file);
+            }
+        }
+        return reusedFiles;
+    }
+
+    Snapshot withoutFiles(List<DerivedFile> omittedFiles) {
+        List<DerivedFile> files = new ArrayList<>(derivedFiles);
+        files.removeAll(new HashSet<>(omittedFiles));
+        return new Snapshot(number, generation, position, journalTimeNs, stateLength, stateChecksum, files);
     }
 }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotCatalog {
     private static final long NO_GENERATION = 0;
 
-    /** Snapshots that a sender is reading. */
+    /** Snapshots whose files a job reads or links. */
     private final List<Snapshot> pinned = new ArrayList<>();
 
     /** Installed snapshots that the state machine may yet load, even if a later installation replaced them. */
@@ -106,6 +106,10 @@ final class SnapshotCatalog {
             pinned.add(latest);
         }
         return latest;
+    }
+
+    synchronized void pin(Snapshot snapshot) {
+        pinned.add(snapshot);
     }
 
     synchronized void unpin(Snapshot snapshot) {

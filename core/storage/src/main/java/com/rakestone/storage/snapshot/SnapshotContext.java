@@ -11,8 +11,15 @@ record SnapshotContext(Disk disk, NanoClock clock, StorageOptions options, Snaps
     /** The rate limit for reading a snapshot for a peer, and for installing one. */
     private static final long TRANSFER_BYTES_PER_SECOND = 250L << 20;
 
+    /** By default 4 MiB, or 16 ms at the rate limit: a round trip, plus the idle periods of four threads. */
+    private static final int TRANSFER_WINDOW_BUFFER_COUNT = 4;
+
     IoRateLimiter createTransferRateLimiter() {
         return new IoRateLimiter(clock, TRANSFER_BYTES_PER_SECOND);
+    }
+
+    BytePipe createTransferPipe() {
+        return new BytePipe(TRANSFER_WINDOW_BUFFER_COUNT * options.getSnapshotBufferLength());
     }
 
     BytePipe createPipe() {

@@ -7,7 +7,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Snapshot I/O that the background agent does for one other thread. Public methods never block. */
-public abstract sealed class SnapshotJob permits SnapshotWriter, SnapshotSender, SnapshotReceiver {
+public abstract sealed class SnapshotJob permits SnapshotWriter, SnapshotSender, SnapshotReceiver, ReusedFileVerifier {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotJob.class);
 
     /** The result of a {@link #runStep()} that completed the job. */

@@ -1,19 +1,30 @@
 package com.rakestone.storage.snapshot;
 
 import com.rakestone.storage.disk.BytePipe;
+import com.rakestone.storage.disk.Disk;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Installs the stream of a peer's {@link SnapshotSender}. The derived files go to a new generation, so nothing local is
- * modified, and a crash at any step leaves either the old snapshots or the complete new one.
+ * modified, and a crash at any step leaves either the old snapshots or the complete new one. A file that the latest local snapshot also has is not sent, but hard-linked into the new generation.
  */
 public final class SnapshotReceiver extends SnapshotJob {
+    private static final Logger LOG = LoggerFactory.getLogger(SnapshotReceiver.class);
+
+    private final Disk disk;
+    private final @Nullable Snapshot localSnapshot;
+    private final int maxOfferedFiles;
+    private final BiConsumer<Snapshot, List<DerivedFile>> reuseListener;
     private final SnapshotCatalog catalog;
     private final BytePipe pipe;
     private final SnapshotOutput output;
@@ -24,16 +35,29 @@ public final class SnapshotReceiver extends SnapshotJob {
     private int receivedManifestLength;
     private volatile @Nullable Snapshot snapshot;
     private List<SnapshotFiles.StoredFile> content = List.of();
+    private volatile @Nullable ReusableFiles reusableFiles;
+    private List<DerivedFile> reusedFiles = List.of();
     private int fileIndex;
     private long receivedFileLength;
 
-    SnapshotReceiver(SnapshotContext context) {
+    SnapshotReceiver(
+            SnapshotContext context, int maxOfferedFiles, BiConsumer<Snapshot, List<DerivedFile>> reuseListener) {
         super(context.createTransferRateLimiter());
+        this.maxOfferedFiles = maxOfferedFiles;
+        this.reuseListener = reuseListener;
+        disk = context.disk();
         catalog = context.catalog();
-        pipe = context.createPipe();
+        localSnapshot = catalog.pinLatest(Long.MAX_VALUE);
+        pipe = context.createTransferPipe();
         output = new SnapshotOutput(context.disk());
         number = catalog.reserveNumber();
         sectorLength = context.disk().getSectorLength();
+    }
+
+    /** Returns the hashes of the files that the stream must omit, or null until the agent has checked those files. */
+    public @Nullable Set<Long> getOfferedHashes() {
+        ReusableFiles files = reusableFiles;
+        return files == null ? null : files.getHashes();
     }
 
     /** Returns how many bytes {@link #offer} accepts now. */
@@ -53,19 +77,41 @@ public final class SnapshotReceiver extends SnapshotJob {
 
     @Override
     int runStep() throws IOException {
+        if (reusableFiles == null) {
+            reusableFiles = localSnapshot == null
+                    ? ReusableFiles.NONE
+                    : ReusableFiles.findFiles(disk, localSnapshot, maxOfferedFiles);
+        }
+        ReusableFiles localFiles = reusableFiles;
         Snapshot received = snapshot;
         if (received == null) {
-            return receiveManifest();
+            return receiveManifest(localFiles);
         }
         if (fileIndex < content.size()) {
             return receiveFile(received);
         }
-        output.commitManifest(received);
-        catalog.addInstalled(received);
+        commitSnapshot(received, localFiles);
         return DONE;
     }
 
-    private int receiveManifest() throws IOException {
+    private void commitSnapshot(Snapshot received, ReusableFiles localFiles) {
+        for (DerivedFile file : reusedFiles) {
+            disk.createLink(localFiles.getStoredName(file), SnapshotFiles.getDerivedPrefix(number) + file.name());
+        }
+        output.commitManifest(received);
+        catalog.addInstalled(received);
+        if (!reusedFiles.isEmpty()) {
+            LOG.info(
+                    "Reused {} local files for the snapshot at {}: {} of its {} bytes",
+                    reusedFiles.size(),
+                    received.position(),
+                    reusedFiles.stream().mapToLong(DerivedFile::length).sum(),
+                    received.getContentLength());
+            reuseListener.accept(received, reusedFiles);
+        }
+    }
+
+    private int receiveManifest(ReusableFiles localFiles) throws IOException {
         int length = pipe.read(manifest, receivedManifestLength, manifestLength - receivedManifestLength);
         receivedManifestLength += length;
         if (receivedManifestLength == ManifestCodec.HEADER_LENGTH) {
@@ -81,7 +127,8 @@ public final class SnapshotReceiver extends SnapshotJob {
                     sent.stateLength(),
                     sent.stateChecksum(),
                     sent.derivedFiles());
-            content = SnapshotFiles.listContent(local);
+            reusedFiles = local.listReusedFiles(localFiles.getHashes());
+            content = SnapshotFiles.listContent(local.withoutFiles(reusedFiles));
             snapshot = local;
         }
         return length;
@@ -107,5 +154,8 @@ public final class SnapshotReceiver extends SnapshotJob {
     void releaseResources() {
         output.abortFile();
         catalog.releaseNumber(number);
+        if (localSnapshot != null) {
+            catalog.unpin(localSnapshot);
+        }
     }
 }

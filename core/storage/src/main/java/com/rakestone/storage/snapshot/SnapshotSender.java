@@ -9,13 +9,14 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.agrona.CloseHelper;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Reads a pinned snapshot for a peer as one stream: the manifest, the state, then each derived file. The job completes
+ * Reads a pinned snapshot for a peer as one stream: the manifest, the state, then each derived file that the peer lacks. The job completes
  * when the last byte is buffered, so the consumer reads until it has {@link #getTotalLength()} bytes. If the snapshot
  * is damaged, the job fails and the snapshot is discarded.
  */
@@ -23,6 +24,7 @@ public final class SnapshotSender extends SnapshotJob {
     private final Disk disk;
     private final SnapshotCatalog catalog;
     private final Snapshot snapshot;
+    private final Snapshot sentPart;
     private final BytePipe pipe;
     private final UnsafeBuffer bytes;
     private final ByteBuffer chunk;
@@ -32,18 +34,23 @@ public final class SnapshotSender extends SnapshotJob {
     private InputStream input;
     private int openedFileCount;
 
-    SnapshotSender(SnapshotContext context, Snapshot snapshot, Function<String, ChunkVerifier> verifierFactory) {
+    SnapshotSender(
+            SnapshotContext context,
+            Snapshot snapshot,
+            Set<Long> offeredHashes,
+            Function<String, ChunkVerifier> verifierFactory) {
         super(context.createTransferRateLimiter());
         this.verifierFactory = verifierFactory;
         this.snapshot = snapshot;
         disk = context.disk();
         catalog = context.catalog();
-        pipe = context.createPipe();
+        pipe = context.createTransferPipe();
         bytes = new UnsafeBuffer(new byte[disk.getChunkLength()]);
         chunk = disk.allocateBuffer(disk.getChunkLength());
-        content = SnapshotFiles.listContent(snapshot);
+        sentPart = snapshot.withoutFiles(snapshot.listReusedFiles(offeredHashes));
+        content = SnapshotFiles.listContent(sentPart);
         byte[] manifest = ManifestCodec.encode(snapshot);
-        totalLength = manifest.length + snapshot.getContentLength();
+        totalLength = manifest.length + sentPart.getContentLength();
         input = new ByteArrayInputStream(manifest);
     }
 
@@ -85,7 +92,7 @@ public final class SnapshotSender extends SnapshotJob {
         } else if (openedFileCount < content.size()) {
             SnapshotFiles.StoredFile file = content.get(openedFileCount);
             ChunkVerifier verifier = verifierFactory.apply(
-                    snapshot.derivedFiles().get(openedFileCount - 1).name());
+                    sentPart.derivedFiles().get(openedFileCount - 1).name());
             input = new DiskInputStream(disk, file.name(), file.length(), chunk, verifier);
         }
         return openedFileCount++ < content.size();

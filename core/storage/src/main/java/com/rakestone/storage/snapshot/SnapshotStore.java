@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.agrona.concurrent.Agent;
 import org.jspecify.annotations.Nullable;
@@ -110,7 +111,7 @@ public final class SnapshotStore implements AutoCloseable {
         return new PrefixedDisk(context.disk(), SnapshotFiles.getDerivedPrefix(generation));
     }
 
-    /** Sets what checks each derived file while it is sent, so that corruption stops this replica and reaches no peer. */
+    /** Sets what checks each derived file while it is sent or digested, so that corruption stops this replica and reaches no peer. */
     public void setDerivedFileVerifier(Function<String, ChunkVerifier> verifierByFileName) {
         verifierFactory = verifierByFileName;
     }
@@ -127,24 +128,29 @@ public final class SnapshotStore implements AutoCloseable {
             return null;
         }
         statePipe.clear();
-        writer = startJob(new SnapshotWriter(context, statePipe, position, journalTimeNs));
+        writer = startJob(new SnapshotWriter(context, statePipe, position, journalTimeNs, verifierFactory));
         return writer;
     }
 
-    /** Starts reading the latest snapshot for a peer, or returns null if there is none. */
-    public @Nullable SnapshotSender openSender() {
-        return openSender(Long.MAX_VALUE);
-    }
-
-    /** As {@link #openSender()}, among the snapshots at or before {@code maxIndex}. */
-    public @Nullable SnapshotSender openSender(long maxIndex) {
+    /**
+     * Starts reading the latest snapshot at or before {@code maxIndex} for a peer, or returns null if there is none.
+     *
+     * @param offeredHashes the peer's {@link SnapshotReceiver#getOfferedHashes}
+     */
+    public @Nullable SnapshotSender openSender(long maxIndex, Set<Long> offeredHashes) {
         Snapshot snapshot = catalog.pinLatest(maxIndex);
-        return snapshot == null ? null : startJob(new SnapshotSender(context, snapshot, verifierFactory));
+        return snapshot == null
+                ? null
+                : startJob(new SnapshotSender(context, snapshot, offeredHashes, verifierFactory));
     }
 
     /** Starts an installation. When it completes, the caller resets the journal and reloads the state machine. */
-    public SnapshotReceiver openReceiver() {
-        return startJob(new SnapshotReceiver(context));
+    public SnapshotReceiver openReceiver(int maxOfferedFiles) {
+        return startJob(new SnapshotReceiver(context, maxOfferedFiles, this::startVerification));
+    }
+
+    private void startVerification(Snapshot snapshot, List<DerivedFile> reusedFiles) {
+        startJob(new ReusedFileVerifier(context, snapshot, reusedFiles, verifierFactory));
     }
 
     private <T extends SnapshotJob> T startJob(T job) {

@@ -2,12 +2,12 @@ package com.rakestone.storage.snapshot;
 
 import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.disk.BytePipe;
+import com.rakestone.storage.disk.ChunkVerifier;
 import com.rakestone.storage.disk.Disk;
-import com.rakestone.storage.disk.DiskFile;
 import com.rakestone.storage.disk.IoRateLimiter;
-import com.rakestone.storage.disk.OpenMode;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Function;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,13 +27,21 @@ public final class SnapshotWriter extends SnapshotJob {
     private final long journalTimeNs;
     private final long number;
     private final long generation;
+    private final Function<String, ChunkVerifier> verifierFactory;
     private volatile @Nullable List<DerivedFile> derivedFiles;
     private long stateLength;
-    private int syncedFileCount;
+    private volatile boolean areFileDigestsEnabled;
+    private @Nullable DerivedFileSync fileSync;
 
-    SnapshotWriter(SnapshotContext context, BytePipe pipe, LogPosition position, long journalTimeNs) {
+    SnapshotWriter(
+            SnapshotContext context,
+            BytePipe pipe,
+            LogPosition position,
+            long journalTimeNs,
+            Function<String, ChunkVerifier> verifierFactory) {
         super(new IoRateLimiter(context.clock(), WRITE_BYTES_PER_SECOND));
         this.pipe = pipe;
+        this.verifierFactory = verifierFactory;
         this.position = position;
         this.journalTimeNs = journalTimeNs;
         disk = context.disk();
@@ -53,6 +61,14 @@ public final class SnapshotWriter extends SnapshotJob {
         return pipe.offer(source, offset, length);
     }
 
+    /**
+     * Computes the digests by which a later installation reuses files through hard links. Call it before {@link #finish},
+     * and only if no build before 0.3.0 can run on this directory again: those truncate a linked file to delete one name.
+     */
+    public void enableFileDigests() {
+        areFileDigestsEnabled = true;
+    }
+
     /** Ends the state. The listed bytes of {@code files} must have been written; the agent syncs them. */
     public void finish(List<DerivedFile> files) {
         derivedFiles = List.copyOf(files);
@@ -70,24 +86,25 @@ public final class SnapshotWriter extends SnapshotJob {
         if (length > 0 || files == null) {
             return length;
         }
-        if (syncedFileCount < files.size()) {
-            syncDerivedFile(files.get(syncedFileCount++));
+        requireAttachedGeneration();
+        if (fileSync == null) {
+            fileSync = createFileSync(files);
+        }
+        if (fileSync.runStep()) {
             return disk.getChunkLength();
         }
-        commit(new Snapshot(number, generation, position, journalTimeNs, stateLength, output.finishFile(), files));
+        commit(new Snapshot(
+                number, generation, position, journalTimeNs, stateLength, output.finishFile(), fileSync.getFiles()));
         return DONE;
     }
 
-    private void syncDerivedFile(DerivedFile derivedFile) throws IOException {
-        requireAttachedGeneration();
-        String name = SnapshotFiles.getDerivedPrefix(generation) + derivedFile.name();
-        try (DiskFile file = disk.open(name, OpenMode.WRITE)) {
-            if (file.getLength() < derivedFile.length()) {
-                throw new IllegalStateException("%s has length %d; the snapshot lists %d"
-                        .formatted(name, file.getLength(), derivedFile.length()));
-            }
-            file.sync();
-        }
+    private DerivedFileSync createFileSync(List<DerivedFile> files) {
+        Snapshot previous = catalog.getLatest();
+        return new DerivedFileSync(
+                new PrefixedDisk(disk, SnapshotFiles.getDerivedPrefix(generation)),
+                areFileDigestsEnabled ? new DigestReader(disk, generation, verifierFactory) : null,
+                files,
+                previous != null && previous.generation() == generation ? previous.derivedFiles() : List.of());
     }
 
     private void commit(Snapshot snapshot) throws IOException {

@@ -28,7 +28,7 @@ class SnapshotCrashTest {
         for (int i = 0; i < 4; i++) {
             peer.advanceAndSnapshot();
         }
-        byte[] stream = peer.readStream(peer.getStore().openSender());
+        byte[] stream = peer.readStream(peer.openSender());
 
         assertThat(crashAtEachOperation(replica -> replica.installStream(stream), 40))
                 .containsExactly(20L, 40L);

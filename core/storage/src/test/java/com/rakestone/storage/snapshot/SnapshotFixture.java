@@ -14,12 +14,16 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** A replica whose state and one append-only derived file are functions of its journal index. */
 final class SnapshotFixture {
     static final String EVENT_FILE = "events.log";
     private static final int BYTES_PER_ENTRY = 333;
+
+    /** Several chunks, so that a deletion truncates the file in steps. */
+    static final int FILE_LENGTH = 20 * BYTES_PER_ENTRY;
 
     final MemoryDisk disk = new MemoryDisk();
     final StorageFixture storage = new StorageFixture(disk);
@@ -48,6 +52,36 @@ final class SnapshotFixture {
         return new DerivedFile(name, 0);
     }
 
+    SnapshotSender openSender() {
+        return getStore().openSender(Long.MAX_VALUE, Set.of());
+    }
+
+    /** Creates a file whose contents depend only on {@code seed}. */
+    DerivedFile createFile(String name, long seed) {
+        byte[] bytes = createFileBytes(seed);
+        try (DiskFile file = derivedDisk.open(name, OpenMode.WRITE)) {
+            file.write(0, ByteBuffer.wrap(bytes));
+        }
+        return new DerivedFile(name, bytes.length);
+    }
+
+    void verifyFile(String name, long seed) {
+        ByteBuffer bytes = ByteBuffer.allocate((int) derivedDisk.getFileLength(name));
+        try (DiskFile file = derivedDisk.open(name, OpenMode.READ)) {
+            file.read(0, bytes);
+        }
+        assertThat(bytes.array()).isEqualTo(createFileBytes(seed));
+    }
+
+    /** Offers the local files to {@code peer}, installs its latest snapshot, and returns the length of the stream. */
+    int installFrom(SnapshotFixture peer) {
+        SnapshotReceiver receiver = getStore().openReceiver(Integer.MAX_VALUE);
+        storage.runUntil(() -> receiver.getOfferedHashes() != null);
+        byte[] stream = peer.readStream(peer.getStore().openSender(Long.MAX_VALUE, receiver.getOfferedHashes()));
+        assertThat(installStream(receiver, stream)).isEqualTo(SnapshotStatus.COMPLETED);
+        return stream.length;
+    }
+
     byte[] readStream(SnapshotSender sender) {
         ByteBuffer stream = ByteBuffer.allocate((int) sender.getTotalLength());
         storage.runUntil(() -> {
@@ -60,7 +94,10 @@ final class SnapshotFixture {
 
     /** Installs a stream and, if that completes, resets the journal as replication does. */
     SnapshotStatus installStream(byte[] stream) {
-        SnapshotReceiver receiver = getStore().openReceiver();
+        return installStream(getStore().openReceiver(0), stream);
+    }
+
+    private SnapshotStatus installStream(SnapshotReceiver receiver, byte[] stream) {
         for (int offset = 0; offset < stream.length; offset += 900) {
             UnsafeBuffer part = new UnsafeBuffer(stream, offset, Math.min(900, stream.length - offset));
             storage.runUntil(
@@ -92,6 +129,10 @@ final class SnapshotFixture {
                 .hasSize((int) (storage.getJournal().getLastIndex() - position.index()) / 2);
         assertThat(storage.isRebuilding()).isFalse();
         return position.index();
+    }
+
+    private static byte[] createFileBytes(long seed) {
+        return createBytes(seed, new LogPosition(1, FILE_LENGTH / BYTES_PER_ENTRY));
     }
 
     private static byte[] createBytes(long seed, LogPosition position) {

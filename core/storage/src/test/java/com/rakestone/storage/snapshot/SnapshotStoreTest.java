@@ -132,7 +132,7 @@ class SnapshotStoreTest {
     @Test
     void senderPinsItsSnapshotWhileLaterOnesReplaceIt() throws IOException {
         Snapshot pinned = replica.advanceAndSnapshot(replica.createEmptyFile("ids.run"));
-        SnapshotSender sender = replica.getStore().openSender();
+        SnapshotSender sender = replica.openSender();
         replica.getStore().releaseDerivedFile("ids.run");
         replica.advanceAndSnapshot();
         replica.advanceAndSnapshot();
@@ -149,7 +149,7 @@ class SnapshotStoreTest {
         Snapshot previous = replica.advanceAndSnapshot();
         damageState(replica.storage.takeSnapshot());
 
-        assertThat(replica.storage.runJob(replica.getStore().openSender())).isEqualTo(SnapshotStatus.FAILED);
+        assertThat(replica.storage.runJob(replica.openSender())).isEqualTo(SnapshotStatus.FAILED);
         assertThat(replica.getStore().getSnapshots()).containsExactly(previous);
     }
 
@@ -157,7 +157,7 @@ class SnapshotStoreTest {
     void damagedStreamIsNotInstalled() {
         replica.advanceAndSnapshot();
         for (int offset : new int[] {11, 30, 1000}) {
-            byte[] stream = replica.readStream(replica.getStore().openSender());
+            byte[] stream = replica.readStream(replica.openSender());
             stream[offset] ^= 0x40;
             SnapshotFixture peer = new SnapshotFixture();
 
@@ -171,7 +171,7 @@ class SnapshotStoreTest {
         SnapshotWriter writer = replica.getStore().beginSnapshot(LogPosition.NONE, 0);
         SnapshotFixture peer = new SnapshotFixture();
         peer.advanceAndSnapshot();
-        replica.installStream(peer.readStream(peer.getStore().openSender()));
+        replica.installStream(peer.readStream(peer.openSender()));
         writer.finish(List.of());
 
         assertThat(replica.storage.runJob(writer)).isEqualTo(SnapshotStatus.FAILED);

@@ -14,6 +14,7 @@ import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventHistory;
 import com.rakestone.protocol.EventRecord;
 import com.rakestone.protocol.RecordBuffer;
+import com.rakestone.protocol.Versions;
 import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.Storage;
 import com.rakestone.storage.journal.Batch;
@@ -132,6 +133,9 @@ final class ReplicatedState implements AutoCloseable {
             return 0;
         }
         snapshotSchedule.setRequested(false);
+        if (engine.getActiveVersion() >= Versions.V3) {
+            writer.enableFileDigests();
+        }
         CompletableFuture<EventStoreCapture> eventCapture = new CompletableFuture<>();
         outputQueue.appendMessage(new OutputMessage.SnapshotStarted(eventCapture));
         outputQueue.publishRecords();

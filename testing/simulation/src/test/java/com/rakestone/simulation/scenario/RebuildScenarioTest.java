@@ -7,6 +7,7 @@ import com.rakestone.eventstore.EventStoreCorruptedException;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.ExecutionEventDecoder;
 import com.rakestone.protocol.sbe.SnapshotChunkDecoder;
+import com.rakestone.protocol.sbe.SnapshotFileOfferDecoder;
 import com.rakestone.simulation.cluster.ClusterListener;
 import com.rakestone.simulation.cluster.GatewayNode;
 import com.rakestone.simulation.cluster.WireFrame;
@@ -37,7 +38,7 @@ class RebuildScenarioTest extends ClusterScenario {
     @ValueSource(longs = {800, 100})
     void corruptedEventFileIsRebuilt(long snapshotIntervalEntries) {
         startWithHistory(snapshotIntervalEntries);
-        flipBitInFirstEventPage(primary);
+        flipBitInEventFile(primary, 0);
 
         replayFromFirstEvent();
         cluster.runUntilSettled();
@@ -53,9 +54,10 @@ class RebuildScenarioTest extends ClusterScenario {
     @Test
     void corruptedEventFileIsNotCopiedToPeer() {
         startWithHistory(100);
-        flipBitInFirstEventPage(standbyB);
         standbyA.kill();
         runWithLoad(Duration.ofMillis(400), ORDER_INTERVAL);
+        // The first file that the lagging standby lacks.
+        flipBitInEventFile(standbyB, listEventFiles(standbyA).size());
 
         // A standby is chosen as the source only if it is connected when the primary answers.
         cluster.setPartitioned(standbyA, List.of(primary), true);
@@ -69,6 +71,58 @@ class RebuildScenarioTest extends ClusterScenario {
 
         invariants.settleAndCheck();
         assertThat(gatewayFailures).singleElement().isInstanceOf(EventStoreCorruptedException.class);
+    }
+
+    /** A standby has equally long outages early and late in the day, and then serves a replay of the whole day. */
+    @Test
+    void transferAfterOutageDoesNotGrowWithTheDay() {
+        startWithHistory(100);
+        long earlyChunkCount = countChunksAfterOutage();
+        runWithLoad(Duration.ofSeconds(3), ORDER_INTERVAL);
+
+        assertThat(countChunksAfterOutage()).isBetween(1L, earlyChunkCount * 3 / 2);
+
+        transferPrimaryTo(standbyA);
+        replayFromFirstEvent();
+        invariants.settleAndCheck();
+        assertThat(gatewayFailures).isEmpty();
+    }
+
+    /** No strategy reads the flipped bit, so only the verification after the installation can find it. */
+    @Test
+    void r9CorruptedReusedFileIsRebuilt() {
+        startWithHistory(100);
+        stopStandbyUntilJournalIsPruned();
+        flipBitInEventFile(standbyA, 0);
+
+        standbyA.start();
+        cluster.runUntil(() -> !gatewayFailures.isEmpty() && standbyA.isRunning());
+        cluster.runUntilSettled();
+
+        transferPrimaryTo(standbyA);
+        replayFromFirstEvent();
+        invariants.settleAndCheck();
+        assertThat(gatewayFailures).singleElement().isInstanceOf(EventStoreCorruptedException.class);
+    }
+
+    /** An event file is replaced by another of equal length, so every page still matches its checksum. */
+    @Test
+    void r9ReplacedEventFileIsNotReused() {
+        startWithHistory(100);
+        stopStandbyUntilJournalIsPruned();
+        List<String> names = listEventFiles(standbyA);
+        MemoryDisk files = standbyA.getDisk().getFiles();
+        files.rename(names.get(0), "swapped");
+        files.rename(names.get(1), names.get(0));
+        files.rename("swapped", names.get(1));
+
+        standbyA.start();
+        cluster.runUntilSettled();
+
+        transferPrimaryTo(standbyA);
+        replayFromFirstEvent();
+        invariants.settleAndCheck();
+        assertThat(gatewayFailures).isEmpty();
     }
 
     /** The primary's uncommitted tail has a flipped bit, and both standbys must recover from it after a power loss. */
@@ -111,6 +165,18 @@ class RebuildScenarioTest extends ClusterScenario {
                     countFrames(frame -> frame.hasType(WireFrame.Schema.REPLICATION, SnapshotChunkDecoder.TEMPLATE_ID));
             standbyA.start();
             cluster.runUntil(() -> chunkCount.get() > 0);
+            runWithLoad(Duration.ofMillis(5), ORDER_INTERVAL);
+        });
+    }
+
+    /** A lagging standby loses power in each disk operation of an installation that reuses its event files. */
+    @Test
+    void r11PowerLossAtEachStepOfReusingFilesKeepsTheDigest() {
+        verifyPowerLossAtEachOperation(this::stopStandbyUntilJournalIsPruned, () -> {
+            AtomicLong offerCount = countFrames(
+                    frame -> frame.hasType(WireFrame.Schema.REPLICATION, SnapshotFileOfferDecoder.TEMPLATE_ID));
+            standbyA.start();
+            cluster.runUntil(() -> offerCount.get() > 0);
             runWithLoad(Duration.ofMillis(5), ORDER_INTERVAL);
         });
     }
@@ -178,12 +244,29 @@ class RebuildScenarioTest extends ClusterScenario {
         });
     }
 
-    private void flipBitInFirstEventPage(GatewayNode gateway) {
-        String fileName = gateway.getDisk().getFiles().list("derived-").stream()
+    private static void flipBitInEventFile(GatewayNode gateway, int fileIndex) {
+        gateway.getDisk().flipBit(listEventFiles(gateway).get(fileIndex), 800);
+    }
+
+    private static List<String> listEventFiles(GatewayNode gateway) {
+        return gateway.getDisk().getFiles().list("derived-").stream()
                 .filter(name -> name.contains("events"))
-                .findFirst()
-                .orElseThrow();
-        gateway.getDisk().flipBit(fileName, 800);
+                .toList();
+    }
+
+    private void stopStandbyUntilJournalIsPruned() {
+        standbyA.kill();
+        runWithLoad(Duration.ofMillis(200), ORDER_INTERVAL);
+    }
+
+    /** Returns the number of snapshot chunks that the restarted standby receives. */
+    private long countChunksAfterOutage() {
+        stopStandbyUntilJournalIsPruned();
+        AtomicLong chunkCount =
+                countFrames(frame -> frame.hasType(WireFrame.Schema.REPLICATION, SnapshotChunkDecoder.TEMPLATE_ID));
+        standbyA.start();
+        cluster.runUntilSettled();
+        return chunkCount.get();
     }
 
     private static boolean isWritten(MemoryDisk files, String segmentName, long fileOffset) {

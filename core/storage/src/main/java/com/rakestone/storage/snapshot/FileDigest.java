@@ -1,0 +1,11 @@
+package com.rakestone.storage.snapshot;
+
+/**
+ * Identifies the first {@code length} bytes of a derived file, on any replica and under any name.
+ *
+ * @param hash 64 bits of a SHA-256 chain over the sectors, so that it can be extended when the file grows
+ * @param lastSectorChecksum a CRC32C, which detects a replaced file with one read
+ */
+public record FileDigest(long length, long hash, int lastSectorChecksum) {
+    static final FileDigest EMPTY = new FileDigest(0, 0, 0);
+}
