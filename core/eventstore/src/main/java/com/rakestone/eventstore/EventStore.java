@@ -194,7 +194,7 @@ public final class EventStore implements EventHistory, AutoCloseable {
             eventHash = state.getLong();
             days.restoreState(state);
         }
-        index.runSet.restoreState(state);
+        index.restoreState(state);
     }
 
     private void completeOpen() {

@@ -9,26 +9,25 @@ import java.util.stream.Stream;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Size-tiered compaction: {@link #FAN_IN} runs of one tier become one run, so the number of filters that a lookup
- * probes is logarithmic in the number of IDs. Background agent only.
- */
+/** Merges the runs that {@link MergePolicy} selects. Background agent only. */
 final class RunMerger implements AutoCloseable {
-    private static final int FAN_IN = 6;
+    
 
     private final StoreResources resources;
     private final RunSet runSet;
+private final MergePolicy policy;
     private final RunWriter.Buffers writeBuffers;
     private final List<PageChunk> readChunks;
     private List<IndexRun> examinedRuns = List.of();
     private List<IndexRun> inputs = List.of();
     private @Nullable RunWriter writer;
 
-    RunMerger(StoreResources resources, RunSet runSet) {
+    RunMerger(StoreResources resources, RunSet runSet, MergePolicy policy) {
+this.policy = policy;
         this.resources = resources;
         this.runSet = runSet;
         writeBuffers = new RunWriter.Buffers(resources);
-        readChunks = Stream.generate(resources::createChunk).limit(FAN_IN).toList();
+        readChunks = Stream.generate(resources::createChunk).limit(MergePolicy.FAN_IN).toList();
     }
 
     /** Advances the current merge or starts one. Returns false if there is nothing to merge. */
@@ -63,11 +62,11 @@ final class RunMerger implements AutoCloseable {
             return false;
         }
         examinedRuns = runSet.getRuns();
-        inputs = selectInputs();
+        inputs = policy.selectInputs(examinedRuns);
         if (inputs.isEmpty()) {
             return false;
         }
-        List<RunCursor> cursors = IntStream.range(0, FAN_IN)
+        List<RunCursor> cursors = IntStream.range(0, inputs.size())
                 .mapToObj(i -> new RunCursor(inputs.get(i), readChunks.get(i), resources.createPage()))
                 .toList();
         int entryCount =
@@ -76,23 +75,4 @@ final class RunMerger implements AutoCloseable {
         return true;
     }
 
-    /** Returns {@link #FAN_IN} runs of the lowest tier that has so many, or none. */
-    private List<IndexRun> selectInputs() {
-        Map<Integer, List<IndexRun>> runsByTier = examinedRuns.stream()
-                .filter(run -> run.layout.entryCount() <= RunLayout.MAX_ENTRY_COUNT / FAN_IN)
-                .collect(Collectors.groupingBy(this::getTier, TreeMap::new, Collectors.toList()));
-        return runsByTier.values().stream()
-                .filter(tierRuns -> tierRuns.size() >= FAN_IN)
-                .map(tierRuns -> tierRuns.subList(0, FAN_IN))
-                .findFirst()
-                .orElse(List.of());
-    }
-
-    private int getTier(IndexRun run) {
-        int tier = 0;
-        for (long limit = resources.options.memtableSlotCount(); run.layout.entryCount() > limit; limit *= FAN_IN) {
-            tier++;
-        }
-        return tier;
-    }
 }

@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 
-/** The current runs of the secondary index. The background agent changes the set; any thread may read it. */
+/** The runs of the secondary index, oldest first. The background agent changes the set; any thread may read it. */
 final class RunSet implements AutoCloseable {
     private final StoreResources resources;
     private volatile List<IndexRun> runs = new ArrayList<>();
@@ -43,8 +43,9 @@ final class RunSet implements AutoCloseable {
 
     private static List<IndexRun> copyAndReplace(List<IndexRun> source, List<IndexRun> removed, List<IndexRun> added) {
         List<IndexRun> updated = new ArrayList<>(source);
-        updated.removeAll(removed);
-        updated.addAll(added);
+        int index = removed.isEmpty() ? -1 : source.indexOf(removed.get(0));
+updated.addAll(index < 0 ? source.size() : index, added);
+updated.removeAll(removed);
         return updated;
     }
 

@@ -1,5 +1,6 @@
 package com.rakestone.eventstore;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -23,10 +24,13 @@ final class SecondaryIndex implements AutoCloseable {
     /** Makes the summary as large as one memtable. */
     private static final int SUMMARY_WORDS_PER_SLOT = 2;
 
-    final RunSet runSet;
+    private static final int BASE_RANGE_ENTRIES_PER_SLOT = 2;
+
+final RunSet runSet;
     final SummaryFilter summary;
     private final StoreResources resources;
-    private final RunMerger merger;
+    private final MergePolicy mergePolicy;
+private final RunMerger merger;
     private final RunWriter.Buffers flushBuffers;
     private final Queue<Memtable> spareMemtables = new OneToOneConcurrentArrayQueue<>(SPARE_MEMTABLE_COUNT);
 
@@ -37,6 +41,7 @@ final class SecondaryIndex implements AutoCloseable {
     private final AtomicReference<List<Memtable>> memtables;
 
     private Memtable activeMemtable;
+private int remainingRangeEntries;
     private @Nullable RunWriter flushWriter;
 
     private interface Task {
@@ -48,7 +53,9 @@ final class SecondaryIndex implements AutoCloseable {
         this.resources = resources;
         runSet = new RunSet(resources);
         summary = new SummaryFilter(SUMMARY_WORDS_PER_SLOT * resources.options.memtableSlotCount());
-        merger = new RunMerger(resources, runSet);
+        mergePolicy = new MergePolicy(BASE_RANGE_ENTRIES_PER_SLOT * resources.options.memtableSlotCount());
+remainingRangeEntries = mergePolicy.baseRangeLength();
+merger = new RunMerger(resources, runSet, mergePolicy);
         flushBuffers = new RunWriter.Buffers(resources);
         activeMemtable = new Memtable(resources.options.memtableSlotCount());
         memtables = new AtomicReference<>(new ArrayList<>(List.of(activeMemtable)));
@@ -57,7 +64,12 @@ final class SecondaryIndex implements AutoCloseable {
         }
     }
 
-    /** Two rotations in a row, as for a capture, leave no spare, but the active memtable outlasts their flushes. */
+    void restoreState(ByteBuffer state) {
+runSet.restoreState(state);
+remainingRangeEntries = mergePolicy.countRemainingEntries(runSet.getRuns().stream().mapToLong(run -> run.layout.entryCount()).sum());
+}
+
+/** Two rotations in a row, as for a capture, leave no spare, but the active memtable outlasts their flushes. */
     boolean hasCapacity() {
         return hasSpareMemtable() || activeMemtable.getEntryCount() < resources.options.memtableSlotCount() / 2;
     }
@@ -80,6 +92,10 @@ final class SecondaryIndex implements AutoCloseable {
         while (!activeMemtable.tryAddEntry(hash, sequence)) {
             rotateMemtable();
         }
+if (--remainingRangeEntries == 0) {
+remainingRangeEntries = mergePolicy.baseRangeLength();
+rotateMemtable();
+}
     }
 
     /** Makes the background agent run {@code action} when every entry added so far, and no later one, is in a run. */
@@ -96,6 +112,7 @@ final class SecondaryIndex implements AutoCloseable {
     /** Discards the entries in the background. Until then they are harmless, like any other hash collision. */
     void discardEntries() {
         summary.clear();
+remainingRangeEntries = mergePolicy.baseRangeLength();
         runAfterFlush(() -> {
             merger.cancelMerge();
             runSet.replaceRuns(runSet.getRuns(), List.of());
