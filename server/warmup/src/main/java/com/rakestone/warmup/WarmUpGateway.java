@@ -27,6 +27,10 @@ import org.agrona.concurrent.SystemEpochNanoClock;
 /** One gateway of the warm-up cluster. Its buffers and intervals are small, so that rare branches are compiled too. */
 final class WarmUpGateway implements AutoCloseable {
     private static final int KIB = 1024;
+
+    /** The lowest value at which a disk chunk holds a whole event page, as its verification requires. */
+    private static final int SECTOR_LENGTH = 256;
+
     private static final long FAILURE_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(40);
     private static final long PAUSE_DURATION_NS = 2 * FAILURE_TIMEOUT_NS;
 
@@ -38,7 +42,7 @@ final class WarmUpGateway implements AutoCloseable {
 
     WarmUpGateway(GatewayIdentity identity, StageThreads threads) {
         this.identity = identity;
-        Disk disk = new MemoryDisk();
+        Disk disk = new MemoryDisk(SECTOR_LENGTH);
         environment = new GatewayEnvironment(
                 threads,
                 new SystemEpochNanoClock(),
