@@ -9,9 +9,9 @@ import org.agrona.concurrent.NanoClock;
 /** What snapshot jobs share. */
 record SnapshotContext(Disk disk, NanoClock clock, StorageOptions options, SnapshotCatalog catalog) {
     /** The rate limit for reading a snapshot for a peer, and for installing one. */
-    private static final long TRANSFER_BYTES_PER_SECOND = 250L << 20;
+    private static final long TRANSFER_BYTES_PER_SECOND = 500L << 20;
 
-    /** By default 4 MiB, or 16 ms at the rate limit: a round trip, plus the idle periods of four threads. */
+    /** By default 4 MiB, or 8 ms at the rate limit: a round trip, plus the idle periods of four threads. */
     private static final int TRANSFER_WINDOW_BUFFER_COUNT = 4;
 
     IoRateLimiter createTransferRateLimiter() {
