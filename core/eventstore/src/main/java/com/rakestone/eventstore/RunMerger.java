@@ -1,9 +1,6 @@
 package com.rakestone.eventstore;
 
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.CloseHelper;
@@ -11,11 +8,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Merges the runs that {@link MergePolicy} selects. Background agent only. */
 final class RunMerger implements AutoCloseable {
-    
 
     private final StoreResources resources;
     private final RunSet runSet;
-private final MergePolicy policy;
+    private final MergePolicy policy;
     private final RunWriter.Buffers writeBuffers;
     private final List<PageChunk> readChunks;
     private List<IndexRun> examinedRuns = List.of();
@@ -23,11 +19,13 @@ private final MergePolicy policy;
     private @Nullable RunWriter writer;
 
     RunMerger(StoreResources resources, RunSet runSet, MergePolicy policy) {
-this.policy = policy;
+        this.policy = policy;
         this.resources = resources;
         this.runSet = runSet;
         writeBuffers = new RunWriter.Buffers(resources);
-        readChunks = Stream.generate(resources::createChunk).limit(MergePolicy.FAN_IN).toList();
+        readChunks = Stream.generate(resources::createChunk)
+                .limit(MergePolicy.FAN_IN)
+                .toList();
     }
 
     /** Advances the current merge or starts one. Returns false if there is nothing to merge. */
@@ -74,5 +72,4 @@ this.policy = policy;
         writer = new RunWriter(resources, writeBuffers, runSet.allocateLayout(entryCount), new MergingCursor(cursors));
         return true;
     }
-
 }

@@ -44,8 +44,8 @@ final class RunSet implements AutoCloseable {
     private static List<IndexRun> copyAndReplace(List<IndexRun> source, List<IndexRun> removed, List<IndexRun> added) {
         List<IndexRun> updated = new ArrayList<>(source);
         int index = removed.isEmpty() ? -1 : source.indexOf(removed.get(0));
-updated.addAll(index < 0 ? source.size() : index, added);
-updated.removeAll(removed);
+        updated.addAll(index < 0 ? source.size() : index, added);
+        updated.removeAll(removed);
         return updated;
     }
 

@@ -26,11 +26,11 @@ final class SecondaryIndex implements AutoCloseable {
 
     private static final int BASE_RANGE_ENTRIES_PER_SLOT = 2;
 
-final RunSet runSet;
+    final RunSet runSet;
     final SummaryFilter summary;
     private final StoreResources resources;
     private final MergePolicy mergePolicy;
-private final RunMerger merger;
+    private final RunMerger merger;
     private final RunWriter.Buffers flushBuffers;
     private final Queue<Memtable> spareMemtables = new OneToOneConcurrentArrayQueue<>(SPARE_MEMTABLE_COUNT);
 
@@ -41,7 +41,7 @@ private final RunMerger merger;
     private final AtomicReference<List<Memtable>> memtables;
 
     private Memtable activeMemtable;
-private int remainingRangeEntries;
+    private int remainingRangeEntries;
     private @Nullable RunWriter flushWriter;
 
     private interface Task {
@@ -54,8 +54,8 @@ private int remainingRangeEntries;
         runSet = new RunSet(resources);
         summary = new SummaryFilter(SUMMARY_WORDS_PER_SLOT * resources.options.memtableSlotCount());
         mergePolicy = new MergePolicy(BASE_RANGE_ENTRIES_PER_SLOT * resources.options.memtableSlotCount());
-remainingRangeEntries = mergePolicy.baseRangeLength();
-merger = new RunMerger(resources, runSet, mergePolicy);
+        remainingRangeEntries = mergePolicy.baseRangeLength();
+        merger = new RunMerger(resources, runSet, mergePolicy);
         flushBuffers = new RunWriter.Buffers(resources);
         activeMemtable = new Memtable(resources.options.memtableSlotCount());
         memtables = new AtomicReference<>(new ArrayList<>(List.of(activeMemtable)));
@@ -65,11 +65,13 @@ merger = new RunMerger(resources, runSet, mergePolicy);
     }
 
     void restoreState(ByteBuffer state) {
-runSet.restoreState(state);
-remainingRangeEntries = mergePolicy.countRemainingEntries(runSet.getRuns().stream().mapToLong(run -> run.layout.entryCount()).sum());
-}
+        runSet.restoreState(state);
+        remainingRangeEntries = mergePolicy.countRemainingEntries(runSet.getRuns().stream()
+                .mapToLong(run -> run.layout.entryCount())
+                .sum());
+    }
 
-/** Two rotations in a row, as for a capture, leave no spare, but the active memtable outlasts their flushes. */
+    /** Two rotations in a row, as for a capture, leave no spare, but the active memtable outlasts their flushes. */
     boolean hasCapacity() {
         return hasSpareMemtable() || activeMemtable.getEntryCount() < resources.options.memtableSlotCount() / 2;
     }
@@ -92,10 +94,10 @@ remainingRangeEntries = mergePolicy.countRemainingEntries(runSet.getRuns().strea
         while (!activeMemtable.tryAddEntry(hash, sequence)) {
             rotateMemtable();
         }
-if (--remainingRangeEntries == 0) {
-remainingRangeEntries = mergePolicy.baseRangeLength();
-rotateMemtable();
-}
+        if (--remainingRangeEntries == 0) {
+            remainingRangeEntries = mergePolicy.baseRangeLength();
+            rotateMemtable();
+        }
     }
 
     /** Makes the background agent run {@code action} when every entry added so far, and no later one, is in a run. */
@@ -112,7 +114,7 @@ rotateMemtable();
     /** Discards the entries in the background. Until then they are harmless, like any other hash collision. */
     void discardEntries() {
         summary.clear();
-remainingRangeEntries = mergePolicy.baseRangeLength();
+        remainingRangeEntries = mergePolicy.baseRangeLength();
         runAfterFlush(() -> {
             merger.cancelMerge();
             runSet.replaceRuns(runSet.getRuns(), List.of());
