@@ -1,5 +1,6 @@
 package com.rakestone.gateway.strategy;
 
+import org.agrona.collections.Long2LongCounterMap;
 import com.rakestone.protocol.sbe.CancelAllDecoder;
 import com.rakestone.protocol.sbe.ReplaceOrderDecoder;
 import java.util.ArrayDeque;
@@ -10,23 +11,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The requests of one logon whose lookup is slow, and which later requests therefore overtake. Nearly all are retries.
- * Because one may be new, a request that would have acted on it waits for it, up to a timeout. After that it is denied
- * if it is new, so that no order survives its cancel and no replace undoes a later one. See journal/retries.md.
+ * Because one may be new, a request that acts on it is deferred behind it, without a timeout: if it overtook, the next
+ * logon would not know that, and an order would survive its cancel. See journal/retries.md.
  */
 final class DeferredRequests {
     /** Requests keep their order behind a lookup for this long. */
     static final long DEFERRAL_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(2);
 
-    /** The timeout is this fraction of the maximum age: 100 ms by default. */
+    /** A replace waits for one with another target for this fraction of the maximum age: 100 ms by default. */
     static final int TIMEOUT_DIVISOR = 10;
 
     private final long timeoutNs;
     private final Deque<QueuedRequest> requests = new ArrayDeque<>();
     private final Long2ObjectHashMap<QueuedRequest> requestsById = new Long2ObjectHashMap<>();
+    private final Long2LongCounterMap replaceCountsByTargetId = new Long2LongCounterMap(0);
     private @Nullable QueuedRequest newestReplace;
-
-    /** The oldest requests that a cancel-all has overtaken. */
-    private int countBeforeCancelAll;
 
     /** The oldest requests that a replace has overtaken. Only the state machine knows which IDs name one order. */
     private int countBeforeReplace;
@@ -41,37 +40,28 @@ final class DeferredRequests {
 
     /** Returns false if {@code request} keeps its position. A late cancel-all would cancel the orders that overtook it. */
     boolean tryDeferRequest(QueuedRequest request, long nowNs) {
-        if (request.type == CancelAllDecoder.TEMPLATE_ID
-                || request.isShedRun()
-                || nowNs - request.lookupStartTimeNs < DEFERRAL_DELAY_NS) {
-            return false;
+        boolean isDeferred = request.isLookupPending()
+                ? !isBarrier(request) && nowNs - request.enqueueTimeNs >= DEFERRAL_DELAY_NS
+                : !request.isIdUsed() && actsOnDeferredRequest(request);
+        if (isDeferred) {
+            requests.addLast(request);
+            requestsById.put(request.getClientOrderId(), request);
+            if (isReplace(request)) {
+                newestReplace = request;
+                replaceCountsByTargetId.incrementAndGet(request.getTargetId());
+            }
         }
-        requests.addLast(request);
-        requestsById.put(request.getClientOrderId(), request);
-        newestReplace = isReplace(request) ? request : newestReplace;
-        return true;
+        return isDeferred;
     }
 
-    /** Returns whether the new {@code request} may be journaled now, and if so marks those that it overtakes. */
+    /** Returns whether the new {@code request} may be journaled now, and if so marks the replaces that it overtakes. */
     boolean tryOvertake(Request request, long nowNs) {
         if (requests.isEmpty()) {
             return true;
         }
-        if (request.isShedRun()) {
-            // Its range may include a deferred request's ID.
+        if (isBarrier(request) || actsOnDeferredRequest(request) || (isReplace(request) && awaitsReplace(nowNs))) {
             return false;
         }
-        boolean isCancelAll = request.type == CancelAllDecoder.TEMPLATE_ID;
-        QueuedRequest target = request.hasTarget() ? requestsById.get(request.getTargetId()) : null;
-        if (isAwaited(target, nowNs)
-                || (isReplace(request) && isAwaited(newestReplace, nowNs))
-                || (isCancelAll && isAwaited(requests.getLast(), nowNs))) {
-            return false;
-        }
-        if (target != null) {
-            target.isOvertaken = true;
-        }
-        countBeforeCancelAll = isCancelAll ? requests.size() : countBeforeCancelAll;
         countBeforeReplace = isReplace(request) ? requests.size() : countBeforeReplace;
         return true;
     }
@@ -79,15 +69,17 @@ final class DeferredRequests {
     /** Returns the oldest request, which must exist. */
     QueuedRequest getOldest() {
         QueuedRequest oldest = requests.getFirst();
-        oldest.isOvertaken |= countBeforeCancelAll > 0 || (countBeforeReplace > 0 && isReplace(oldest));
+        oldest.isOvertaken |= countBeforeReplace > 0 && isReplace(oldest);
         return oldest;
     }
 
     void removeOldest() {
         QueuedRequest oldest = requests.removeFirst();
         requestsById.remove(oldest.getClientOrderId());
+        if (isReplace(oldest)) {
+            replaceCountsByTargetId.decrementAndGet(oldest.getTargetId());
+        }
         newestReplace = oldest.equals(newestReplace) ? null : newestReplace;
-        countBeforeCancelAll = Math.max(0, countBeforeCancelAll - 1);
         countBeforeReplace = Math.max(0, countBeforeReplace - 1);
     }
 
@@ -95,8 +87,18 @@ final class DeferredRequests {
         requests.forEach(request -> request.lookup.cancel());
     }
 
-    private boolean isAwaited(@Nullable QueuedRequest request, long nowNs) {
-        return request != null && nowNs - request.lookupStartTimeNs < timeoutNs;
+    private boolean actsOnDeferredRequest(Request request) {
+        return (request.hasTarget() && requestsById.containsKey(request.getTargetId()))
+                || (isReplace(request) && replaceCountsByTargetId.containsKey(request.getTargetId()));
+    }
+
+    private boolean awaitsReplace(long nowNs) {
+        return newestReplace != null && nowNs - newestReplace.enqueueTimeNs < timeoutNs;
+    }
+
+    /** Either may act on any earlier request. */
+    private static boolean isBarrier(Request request) {
+        return request.type == CancelAllDecoder.TEMPLATE_ID || request.isShedRun();
     }
 
     private static boolean isReplace(Request request) {

@@ -11,7 +11,7 @@ final class QueuedRequest extends Request {
     /** False if the ID was known to be unused without {@link #lookup}. */
     boolean hasLookup;
 
-    long lookupStartTimeNs;
+    long enqueueTimeNs;
 
     /** The next request with the same ID, while this one waits for the answer to an earlier one. */
     @Nullable

@@ -69,7 +69,7 @@ final class RetryFilter {
     /** Returns for how long the oldest request that is not journaled or answered has waited for its lookup. */
     long getLookupWaitNs() {
         QueuedRequest oldest = deferredRequests.isEmpty() ? orderedRequests.peek() : deferredRequests.getOldest();
-        return oldest != null && oldest.isLookupPending() ? stage.cycleTimeNs - oldest.lookupStartTimeNs : 0;
+        return oldest != null && oldest.isLookupPending() ? stage.cycleTimeNs - oldest.enqueueTimeNs : 0;
     }
 
     /** Returns false if the request must wait. */
@@ -128,8 +128,8 @@ final class RetryFilter {
     }
 
     private boolean tryDispatchOrDefer(QueuedRequest request) {
-        if (request.isLookupPending()) {
-            return deferredRequests.tryDeferRequest(request, stage.cycleTimeNs);
+        if (deferredRequests.tryDeferRequest(request, stage.cycleTimeNs)) {
+            return true;
         }
         if (!isDispatchable(request)
                 || (!request.isIdUsed() && !deferredRequests.tryOvertake(request, stage.cycleTimeNs))) {
@@ -163,8 +163,8 @@ final class RetryFilter {
 
     private void enqueueRequest(QueuedRequest request, boolean needsLookup) {
         request.hasLookup = needsLookup;
+        request.enqueueTimeNs = stage.cycleTimeNs;
         if (needsLookup) {
-            request.lookupStartTimeNs = stage.cycleTimeNs;
             lookups.submitLookup(request.lookup, request.getClientOrderId());
         }
         orderedRequests.add(request);

@@ -101,21 +101,51 @@ class RetryFilterTest {
         assertThat(fixture.channel.lookupWaitNs).isZero();
     }
 
+    /** Each is journaled after its target, so no end of the logon can separate the two. */
     @ParameterizedTest
-    @CsvSource({"CANCEL,50", "CANCEL,150", "REPLACE,50", "REPLACE,150", "CANCEL_ALL,50", "CANCEL_ALL,150"})
-    void requestWaitsForTheOneThatItMayActOnOrCausesItsDenial(String action, int lookupDurationMs) {
+    @CsvSource({
+        "ORDER, CANCEL, 3500",
+        "ORDER, REPLACE, 3500",
+        "REPLACE, CANCEL, 3500",
+        "REPLACE, REPLACE, 3500",
+        "REPLACE, REPLACE, 4000"
+    })
+    void requestFollowsTheSlowOneThatItActsOnAndDelaysNoOther(String slowAction, String action, long targetId) {
+        stallLookupsOfUnusedIds();
+        sendRequest(slowAction, 3_500, 4_000);
+        sendRequest(action, 8_000, targetId);
+        fixture.sendCancel(8_001, 8_000);
+        fixture.sendOrder(8_002);
+        fixture.runCycles(5);
+        assertThat(fixture.listJournaledIds()).containsExactly(7_000L, 8_002L);
+
+        completeLookupsAfter(500);
+
+        assertThat(fixture.listJournaledIds()).containsExactly(7_000L, 8_002L, 3_500L, 8_000L, 8_001L);
+    }
+
+    @Test
+    void cancelAllFollowsASlowOrderAndPrecedesLaterOnes() {
+        stallLookupsOfUnusedIds();
+        fixture.sendOrder(3_500);
+        fixture.sendCancelAlls(8_000);
+        fixture.sendOrder(8_001);
+
+        completeLookupsAfter(500);
+
+        assertThat(fixture.listJournaledIds()).containsExactly(7_000L, 3_500L, 8_000L, 8_001L);
+    }
+
+    /** The two targets may be IDs of one order. */
+    @ParameterizedTest
+    @CsvSource({"50, false", "150, true"})
+    void replaceWaitsForOneWithAnotherTargetOrCausesItsDenial(int lookupDurationMs, boolean isOvertaken) {
         stallLookupsOfUnusedIds();
         fixture.sendReplace(3_500, 4_000);
-        switch (action) {
-            case "CANCEL" -> fixture.sendCancel(8_000, 3_500);
-            case "REPLACE" -> fixture.sendReplace(8_000, 4_000);
-            default -> fixture.sendCancelAlls(8_000);
-        }
-        fixture.runCycles(lookupDurationMs);
-        fixture.areDiskLookupsStalled = false;
-        fixture.runCycles(10);
+        fixture.sendReplace(8_000, 4_001);
 
-        boolean isOvertaken = lookupDurationMs > 100;
+        completeLookupsAfter(lookupDurationMs);
+
         assertThat(fixture.listJournaledIds())
                 .isEqualTo(isOvertaken ? List.of(7_000L, 8_000L) : List.of(7_000L, 3_500L, 8_000L));
         assertThat(fixture.listExpiredIds()).isEqualTo(isOvertaken ? List.of(3_500L) : List.of());
@@ -223,6 +253,20 @@ class RetryFilterTest {
         fixture.runCycles(500);
         fixture.areDiskLookupsStalled = true;
         fixture.sendCancel(7_000, 1);
+    }
+
+    private void completeLookupsAfter(int durationMs) {
+        fixture.runCycles(durationMs);
+        fixture.areDiskLookupsStalled = false;
+        fixture.runCycles(10);
+    }
+
+    private void sendRequest(String action, long clientOrderId, long targetId) {
+        switch (action) {
+            case "CANCEL" -> fixture.sendCancel(clientOrderId, targetId);
+            case "REPLACE" -> fixture.sendReplace(clientOrderId, targetId);
+            default -> fixture.sendOrder(clientOrderId);
+        }
     }
 
     private List<String> listAnswers() {
