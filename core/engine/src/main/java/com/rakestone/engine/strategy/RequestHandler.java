@@ -63,7 +63,7 @@ public final class RequestHandler {
 
     public void applyCancel(RequestEntry entry) {
         if (beginRequest(entry, Fingerprints.hashCancel(entry.origClientOrderId), false)
-                && !answerShedAmendment(entry)) {
+                && !answerShedAmendment(entry, false)) {
             amendment.cancelOrder(entry);
             publishOutcome(entry);
         }
@@ -71,7 +71,7 @@ public final class RequestHandler {
 
     public void applyReplace(RequestEntry entry, boolean isIdKnownUnused) {
         long hash = Fingerprints.hashReplace(entry.origClientOrderId, entry.quantity, entry.price);
-        if (beginRequest(entry, hash, isIdKnownUnused) && !answerShedAmendment(entry)) {
+        if (beginRequest(entry, hash, isIdKnownUnused) && !answerShedAmendment(entry, true)) {
             amendment.replaceOrder(entry);
             publishOutcome(entry);
         }
@@ -161,12 +161,21 @@ public final class RequestHandler {
         return isBelowHighestId && isInShedRange(entry) && repeatShedDenial(entry, Reason.ORDER_TOO_OLD);
     }
 
-    /** A shed cancel or replace named a shed order, so one that names an existing order is new. */
-    private boolean answerShedAmendment(RequestEntry entry) {
-        return isBelowHighestId
-                && isInShedRange(entry)
-                && !amendment.hasTarget(entry)
-                && repeatShedDenial(entry, Reason.UNKNOWN_ORDER);
+    /**
+     * A shed cancel or replace named a shed order, so one that names an existing order is no retry. Such a replace would
+     * trade under an ID that was denied. Such a cancel is applied, because the range can also have unused IDs.
+     */
+    private boolean answerShedAmendment(RequestEntry entry, boolean isReplace) {
+        if (!isBelowHighestId || !isInShedRange(entry)) {
+            return false;
+        }
+        if (!amendment.hasTarget(entry)) {
+            return repeatShedDenial(entry, Reason.UNKNOWN_ORDER);
+        }
+        if (isReplace) {
+            publishConflict(entry.strategyId, entry.clientOrderId);
+        }
+        return isReplace;
     }
 
     private boolean isInShedRange(RequestEntry entry) {
