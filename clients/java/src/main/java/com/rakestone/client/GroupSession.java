@@ -11,7 +11,6 @@ import com.rakestone.protocol.sbe.RefusalReason;
 import com.rakestone.transport.TransportContext;
 import com.rakestone.transport.WritePacer;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A strategy's session with one group. It follows the primary, delivers events in sequence and resends requests. */
@@ -38,7 +37,6 @@ final class GroupSession implements AutoCloseable {
     private final SessionIdentity identity;
     private final PendingRequests pendingRequests;
     private final LoadShedder shedder;
-    private final Consumer<Event> eventConsumer = this::deliverEvent;
     private final WritePacer writePacer;
     private final @Nullable GroupCache cache;
 
@@ -70,6 +68,8 @@ final class GroupSession implements AutoCloseable {
 
     /** Handles inbound frames and timers, and returns the number of frames. */
     int receiveFrames(long nowNs) {
+        // The listener may have thrown, or begun to close the client, between two answers of a run.
+        deliverShedAnswers();
         int frameCount = 0;
         for (ReplicaLink link : replicas.getLinks()) {
             if (state != State.CLOSED) {
@@ -362,6 +362,24 @@ final class GroupSession implements AutoCloseable {
     }
 
     private void onEvent(Event event) {
+        if (isAnswer(event) && shedder.tryHoldAnswer(event)) {
+            deliverShedAnswers();
+        } else {
+            deliverEvent(event);
+        }
+    }
+
+    private void deliverShedAnswers() {
+        while (state != State.CLOSED && shedder.pollAnswer(frame.event)) {
+            if (shedder.hasRunAnswer()) {
+                listener.onEvent(route.groupId(), frame.event);
+            } else {
+                deliverEvent(frame.event);
+            }
+        }
+    }
+
+    private void deliverEvent(Event event) {
         long expectedSequence = identity.getLastSequence() + 1;
         if (event.sequence == expectedSequence) {
             advanceSequence(event.sequence);
@@ -371,20 +389,23 @@ final class GroupSession implements AutoCloseable {
                     "expected sequence " + expectedSequence + ", but received " + event);
             return;
         }
-        if (event.isOutcome() || event.type == EventType.ID_CONFLICT) {
+        if (isAnswer(event)) {
             pendingRequests.completeRequest(event.clientOrderId);
             writePacer.onAnswer();
             replicas.onAnswer();
-            shedder.deliverDenials(event, eventConsumer);
         }
-        deliverEvent(event);
+        notifyListener(event);
     }
 
-    private void deliverEvent(Event event) {
+    private void notifyListener(Event event) {
         if (cache != null) {
             cache.applyEvent(event);
         }
         listener.onEvent(route.groupId(), event);
+    }
+
+    private static boolean isAnswer(Event event) {
+        return event.isOutcome() || event.type == EventType.ID_CONFLICT;
     }
 
     private void advanceSequence(long sequence) {

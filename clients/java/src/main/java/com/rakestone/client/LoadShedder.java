@@ -8,7 +8,6 @@ import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.ShedRunEncoder;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.agrona.collections.LongArrayQueue;
 import org.agrona.collections.LongHashSet;
 
@@ -35,7 +34,10 @@ final class LoadShedder {
     /** Whether each of the IDs up to {@link #lastShedId} is that of a shed order, by its low bits. */
     private final BitSet shedOrders = new BitSet();
 
-    private final Event denial = new Event();
+    /** The answer to a run, until it and the answers to the run's other requests are delivered. */
+    private final Event runAnswer = new Event();
+
+    private boolean hasRunAnswer;
     private int sendWindow;
     private long firstShedId;
     private long lastShedId;
@@ -108,19 +110,36 @@ final class LoadShedder {
         openRunId = NO_ID;
     }
 
-    /** If {@code outcome} is that of a run, passes the denials of the run's other requests to {@code listener}. */
-    void deliverDenials(Event outcome, Consumer<Event> listener) {
-        if (unansweredRunIds.isEmpty() || !unansweredRunIds.remove(outcome.clientOrderId)) {
-            return;
+    /** Returns whether {@code answer} is that of a run. If so, {@link #pollAnswer} returns it. */
+    boolean tryHoldAnswer(Event answer) {
+        hasRunAnswer = !unansweredRunIds.isEmpty() && unansweredRunIds.remove(answer.clientOrderId);
+        if (hasRunAnswer) {
+            runAnswer.copyFrom(answer);
         }
-        while (!unconfirmedIds.isEmpty() && Math.abs(unconfirmedIds.peekLong()) < outcome.clientOrderId) {
+        return hasRunAnswer;
+    }
+
+    boolean hasRunAnswer() {
+        return hasRunAnswer;
+    }
+
+    /** Writes the held run's next answer, in the order of IDs, to {@code answer}. Returns false if there is none. */
+    boolean pollAnswer(Event answer) {
+        if (!hasRunAnswer) {
+            return false;
+        }
+        answer.copyFrom(runAnswer);
+        hasRunAnswer = !unconfirmedIds.isEmpty() && Math.abs(unconfirmedIds.peekLong()) < runAnswer.clientOrderId;
+        if (hasRunAnswer) {
             long id = unconfirmedIds.pollLong();
-            denial.reset(EventType.DENIED, Math.abs(id), id > 0 ? Reason.ORDER_TOO_OLD : Reason.UNKNOWN_ORDER);
-            denial.sequence = 0;
-            denial.journalIndex = outcome.journalIndex;
-            denial.journalTimeNs = outcome.journalTimeNs;
-            listener.accept(denial);
+            answer.sequence = 0;
+            answer.clientOrderId = Math.abs(id);
+            // After a restore the run may get ID_CONFLICT, and then so does every lower ID.
+            if (answer.type == EventType.DENIED) {
+                answer.reason = id > 0 ? Reason.ORDER_TOO_OLD : Reason.UNKNOWN_ORDER;
+            }
         }
+        return true;
     }
 
     private static int toBitIndex(long clientOrderId) {

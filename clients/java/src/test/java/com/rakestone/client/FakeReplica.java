@@ -12,6 +12,7 @@ import com.rakestone.protocol.sbe.LogoutReason;
 import com.rakestone.protocol.sbe.NewOrderDecoder;
 import com.rakestone.protocol.sbe.ReplaceOrderDecoder;
 import com.rakestone.protocol.sbe.RoleAnnouncementEncoder;
+import com.rakestone.protocol.sbe.ShedRunDecoder;
 import com.rakestone.protocol.sbe.StrategyHeartbeatDecoder;
 import com.rakestone.transport.Acceptor;
 import com.rakestone.transport.BufferSizes;
@@ -151,6 +152,8 @@ final class FakeReplica {
                                 replace.quantity(),
                                 replace.price());
             }
+            case ShedRunDecoder.TEMPLATE_ID ->
+                "SHED_RUN " + new ShedRunDecoder().wrap(body, 0, 0, 0).clientOrderId();
             case CancelAllDecoder.TEMPLATE_ID ->
                 "CANCEL_ALL " + new CancelAllDecoder().wrap(body, 0, 0, 0).clientOrderId();
             default -> throw new AssertionError("unexpected frame type " + type);

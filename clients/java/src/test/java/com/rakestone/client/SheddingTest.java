@@ -1,0 +1,97 @@
+package com.rakestone.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.SendWindowEncoder;
+import com.rakestone.protocol.sbe.Side;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The orders 43 to 45 were shed, and their run is unanswered. */
+class SheddingTest {
+    private final ClientFixture fixture = new ClientFixture(1);
+    private Runnable onFirstDenial = () -> {};
+    private GatewayClient client;
+    private FakeReplica primary;
+
+    @BeforeEach
+    void shedOrders() {
+        fixture.listener = (groupId, event) -> {
+            fixture.onEvent(groupId, event);
+            if (event.clientOrderId == 43) {
+                onFirstDenial.run();
+            }
+        };
+        client = fixture.startClient(ClientOptions.Builder::replayFromStartOfDay);
+        primary = fixture.electPrimary(0, 3, 0);
+        primary.connection.claimMessage(new SendWindowEncoder()).requestCount(1);
+        fixture.exchangeFrames();
+        NewOrder order = new NewOrder()
+                .setVenue("ALPHA")
+                .setAccount("FUND")
+                .setSymbol("ABC")
+                .setSide(Side.BUY)
+                .setQuantity(1)
+                .setPrice(1);
+        for (long id = 41; id <= 45; id++) {
+            client.submitOrder(order.setClientOrderId(id));
+        }
+        fixture.advanceTime(2, Duration.ofMillis(20));
+        assertThat(primary.takeRequests()).hasSize(2).endsWith("SHED_RUN 42");
+        primary.sendEvent(1, EventType.ACKED, 41);
+        primary.sendEvent(2, EventType.DENIED, 42);
+        fixture.advanceTime(2, Duration.ofMillis(20));
+        assertThat(primary.takeRequests()).containsExactly("SHED_RUN 45");
+        fixture.events.clear();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"DENIED", "ID_CONFLICT"})
+    void nextPrimaryAnswersEveryRequestOfTheRun(EventType type) {
+        FakeReplica successor = fixture.electPrimary(1, 4, 2);
+        assertThat(successor.takeRequests()).containsExactly("SHED_RUN 45");
+        assertThat(fixture.events).isEmpty();
+
+        successor.sendEvent(3, type, 45);
+        fixture.exchangeFrames();
+
+        assertAnswers(type);
+    }
+
+    @Test
+    void listenerThatThrowsLosesNoLaterAnswer() {
+        onFirstDenial = () -> {
+            throw new IllegalStateException("listener failure");
+        };
+        primary.sendEvent(3, EventType.DENIED, 45);
+        assertThatThrownBy(fixture::exchangeFrames).hasMessage("listener failure");
+        assertThat(client.getResumePoint(1).lastSequence()).isEqualTo(2);
+
+        fixture.exchangeFrames();
+
+        assertAnswers(EventType.DENIED);
+    }
+
+    @Test
+    void closeInTheListenerCollectsTheRemainingDenials() {
+        onFirstDenial = () -> assertThat(client.close(Duration.ofSeconds(1))).isTrue();
+        primary.sendEvent(3, EventType.DENIED, 45);
+        fixture.exchangeFrames();
+
+        assertThat(client.getUndeliveredDenials())
+                .extracting(event -> event.clientOrderId)
+                .containsExactly(44L, 45L);
+    }
+
+    private void assertAnswers(EventType type) {
+        assertThat(fixture.events)
+                .containsExactly(
+                        "group 1 #0 " + type + " 43", "group 1 #0 " + type + " 44", "group 1 #3 " + type + " 45");
+        assertThat(client.getPendingRequestCount()).isZero();
+    }
+}
