@@ -20,6 +20,7 @@ final class ClockOffset {
     /** Two heartbeat intervals. A step that lasts this long on a drained connection is a suspension. */
     private static final long STEP_CONFIRMATION_NS = TimeUnit.MILLISECONDS.toNanos(90);
 
+    private final boolean detectsSuspensions;
     private boolean hasSample;
     private boolean hasDrainedSinceSample;
     private long windowStartTimeNs;
@@ -37,6 +38,11 @@ final class ClockOffset {
 
     private long suspensionNs;
 
+    /** A sudden and constant network delay looks like a suspension, so detect one only for a clock that omits it. */
+    ClockOffset(boolean detectsSuspensions) {
+        this.detectsSuspensions = detectsSuspensions;
+    }
+
     boolean hasSample() {
         return hasSample;
     }
@@ -52,7 +58,9 @@ final class ClockOffset {
 
     void addSample(long sendTimeNs, long receiveTimeNs) {
         long sampleNs = receiveTimeNs - sendTimeNs;
-        detectSuspension(sendTimeNs, sampleNs);
+        if (detectsSuspensions) {
+            detectSuspension(sendTimeNs, sampleNs);
+        }
         if (!hasSample || (hasDrainedSinceSample && receiveTimeNs - windowStartTimeNs >= WINDOW_DURATION_NS)) {
             offsetNs = hasSample ? windowOffsetNs : sampleNs;
             windowOffsetNs = sampleNs;

@@ -13,9 +13,12 @@ import org.agrona.concurrent.NanoClock;
 final class CreationTimes {
     private static final int MAX_WATERMARK_COUNT = 4096;
 
+    /** From this protocol version, a client's clock includes the suspensions of its host. */
+    private static final int MIN_CONTINUOUS_CLOCK_VERSION = 3;
+
     private final Connection connection;
     private final NanoClock clock;
-    private final ClockOffset clockOffset = new ClockOffset();
+    private final ClockOffset clockOffset;
     private final StrategyHeartbeatDecoder heartbeat = new StrategyHeartbeatDecoder();
 
     /** The inbound stream had arrived up to each position at the corresponding time. */
@@ -27,6 +30,7 @@ final class CreationTimes {
     CreationTimes(Connection connection, NanoClock clock) {
         this.connection = connection;
         this.clock = clock;
+        clockOffset = new ClockOffset(connection.getProtocolVersion() < MIN_CONTINUOUS_CLOCK_VERSION);
     }
 
     void onHeartbeat(DirectBuffer buffer, int offset, int length) {

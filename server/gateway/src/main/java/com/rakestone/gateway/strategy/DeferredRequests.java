@@ -1,11 +1,11 @@
 package com.rakestone.gateway.strategy;
 
-import org.agrona.collections.Long2LongCounterMap;
 import com.rakestone.protocol.sbe.CancelAllDecoder;
 import com.rakestone.protocol.sbe.ReplaceOrderDecoder;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
+import org.agrona.collections.Long2LongCounterMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 

@@ -15,7 +15,7 @@ class OrderAgeTest {
     private static final long HEARTBEAT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long DELAY_NS = TimeUnit.SECONDS.toNanos(3);
 
-    private final ClockOffset clockOffset = new ClockOffset();
+    private ClockOffset clockOffset = new ClockOffset(true);
     private long clientTimeNs = Long.MAX_VALUE - DELAY_NS;
     private long gatewayTimeNs = -DELAY_NS;
 
@@ -45,6 +45,17 @@ class OrderAgeTest {
         gatewayTimeNs += DELAY_NS;
 
         assertThat(receiveHeartbeats(10_000, false)).isEqualTo(DELAY_NS);
+    }
+
+    @Test
+    void suddenNetworkDelayCountsAsAgeForOneWindowIfTheClockIsContinuous() {
+        clockOffset = new ClockOffset(false);
+        receiveHeartbeats(100, true);
+        gatewayTimeNs += DELAY_NS;
+        long heartbeatsPerWindow = ClockOffset.WINDOW_DURATION_NS / HEARTBEAT_INTERVAL_NS;
+
+        assertThat(receiveHeartbeats(heartbeatsPerWindow, true)).isEqualTo(DELAY_NS);
+        assertThat(receiveHeartbeats(1, true)).isZero();
     }
 
     @Test
