@@ -75,7 +75,7 @@ final class EventJoin {
             return;
         }
         LedgerJoin ledger = ledgersByVenue.get(order.newRequest.venue);
-        if (isUnsentReplace(row)) {
+        if (request.action == Action.REPLACE && isUnsentReplace(row)) {
             request.unsentTimeNs = row.receiveTimeNs;
         } else if (ledger != null && !ledger.matchReport(report, row) && !endsUnsentRequest(report.type(), order)) {
             addViolation(

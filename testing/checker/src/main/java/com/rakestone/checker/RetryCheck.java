@@ -8,6 +8,7 @@ import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,7 @@ import java.util.Queue;
 final class RetryCheck {
     private final StrategyContext context;
     private final Map<Request, Retries> retriesByOriginal = new LinkedHashMap<>();
+    private final Map<Integer, ShedRuns> shedRunsByGroup = new HashMap<>();
 
     RetryCheck(StrategyContext context) {
         this.context = context;
@@ -44,6 +46,12 @@ final class RetryCheck {
         answer.receiveTimeNs = row.receiveTimeNs;
         answer.event.copyFrom(row.event);
         getRetries(original).answers.add(answer);
+    }
+
+    void addSequencedEvent(EventRow row) {
+        if (row.event.type == EventType.DENIED) {
+            getShedRuns(row.groupId).addDenial(row.event);
+        }
     }
 
     void matchAnswers() {
@@ -79,8 +87,10 @@ final class RetryCheck {
     }
 
     /** A client denies an order that it sheds, and a cancel or replace of that order, without a sequence. */
-    private static boolean isShedDenial(Request original, List<EventRow> answers) {
-        if (answers.isEmpty() || answers.get(0).event.type != EventType.DENIED) {
+    private boolean isShedDenial(Request original, List<EventRow> answers) {
+        if (answers.isEmpty()
+                || answers.get(0).event.type != EventType.DENIED
+                || !getShedRuns(original.groupId).mayCoverDenial(answers.get(0).event)) {
             return false;
         }
         Reason reason = answers.get(0).event.reason;
@@ -97,6 +107,10 @@ final class RetryCheck {
         }
         unanswered.remove().setOutcome(answer);
         return true;
+    }
+
+    private ShedRuns getShedRuns(int groupId) {
+        return shedRunsByGroup.computeIfAbsent(groupId, key -> new ShedRuns());
     }
 
     private Retries getRetries(Request original) {

@@ -94,6 +94,7 @@ final class StrategyJoin {
         if (RetryCheck.isRetryAnswer(row.event)) {
             retries.addAnswer(row);
         } else {
+            retries.addSequencedEvent(row);
             eventsByGroup
                     .computeIfAbsent(row.groupId, key -> new EventJoin(context, ledgersByVenue))
                     .joinEvent(row);

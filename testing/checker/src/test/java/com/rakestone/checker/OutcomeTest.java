@@ -47,6 +47,18 @@ class OutcomeTest {
         assertThat(history.getFailedChecks()).containsExactly(Check.OUTCOME, Check.RETRY);
     }
 
+    /** The sequenced denial has the journal index 1. */
+    @ParameterizedTest
+    @CsvSource({"6, 1, true", "4, 1, false", "6, 0, false"})
+    void shedDenialNeedsAJournaledRun(long runId, long journalIndex, boolean isValid) {
+        EventRow denial = history.receiveRetryAnswer(history.sendNew(5), EventType.DENIED);
+        denial.event.reason = Reason.ORDER_TOO_OLD;
+        denial.event.journalIndex = journalIndex;
+        history.receiveDenial(history.sendNew(runId), Reason.ORDER_TOO_OLD);
+        history.completeRequest(history.sendNew(7));
+        assertThat(history.getFailedChecks().isEmpty()).isEqualTo(isValid);
+    }
+
     @Test
     void retryAnswerMayOvertakeTheOutcome() {
         TraceRow order = history.sendNew(1);

@@ -17,11 +17,14 @@ import com.rakestone.simulation.cluster.SimulatedCluster;
 import com.rakestone.simulation.cluster.WireFrame;
 import com.rakestone.storage.journal.Batch;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
 
@@ -34,6 +37,9 @@ final class StaleRequests implements Invariant {
 
     /** Covers the rest of a partly written frame. */
     private static final long TOLERANCE_NS = MILLISECONDS.toNanos(50);
+
+    /** The default wait for an allocation, and the tick that ends it. */
+    private static final long MAX_ADMISSION_WAIT_NS = MILLISECONDS.toNanos(250);
 
     private record RequestId(int groupId, int strategyId, long clientOrderId) {}
 
@@ -49,8 +55,8 @@ final class StaleRequests implements Invariant {
     private final HaltCheck halts;
     private final Map<RequestId, List<LongSupplier>> deadlinesById = new HashMap<>();
 
-    /** The highest wall-clock time minus journal time. A clock can jump while a request waits for its admission. */
-    private final Map<EpochId, Long> clockOffsetsByEpoch = new HashMap<>();
+    /** Each batch's wall-clock time minus its journal time, by journal time. */
+    private final Map<EpochId, NavigableMap<Long, Long>> clockOffsetsByEpoch = new HashMap<>();
 
     private final Map<RequestId, Set<Version>> sentVersionsByOrderId = new HashMap<>();
     private final Batch sentBatch = new Batch();
@@ -116,7 +122,8 @@ final class StaleRequests implements Invariant {
     private void recordDeadlines(GatewayNode gateway, Batch batch) {
         EpochId epoch = new EpochId(gateway.getGroupId(), batch.getEpoch());
         long journalTimeNs = batch.getJournalTimeNs();
-        clockOffsetsByEpoch.merge(epoch, batch.getWallClockTimeNs() - journalTimeNs, Math::max);
+        NavigableMap<Long, Long> clockOffsets = clockOffsetsByEpoch.computeIfAbsent(epoch, key -> new TreeMap<>());
+        clockOffsets.merge(journalTimeNs, batch.getWallClockTimeNs() - journalTimeNs, Math::max);
         DirectBuffer buffer = batch.getBuffer();
         for (int offset = batch.getEntriesOffset();
                 offset < batch.getEndOffset();
@@ -138,9 +145,16 @@ final class StaleRequests implements Invariant {
                         .add(() -> ownDeadlineNs != 0
                                 ? ownDeadlineNs
                                 : computeDeadline(
-                                        strategyId, journalTimeNs + clockOffsetsByEpoch.getOrDefault(epoch, 0L)));
+                                        strategyId, journalTimeNs + findMaxClockOffset(clockOffsets, journalTimeNs)));
             }
         }
+    }
+
+    /** A clock can jump while a request waits for its admission. No earlier or later jump extends the deadline. */
+    private static long findMaxClockOffset(NavigableMap<Long, Long> clockOffsets, long journalTimeNs) {
+        return Collections.max(clockOffsets
+                .subMap(journalTimeNs, journalTimeNs + MAX_ADMISSION_WAIT_NS)
+                .values());
     }
 
     private long computeDeadline(int strategyId, long entryTimeNs) {

@@ -90,6 +90,34 @@ class RestoreScenarioTest extends ClusterScenario {
     }
 
     @Test
+    void checkOfOldDisksSurvivesRestartsAndRequestsThatTakeTheLostNumbers() {
+        startWithoutStrategies();
+        Instance lost = new Instance(ResumePoint.START_OF_DAY);
+        lost.submitOrder(1, venue, RESTING_PRICE);
+        cluster.runUntilSettled();
+        List<MemoryDisk> copies = copyDisks();
+        lost.submitOrder(2, venue, CROSSING_PRICE);
+        cluster.runUntil(() -> lost.hasEvent(EventType.FILLED));
+        cluster.setPartitioned(venue, group.replicas(), true);
+        group.replicas().forEach(GatewayNode::losePower);
+        startOnDisks(copies);
+        cluster.runFor(Duration.ofSeconds(2));
+        executeCommand(new Command.Kill(HaltTarget.FIRM));
+        group.replicas().forEach(GatewayNode::kill);
+        group.replicas().forEach(GatewayNode::start);
+        cluster.runFor(Duration.ofSeconds(2));
+        assertThat(lost.client.isReady()).isFalse();
+        assertThat(lost.terminationReason).isNull();
+
+        cluster.setPartitioned(venue, group.replicas(), false);
+        cluster.getOperator().confirmRestore(group.id());
+
+        assertThat(getExposure().filledNotional()).isPositive();
+        assertThat(new Instance(ResumePoint.START_OF_DAY).submitOrder(2, otherVenue, RESTING_PRICE).type)
+                .isEqualTo(EventType.ID_CONFLICT);
+    }
+
+    @Test
     void backupOfVersion2ContinuesOnTheLostTradingDay() {
         options.versions = new VersionRange(Versions.MIN_ACTIVE, Versions.V2);
         startWithoutStrategies();

@@ -20,30 +20,22 @@ import com.rakestone.venue.ledger.LedgerRowType;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * All three disks are replaced by old copies while version 2 is active. That is outside the fault model, so the invariants
- * are detached. {@link RestoreScenarioTest} has version 3.
+ * All three disks are replaced by old copies. That is outside the fault model, so the invariants are detached. {@link
+ * RestoreScenarioTest} has the recovery procedure of version 3.
  */
 class StaleGroupScenarioTest extends ClusterScenario {
     private static final int NEXT_DAY = ClusterOptions.FIRST_TRADING_DAY + 1;
 
     private List<MemoryDisk> copies;
 
-    @BeforeEach
-    void copyDisksWithWorkingOrder() {
-        options.versions = new VersionRange(Versions.MIN_ACTIVE, Versions.V2);
-        startCluster();
-        invariants.detachListeners();
-        awaitEvent(sendOrder(), EventType.ACCEPTED);
-        cluster.runUntilSettled();
-        copies = copyDisks();
-    }
-
     @Test
     void lostIdIsNeitherAckedNorSentAndItsFillIsBooked() {
+        copyDisksWithWorkingOrder(Versions.V2);
         TraceRow order = fillOrder();
         restoreCopies();
         order.venue = otherVenue.getName();
@@ -66,6 +58,7 @@ class StaleGroupScenarioTest extends ClusterScenario {
 
     @Test
     void checkSurvivesRestartsAndRequestsThatTakeTheLostNumbers() {
+        copyDisksWithWorkingOrder(Versions.V2);
         TraceRow order = fillOrder();
         cluster.setPartitioned(venue, group.replicas(), true);
         restoreCopies();
@@ -84,6 +77,7 @@ class StaleGroupScenarioTest extends ClusterScenario {
 
     @Test
     void tradingDayOfTheLostHistoryCannotOpenAgain() {
+        copyDisksWithWorkingOrder(Versions.V2);
         closeDay();
         openDay(NEXT_DAY);
         fillOrder();
@@ -98,8 +92,10 @@ class StaleGroupScenarioTest extends ClusterScenario {
         assertThat(getPosition()).isEqualTo(QUANTITY);
     }
 
-    @Test
-    void operatorAcceptsCurrentJournalWhileVenueIsUnreachable() {
+    @ParameterizedTest
+    @ValueSource(ints = {Versions.V2, Versions.V3})
+    void operatorAcceptsCurrentJournalWhileVenueIsUnreachable(int version) {
+        copyDisksWithWorkingOrder(version);
         cluster.setPartitioned(otherVenue, group.replicas(), true);
         group.replicas().forEach(GatewayNode::losePower);
         group.replicas().forEach(GatewayNode::start);
@@ -115,14 +111,25 @@ class StaleGroupScenarioTest extends ClusterScenario {
         awaitEvent(sendOrder(), EventType.ACCEPTED);
     }
 
-    @Test
-    void syncMarkersStopTheGroupBeforeAnElection() {
+    @ParameterizedTest
+    @ValueSource(ints = {Versions.V2, Versions.V3})
+    void syncMarkersStopTheGroupBeforeAnElection(int version) {
+        copyDisksWithWorkingOrder(version);
         fillOrder();
         restoreCopies(GatewayNode::kill);
         cluster.runFor(Duration.ofSeconds(1));
 
         assertThat(primary.getReplica().getStatus().detail()).contains("older than the sync marker", "force-join");
         assertThat(group.findPrimary()).isEmpty();
+    }
+
+    private void copyDisksWithWorkingOrder(int version) {
+        options.versions = new VersionRange(Versions.MIN_ACTIVE, version);
+        startCluster();
+        invariants.detachListeners();
+        awaitEvent(sendOrder(), EventType.ACCEPTED);
+        cluster.runUntilSettled();
+        copies = copyDisks();
     }
 
     private TraceRow fillOrder() {

@@ -123,12 +123,18 @@ class TopologyRemovalScenarioTest extends GroupChangeScenario {
     @Test
     void bustAfterTheRemovalOfItsSessionIsBooked() {
         startUncheckedCluster("bust_probability=1");
-
+        ClusterConfiguration original = cluster.getConfiguration();
         closeDayBeforeBust();
         applyEdit(ConfigurationEdit.MOVE_VENUES);
         venue.setPaused(false);
         cluster.runFor(Duration.ofSeconds(1));
         assertThat(venue.listRows(LedgerRowType.BUSTED)).hasSize(1);
+        assertThat(queryPosition(1)).isZero();
+
+        applyConfiguration(original);
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(primary.getEngine().getSummary().counters().bustCount()).isOne();
         assertThat(queryPosition(1)).isZero();
     }
 
