@@ -12,9 +12,10 @@ import time
 import tomllib
 from contextlib import AbstractContextManager, ExitStack, nullcontext, suppress
 from datetime import UTC, datetime
+from functools import partial
 from pathlib import Path
 
-from . import faults, idle_strategy
+from . import faults, idle_strategy, promise_check
 from .plan import (
     CONFIGURATION_FILE,
     RECORD_FILE,
@@ -149,8 +150,8 @@ class HostRun:
             self._sleep_until(second)
             self._cpu_ticks.append(read_cpu_ticks())
 
-    def _start_process(self, name: str, arguments: list[str]) -> NodeProcess:
-        process = NodeProcess(self._cluster_directory, self._output_directory / f"{name}.log", arguments)
+    def _start_process(self, name: str, arguments: list[str], launcher: str | None = None) -> NodeProcess:
+        process = NodeProcess(self._cluster_directory, self._output_directory / f"{name}.log", arguments, launcher)
         self._cleanup.callback(process.stop_process)
         return process
 
@@ -160,8 +161,9 @@ class HostRun:
             self._nodes[name] = self._start_process(name, ["venue", f"--venue={name}"])
         for gateway in self._plan.gateways:
             if gateway.host == self._host:
-                run_rakestone(self._cluster_directory, "format", *gateway.options)
-                self._nodes[gateway.name] = self._start_process(gateway.name, ["gateway", *gateway.options])
+                launcher = self._plan.initial_launcher
+                run_rakestone(self._cluster_directory, "format", *gateway.options, launcher=launcher)
+                self._nodes[gateway.name] = self._start_process(gateway.name, ["gateway", *gateway.options], launcher)
 
     def _start_load(self) -> NodeProcess | None:
         load = next((load for load in self._plan.loads if load.host == self._host), None)
@@ -191,12 +193,30 @@ class HostRun:
                 faults.query_role(gateway)
         self._sleep_until(0)
         initial_count = self._count_takeovers()
+        steps = [
+            (fault.time_s, partial(self._inject_fault, index, fault)) for index, fault in enumerate(self._plan.faults)
+        ]
+        for replica_id, time_s in enumerate(self._plan.upgrade_times_s):
+            steps.append((time_s, partial(self._upgrade_replicas, replica_id, time_s)))
         try:
-            for index, fault in enumerate(self._plan.faults):
-                self._inject_fault(index, fault)
-            self._sleep_until(self._plan.duration_s)
+            with self._start_promise_check():
+                for _, run_step in sorted(steps, key=lambda step: step[0]):
+                    run_step()
+                self._sleep_until(self._plan.duration_s)
         finally:
             self._takeover_count = self._count_takeovers() - initial_count
+
+    def _start_promise_check(self) -> AbstractContextManager[None]:
+        if self._plan.promise_check_seed is None or not self._venue_names:
+            return nullcontext()
+        return promise_check.run_check(self._cluster_directory, self._output_directory, self._plan.promise_check_seed)
+
+    def _upgrade_replicas(self, replica_id: int, time_s: int) -> None:
+        self._sleep_until(time_s)
+        self._require_running_nodes()
+        for gateway in self._plan.gateways:
+            if (gateway.host, gateway.replica_id) == (self._host, replica_id):
+                self._nodes[gateway.name].upgrade_process()
 
     def _count_takeovers(self) -> int:
         return sum(node.log_path.read_bytes().count(b"Takeover: epoch=") for node in self._nodes.values())

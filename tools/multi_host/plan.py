@@ -71,6 +71,11 @@ class Plan:
     venues: list[Venue]
     loads: list[Load]
     faults: list[Fault]
+    initial_launcher: str | None
+    """The release that the gateways run until their upgrade."""
+    upgrade_times_s: list[int]
+    """By replica ID."""
+    promise_check_seed: int | None
 
     @property
     def has_history(self) -> bool:
@@ -94,8 +99,8 @@ def read_plan(directory: Path) -> Plan:
     return Plan(**fields)
 
 
-def run_rakestone(cluster_directory: Path, *arguments: str) -> None:
-    command = [str(LAUNCHER), *arguments, f"--config={cluster_directory / CONFIGURATION_FILE}"]
+def run_rakestone(cluster_directory: Path, *arguments: str, launcher: str | None = None) -> None:
+    command = [launcher or str(LAUNCHER), *arguments, f"--config={cluster_directory / CONFIGURATION_FILE}"]
     result = subprocess.run(command, capture_output=True, text=True)
     if result.returncode != 0:
         raise RunError(f"rakestone {arguments[0]} exited with {result.returncode}: {result.stderr.strip()}")

@@ -10,6 +10,7 @@ import shutil
 from collections.abc import Iterator
 from pathlib import Path
 
+from . import promise_check
 from .faults import ACTIONS
 from .plan import (
     CONFIGURATION_FILE,
@@ -64,6 +65,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--faults", type=parse_list, default=[], metavar="ACTION,...", help=", ".join(ACTIONS))
     parser.add_argument("--set", action="append", default=[], metavar="TABLE.KEY=VALUE", help="a TOML assignment")
     parser.add_argument("--load-option", action="append", default=[], help="an option of 'rakestone load'")
+    parser.add_argument("--upgrade-from", metavar="LAUNCHER", help="start the gateways with it, and upgrade them")
+    parser.add_argument("--promise-check", action="store_true", help="run tools/promise-check on the venues' host")
+    parser.add_argument("--load-duration", type=parse_count, metavar="N", help="end the load before --duration")
     parser.add_argument("--history", action="store_true", help="record the history, which 'report' verifies")
 
 
@@ -94,6 +98,10 @@ def validate_arguments(arguments: argparse.Namespace) -> None:
         raise RunError(
             f"--fault-interval {arguments.fault_interval} must be from --fault-duration + 2 to half of --duration"
         )
+    if arguments.upgrade_from and arguments.duration < 6 * arguments.fault_interval:
+        raise RunError(f"--upgrade-from needs a --duration of six fault intervals, but it is {arguments.duration}")
+    if arguments.promise_check and (len(arguments.venue_hosts + arguments.load_hosts) > 2 or arguments.history):
+        raise RunError("--promise-check needs one venue host, one load host and no --history")
     if len(arguments.load_hosts) > min(arguments.strategies, len(set(arguments.load_hosts))):
         raise RunError(f"--load-hosts {arguments.load_hosts} must be distinct, and at most --strategies")
 
@@ -115,7 +123,8 @@ def create_plan(arguments: argparse.Namespace) -> Plan:
         )
         for number in range(1, arguments.venues + 1)
     ]
-    load_options = [f"--{name}={getattr(arguments, name)}" for name in ("rate", "duration", "seed")]
+    load_options = [f"--{name}={getattr(arguments, name)}" for name in ("rate", "seed")]
+    load_options.append(f"--duration={arguments.load_duration or arguments.duration}")
     return Plan(
         f"layout={arguments.layout} groups={group_count} sessions={sum(len(venue.group_ids) for venue in venues)}"
         f" strategies={arguments.strategies} symbols={arguments.symbols} rate={arguments.rate} seed={arguments.seed}",
@@ -124,16 +133,29 @@ def create_plan(arguments: argparse.Namespace) -> Plan:
         arguments.disk_iops,
         gateways,
         venues,
-        split_strategies(arguments.load_hosts, next(ports), arguments.strategies),
+        split_strategies(arguments.load_hosts, next(ports), arguments.strategies, count_recorders(arguments)),
         draw_faults(arguments, group_ids),
+        arguments.upgrade_from,
+        list_upgrade_times(arguments),
+        arguments.seed if arguments.promise_check else None,
     )
 
 
-def split_strategies(hosts: list[str], port: int, strategy_count: int) -> list[Load]:
+def count_recorders(arguments: argparse.Namespace) -> int:
+    """Return the number of strategies, from ID 1, that the promise check runs instead of the load."""
+    return promise_check.STRATEGY_COUNT if arguments.promise_check else 0
+
+
+def list_upgrade_times(arguments: argparse.Namespace) -> list[int]:
+    """Upgrades alternate with the first faults, so these affect groups of mixed releases."""
+    return [number * arguments.fault_interval for number in (1, 3, 5) if arguments.upgrade_from]
+
+
+def split_strategies(hosts: list[str], port: int, strategy_count: int, recorder_count: int) -> list[Load]:
     """Balance the requests over ranges of IDs. The rate of strategy N is proportional to 1 / N."""
     cumulative_weights = list(itertools.accumulate(1 / number for number in range(1, strategy_count + 1)))
     loads = []
-    last_id = 0
+    last_id = recorder_count
     for number, host in enumerate(hosts[:-1], start=1):
         first_id = last_id + 1
         last_id = max(first_id, bisect.bisect(cumulative_weights, cumulative_weights[-1] * number / len(hosts)))
@@ -147,25 +169,29 @@ def draw_faults(arguments: argparse.Namespace, group_ids: list[int]) -> list[Fau
     targets = list(itertools.product(arguments.faults, group_ids))
     generator.shuffle(targets)
     interval_s = arguments.fault_interval
-    times_s = range(interval_s, arguments.duration - interval_s + 1, interval_s)
+    times_s = sorted(
+        {*range(interval_s, arguments.duration - interval_s + 1, interval_s)} - {*list_upgrade_times(arguments)}
+    )
     return [
         Fault(round(time_s + generator.random(), 3), arguments.fault_duration, action, group_id)
         for time_s, (action, group_id) in zip(times_s, itertools.cycle(targets), strict=False)
     ]
 
 
-def list_accounts(strategy_id: int) -> list[str]:
+def list_accounts(arguments: argparse.Namespace, strategy_id: int) -> list[str]:
+    if strategy_id <= count_recorders(arguments):
+        return [f"ACCOUNT{strategy_id}"]
     return [f"ACCOUNT{strategy_id}-{number}" for number in range(1, ACCOUNTS_PER_STRATEGY + 1)]
 
 
-def assign_accounts(strategy_count: int, group_ids: list[int]) -> dict[int, list[str]]:
+def assign_accounts(arguments: argparse.Namespace, group_ids: list[int]) -> dict[int, list[str]]:
     """Give each strategy's accounts to the group that has the fewest requests so far."""
     accounts: dict[int, list[str]] = {group_id: [] for group_id in group_ids}
     weights = dict.fromkeys(group_ids, 0.0)
-    for strategy_id in range(1, strategy_count + 1):
+    for strategy_id in range(1, arguments.strategies + 1):
         group_id = min(weights, key=weights.__getitem__)
         weights[group_id] += 1 / strategy_id
-        accounts[group_id] += list_accounts(strategy_id)
+        accounts[group_id] += list_accounts(arguments, strategy_id)
     return accounts
 
 
@@ -187,12 +213,14 @@ def format_configuration(plan: Plan, arguments: argparse.Namespace) -> Iterator[
     for venue_id, venue in enumerate(plan.venues, start=1):
         addresses = {"address": f"{venue.host}:{venue.port}", "cancel_address": f"{venue.host}:{venue.port + 1}"}
         yield format_table("venues", id=venue_id, name=venue.name, **addresses, data_directory=f"data/{venue.name}")
-        for group_id, accounts in assign_accounts(arguments.strategies, venue.group_ids).items():
+        if arguments.promise_check:
+            yield "[venues.simulator]\n" + format_table("", **promise_check.VENUE_SWITCHES)
+        for group_id, accounts in assign_accounts(arguments, venue.group_ids).items():
             routes = {"accounts": accounts} if arguments.layout == "per-account" else {}
             yield format_table("sessions", id=next(session_ids), venue=venue.name, group=group_id, **routes)
     yield format_table("admin_keys", id=1, name="operate", role="operate")
     for strategy_id in range(1, arguments.strategies + 1):
-        yield format_table("strategies", id=strategy_id, accounts=list_accounts(strategy_id))
+        yield format_table("strategies", id=strategy_id, accounts=list_accounts(arguments, strategy_id))
 
 
 def write_reference_data(directory: Path, arguments: argparse.Namespace) -> None:
@@ -200,12 +228,15 @@ def write_reference_data(directory: Path, arguments: argparse.Namespace) -> None
     with (directory / "symbols.csv").open("w") as file:
         file.write("symbol,reference_price,tick_size,lot_size\n")
         for number in range(1, arguments.symbols + 1):
-            file.write(f"SYM{number},{10 * 50 ** generator.random():.2f},0.01,100\n")
+            if arguments.promise_check and number <= promise_check.SYMBOL_COUNT:
+                file.write(f"SYM{number},100,0.01,1\n")
+            else:
+                file.write(f"SYM{number},{10 * 50 ** generator.random():.2f},0.01,100\n")
     with (directory / "limits.csv").open("w") as file:
         file.write("account,symbol,max_gross_notional,max_long_position,max_short_position,")
         file.write("max_orders_per_second,max_order_quantity,max_order_notional\n")
         for strategy_id in range(1, arguments.strategies + 1):
-            accounts = list_accounts(strategy_id)
+            accounts = list_accounts(arguments, strategy_id)
             max_rate = min(2 * arguments.rate // strategy_id + 1000, 1_000_000)
             for account in accounts:
                 is_limited = strategy_id % LIMITED_STRATEGY_INTERVAL == 0 and account == accounts[-1]

@@ -12,14 +12,19 @@ STOP_TIMEOUT_S = 10
 class NodeProcess:
     """Starts when it is constructed, and can be started again after it exits."""
 
-    def __init__(self, cluster_directory: Path, log_path: Path, arguments: list[str]) -> None:
+    def __init__(self, cluster_directory: Path, log_path: Path, arguments: list[str], launcher: str | None) -> None:
         self.log_path = log_path
-        self._command = [str(LAUNCHER), *arguments, f"--config={cluster_directory / CONFIGURATION_FILE}"]
+        self._command = [launcher or str(LAUNCHER), *arguments, f"--config={cluster_directory / CONFIGURATION_FILE}"]
         self.start_process()
 
     def start_process(self) -> None:
         with self.log_path.open("a") as log:
             self._process = subprocess.Popen(self._command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+
+    def upgrade_process(self) -> None:
+        self.stop_process()
+        self._command[0] = str(LAUNCHER)
+        self.start_process()
 
     def get_pid(self) -> int:
         return self._process.pid

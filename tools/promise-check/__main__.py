@@ -32,7 +32,7 @@ VENUE_PROBABILITIES = {
 }
 
 
-def record_traffic(cluster: Cluster, record: Record, operator: Operator, seed: int) -> None:
+def record_traffic(cluster: Cluster, record: Record, operator: Operator, seed: int, injects_faults: bool) -> None:
     stop_path = cluster.directory / "stop-strategies"
     with ProcessPoolExecutor(len(LIMITS_BY_STRATEGY)) as processes, ThreadPoolExecutor() as threads:
         strategies = [
@@ -42,7 +42,8 @@ def record_traffic(cluster: Cluster, record: Record, operator: Operator, seed: i
         try:
             time.sleep(5)
             commands = threads.submit(operator.run_commands)
-            inject_faults(cluster, record, seed, commands.done)
+            if injects_faults:
+                inject_faults(cluster, record, seed, commands.done)
             commands.result()
         finally:
             stop_path.touch()
@@ -59,7 +60,20 @@ def record_run(cluster: Cluster, seed: int, load_rate: int) -> Record:
         (cluster.directory / "logs/load.log").open("w") as log,
         subprocess.Popen([cluster.launcher, *load_command.split()], env=cluster.environment, stdout=log, stderr=log),
     ):
-        record_traffic(cluster, record, operator, seed)
+        record_traffic(cluster, record, operator, seed, injects_faults=True)
+    return record_final_state(cluster, record, operator)
+
+
+def record_attached_run(cluster: Cluster, seed: int) -> Record:
+    """The caller runs the nodes, the background load and the faults."""
+    record = Record()
+    operator = Operator(cluster, record)
+    operator.set_initial_limits()
+    record_traffic(cluster, record, operator, seed, injects_faults=False)
+    return record_final_state(cluster, record, operator)
+
+
+def record_final_state(cluster: Cluster, record: Record, operator: Operator) -> Record:
     operator.apply_command("day close --yes")
     for strategy in record.strategies:
         replay_events(cluster.configuration_path, strategy)
@@ -89,6 +103,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--output-directory", type=Path, required=True, help="a new directory for cluster and record")
     parser.add_argument("--check-only", action="store_true", help="check the record of an earlier run of yours")
+    parser.add_argument("--attach", type=Path, help="the cluster directory of 'multi-host run', which passes this")
     parser.add_argument("--layout", choices=("shared", "per-account", "per-venue"), default="shared")
     parser.add_argument("--threads", default="auto", help="the value of gateway.threads")
     parser.add_argument("--seed", type=int, default=1)
@@ -101,6 +116,10 @@ def main() -> int:
         record = pickle.loads(record_path.read_bytes())
     elif options.output_directory.exists():
         parser.error(f"--output-directory {options.output_directory} already exists")
+    elif options.attach:
+        options.output_directory.mkdir()
+        record = record_attached_run(Cluster(options.launcher, options.attach), options.seed)
+        record_path.write_bytes(pickle.dumps(record))
     else:
         cluster = Cluster(options.launcher, options.output_directory.resolve())
         switches = " ".join(f"--set-venue {name}_probability={value}" for name, value in VENUE_PROBABILITIES.items())

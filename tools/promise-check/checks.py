@@ -5,13 +5,16 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from history import NOTIONAL_KEY, History, Step, get_event_key, get_request_key
-from record import ADDED_VENUE, SECOND_NS, SYMBOLS, Record, Request
+from record import ADDED_VENUE, SECOND_NS, SYMBOLS, Receipt, Record, Request
 
 from rakestone import EventType, Reason
 
 ARRIVAL_METHODS = {"NEW": "submit_order", "CANCEL": "cancel_order", "REPLACE": "replace_order"}
 EXECUTION_SIGNS = {"FILLED": 1, "BUSTED": -1}
 REFUSAL_REASONS = ("SESSION_DOWN", "ORDER_TOO_OLD", "ALLOCATION_UNAVAILABLE", "CAPACITY", "VENUE_BREAK")
+SHED_REASONS = (Reason.ORDER_TOO_OLD, Reason.UNKNOWN_ORDER)
+MAX_ORDER_AGE_NS = SECOND_NS
+SEND_DEADLINE_NS = 3 * SECOND_NS
 EXPECTED_TERMINATIONS = ("WRONG_TRADING_DAY", "KEY_REVOKED", "REFUSED")
 
 
@@ -160,11 +163,25 @@ def check_sequences(history: History) -> Iterator[str]:
             yield f"a client ended with {reason}"
 
 
+def is_shed_denial(history: History, receipt: Receipt) -> bool:
+    """A shed request has no sequenced outcome, but a denial of a higher ID was journaled no later than its answer."""
+    day, group_id, client_order_id = get_request_key(receipt)
+    return receipt.event.reason in SHED_REASONS and any(
+        key[:2] == (day, group_id)
+        and key[2] > client_order_id
+        and outcome.reason in SHED_REASONS
+        and outcome.journal_index <= receipt.event.journal_index
+        for key, outcome in history.outcomes.items()
+    )
+
+
 def check_retries(history: History) -> Iterator[str]:
     """Promise 5: an ID has one outcome, which a retry returns. Exactly the requests with other fields conflict."""
     for receipt in history.strategy.receipts:
         event, outcome = receipt.event, history.outcomes.get(get_request_key(receipt))
         is_outcome = event.type in (EventType.ACKED, EventType.DENIED)
+        if not outcome and is_shed_denial(history, receipt):
+            continue
         if is_outcome and (not outcome or event not in (outcome, outcome._replace(sequence=0))):
             yield f"{event} differs from the outcome {outcome}"
     for request in history.strategy.requests:
@@ -174,11 +191,14 @@ def check_retries(history: History) -> Iterator[str]:
             yield f"{request} has the wrong answer for the original {original}"
 
 
+def get_listen_time_ns(history: History, venue: str) -> int:
+    """ADDED_VENUE starts after its sessions exist, and the one-second limit applies once it listens."""
+    return history.record.added_venue_listen_time_ns if venue == ADDED_VENUE else 0
+
+
 def list_waits(history: History) -> Iterator[tuple[int, Request]]:
     """Yield the time to each answer and to each arrival at a venue, except while a group had no quorum."""
-    waits = [(r.send_time_ns, r.answer_time_ns, r) for r in history.strategy.requests if r.answer]
-    # ADDED_VENUE starts after its sessions exist, and the limit does not apply until a gateway has reached it.
-    first_logon = next(row for row in history.record.ledger if row.venue == ADDED_VENUE)
+    waits = [(r.send_time_ns, r.answer_time_ns, r) for r in history.strategy.requests]
     attempts_by_key: defaultdict[tuple[int, int, int], list[Request]] = defaultdict(list)
     for request in history.strategy.requests:
         attempts_by_key[request.day, request.group_id, request.client_order_id].append(request)
@@ -188,8 +208,7 @@ def list_waits(history: History) -> Iterator[tuple[int, Request]]:
         if attempts and row.type in ARRIVAL_METHODS:
             # If a client instance ended without the answer, the wait starts when the next instance resends.
             request = next((request for request in attempts if request.answer), attempts[-1])
-            start_time_ns = max(request.send_time_ns, first_logon.time_ns if row.venue == ADDED_VENUE else 0)
-            waits.append((start_time_ns, row.time_ns, request))
+            waits.append((max(request.send_time_ns, get_listen_time_ns(history, row.venue)), row.time_ns, request))
     for start_time_ns, end_time_ns, request in waits:
         if history.record.has_quorum(start_time_ns, end_time_ns):
             yield end_time_ns - start_time_ns, request
@@ -203,18 +222,35 @@ def check_waits(history: History) -> Iterator[str]:
 
 
 def check_refusals(history: History) -> Iterator[str]:
-    """Promise 5: a venue's orders are refused for at most one second. ADDED_VENUE starts after its sessions."""
+    """Promise 5: a venue's orders are refused for at most one second."""
     start_times: dict[str, int] = {}
     for request in history.strategy.requests:
         if request.method == "submit_order" and request.answer and request.answer.sequence:
             venue = request.arguments["venue"]
-            is_exempt = venue == ADDED_VENUE or not history.record.has_quorum(
+            is_exempt = request.send_time_ns < get_listen_time_ns(history, venue) or not history.record.has_quorum(
                 request.send_time_ns, request.answer_time_ns
             )
             if is_exempt or request.answer.reason.name not in REFUSAL_REASONS:
                 start_times.pop(venue, None)
             elif request.answer_time_ns - start_times.setdefault(venue, request.send_time_ns) > SECOND_NS:
                 yield f"orders were refused from time {start_times[venue]} until {request}"
+
+
+def check_late_orders(history: History) -> Iterator[str]:
+    """No order arrives after its maximum age and send deadline, and none is canceled for that deadline before it."""
+    send_times: defaultdict[tuple[int, int, int], list[int]] = defaultdict(list)
+    for request in history.strategy.requests:
+        send_times[request.day, request.group_id, request.client_order_id].append(request.send_time_ns)
+    for row in history.ledger:
+        times_ns = send_times[row.day, history.group_ids[row.venue], row.client_order_id]
+        is_timely = any(0 <= row.time_ns - time_ns <= MAX_ORDER_AGE_NS + SEND_DEADLINE_NS for time_ns in times_ns)
+        if row.type == "NEW" and not is_timely:
+            yield f"{row} was submitted at {times_ns}"
+    for receipt in history.events.values():
+        if receipt.event.reason is Reason.SEND_DEADLINE:
+            age_ns = receipt.time_ns - send_times[get_request_key(receipt)][0]
+            if age_ns < SEND_DEADLINE_NS:
+                yield f"{receipt} came {age_ns // 10**6} ms after its request"
 
 
 def check_halts(history: History) -> Iterator[str]:
@@ -237,6 +273,7 @@ STRATEGY_CHECKS = (
     check_retries,
     check_waits,
     check_refusals,
+    check_late_orders,
     check_halts,
 )
 

@@ -11,6 +11,8 @@ import threading
 import time
 import tomllib
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -20,6 +22,16 @@ from rakestone import parse_price
 
 UNKNOWN_OUTCOME_EXIT_CODE = 3
 COMMAND_TIMEOUT_S = 150
+
+
+def wait_for_listener(address: tuple[str, int]) -> int:
+    """Return the time of the first successful connection to `address`."""
+    deadline_s = time.monotonic() + COMMAND_TIMEOUT_S
+    while time.monotonic() < deadline_s:
+        with suppress(ConnectionRefusedError), socket.create_connection(address):
+            return time.monotonic_ns()
+        time.sleep(0.01)
+    raise TimeoutError(f"nothing listened on {address} for {COMMAND_TIMEOUT_S} s")
 
 
 class Cluster:
@@ -69,13 +81,14 @@ class Cluster:
         shutil.rmtree(data_directory)
         data_directory.mkdir()
 
-    def add_venue(self, name: str) -> None:
-        """Add and start a venue whose sessions have the same groups and accounts as those of the first venue."""
+    def add_venue(self, name: str) -> int:
+        """Add and start a venue with the first venue's groups and accounts. Return the time from which it listens."""
         configuration = self.read_configuration()
         venue_id = len(configuration["venues"]) + 1
         text = f'\n[[venues]]\nid = {venue_id}\nname = "{name}"\ndata_directory = "data/venue-{venue_id}"\n'
         with socket.create_server(("127.0.0.1", 0)) as trade, socket.create_server(("127.0.0.1", 0)) as cancel:
-            text += f'address = "{trade.getsockname()[1]}"\ncancel_address = "{cancel.getsockname()[1]}"\n'
+            address = trade.getsockname()
+            text += f'address = "{address[1]}"\ncancel_address = "{cancel.getsockname()[1]}"\n'
         for session in configuration["sessions"]:
             if session["venue"] == configuration["venues"][0]["name"]:
                 text += f'\n[[sessions]]\nid = {session["id"] + 100}\nvenue = "{name}"\ngroup = {session["group"]}\n'
@@ -85,7 +98,10 @@ class Cluster:
                 file.write(text)
             self.run_command("keys issue")
             self.run_command("config apply")
-            self.start_nodes()
+            with ThreadPoolExecutor() as threads:
+                listen_time_ns = threads.submit(wait_for_listener, address)
+                self.start_nodes()
+                return listen_time_ns.result()
 
     def read_ledger(self, day: int) -> Iterator[LedgerRow]:
         output_directory = self.directory / f"ledger-{day}"

@@ -37,6 +37,8 @@ def generate_defects(record: Record) -> Iterator[tuple[str, Check, Record]]:
     ledger = [row._replace(quantity=row.quantity + 1) if row is arrival else row for row in record.ledger]
     yield "changed quantity", checks.check_arrivals, replace(record, ledger=ledger)
     yield "duplicate arrival", check_duplicates, replace(record, ledger=[*record.ledger, arrival])
+    ledger = [*record.ledger, arrival._replace(time_ns=arrival.time_ns + 3600 * SECOND_NS)]
+    yield "late order", checks.check_late_orders, replace(record, ledger=ledger)
     usages = checks.list_limit_usages(History(record, strategy))
     peak_position = max(amount for name, amount, _, _ in usages if name == "long-position")
     yield "position limit exceeded by 1", checks.check_exposure, change_limit("long-position", peak_position - 1)
@@ -44,6 +46,8 @@ def generate_defects(record: Record) -> Iterator[tuple[str, Check, Record]]:
     yield "gap in a replay", checks.check_sequences, change_strategy(replay=strategy.replay[:5] + strategy.replay[6:])
     denial = ack._replace(event=ack.event._replace(sequence=0, type=EventType.DENIED, reason=Reason.HALTED))
     yield "changed outcome", checks.check_retries, change_strategy(receipts=[*strategy.receipts, denial])
+    denial = denial._replace(event=denial.event._replace(client_order_id=2**62, reason=Reason.ORDER_TOO_OLD))
+    yield "shed denial without a run", checks.check_retries, change_strategy(receipts=[*strategy.receipts, denial])
     requests = [*strategy.requests, replace(request, arguments=request.arguments | {"quantity": 0})]
     yield "undetected conflict", checks.check_retries, change_strategy(requests=requests)
     requests = [*strategy.requests, replace(request, send_time_ns=0, answer_time_ns=SECOND_NS + 1)]

@@ -14,7 +14,7 @@ SYMBOLS = ("SYM1", "SYM2", "SYM3")
 
 @dataclass
 class Request:
-    """`method` and `arguments` are a call of GatewayClient. `answer` is None if its instance ended first."""
+    """A call of GatewayClient. Without `answer`, its instance ended at `answer_time_ns`."""
 
     day: int
     group_id: int
@@ -89,6 +89,7 @@ class Record:
     ledger: list[LedgerRow] = field(default_factory=list)
     final_positions: dict[tuple[str, str], int] = field(default_factory=dict)
     is_revoked_key_accepted: bool = False
+    added_venue_listen_time_ns: int = 0
 
     def has_quorum(self, start_time_ns: int, end_time_ns: int) -> bool:
         return not any(start <= end_time_ns and start_time_ns <= end for start, end in self.quorum_outages)

@@ -47,7 +47,12 @@ class RecordingStrategy:
             try:
                 options = ClientOptions(resume_points=resume_points)
                 self.client = GatewayClient.connect(self.configuration_path, self.record.strategy_id, options, 120)
-                self.run_instance()
+                try:
+                    self.run_instance()
+                finally:
+                    for queue in self.pending.values():
+                        for request in queue:
+                            request.answer_time_ns = request.answer_time_ns or time.monotonic_ns()
                 resume_points = {
                     group_id: ResumePoint(day, max(0, sequence - self.random.choice((0, 1, 300, 5000))))
                     for group_id, (day, sequence) in self.client.resume_points.items()

@@ -12,6 +12,8 @@ from record import ADDED_VENUE, PRICE_SCALE, SECOND_NS, SYMBOLS, Halt, Record, S
 
 from rakestone import ClientConfiguration, ClientOptions, ClientTerminatedError, GatewayClient
 
+VERSION = 3
+UPGRADE_TIMEOUT_S = 300
 FAULTS = ("kill primary", "freeze primary", "wipe primary", "wipe standby", "stop primary", "transfer", "kill group")
 DEFAULT_LIMITS = {"gross-notional": 10**10, "long-position": 10**6, "short-position": 10**6, "orders-per-second": 10**5}
 LIMITS_BY_STRATEGY: dict[int, dict[str, int]] = {
@@ -53,7 +55,7 @@ def inject_faults(cluster: Cluster, record: Record, seed: int, is_finished: Call
         if fault == "kill group":
             record.quorum_outages.append((start_time_ns, time.monotonic_ns() + SECOND_NS))
         if len(record.faults) == 3:
-            cluster.add_venue(ADDED_VENUE)
+            record.added_venue_listen_time_ns = cluster.add_venue(ADDED_VENUE)
 
 
 class Operator:
@@ -89,9 +91,21 @@ class Operator:
             lambda: self.set_limits(2, {"gross-notional": 1_500_000}),
             lambda: self.suspend_trading(list(LIMITS_BY_STRATEGY), "kill --firm", "resume --firm"),
         ]
+        self.activate_version()
         for run_step in steps:
             time.sleep(3)
             run_step()
+
+    def activate_version(self) -> None:
+        """Wait for the end of a rolling upgrade, if there is one, and activate VERSION."""
+        deadline_s = time.monotonic() + UPGRADE_TIMEOUT_S
+        while time.monotonic() < deadline_s:
+            groups = self.cluster.run_command("status", exit_codes=(0, 1))["groups"]
+            states = [replica.get("replication") for group in groups for replica in group["replicas"]]
+            if all(state and state["versions"]["active"] == VERSION for state in states):
+                return
+            self.cluster.run_command(f"activate-version {VERSION}", exit_codes=(0, 1))
+        raise TimeoutError(f"version {VERSION} was not active after {UPGRADE_TIMEOUT_S} s")
 
     def suspend_trading(self, strategy_ids: list[int], start_command: str, end_command: str) -> None:
         # `kill` exits with 1 if a fault delays the confirmation of a cancel.
