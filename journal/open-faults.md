@@ -39,3 +39,13 @@ See [operator-recovery.md](operator-recovery.md) and [exclusion.md](exclusion.md
 
 A removed session receives busts through the next trading day, while its group runs. A later bust changes no position and raises no alarm; only `reconcile`
 lists it. See [retired-sessions.md](retired-sessions.md).
+
+## Slow lookups and shedding
+
+See [retries.md](retries.md#slow-lookups) and [overload.md](overload.md).
+
+- If two replaces name one order by different IDs, and the first one's lookup takes over 100 ms, the second overtakes it. The first is then still
+  applied if it only lowers the quantity, or if a new logon resends it within the maximum age.
+- A strategy has one range of shed IDs a day. If two instances shed, an order with an unused ID between their ranges is denied.
+- A shed ID has no fingerprint. An order that reuses it with other fields gets the denial, not `ID_CONFLICT`, and a cancel that reuses it is applied.
+- For a client of 0.2.0, a sudden and constant network delay counts as age for only 0.1 s, because it looks like a suspension.

@@ -31,7 +31,7 @@ it looked fresh. Only the client can know the second case, so both clients add t
 `CLOCK_BOOTTIME` was rejected: Java cannot read it, and it exists only on Linux. With 8 s of simulated suspension on a real cluster, the
 earlier order was denied and the next one filled.
 
-For other clients, `ClockOffset` accepts a step of 250 ms or more once two further heartbeats repeat it on a drained connection, and keeps
+Before protocol version 3, `ClockOffset` accepts a step of 250 ms or more once two further heartbeats repeat it on a drained connection, and keeps
 the old offset for earlier requests. After a network stall the heartbeats arrive together, so they do not repeat it. The price: a network
 delay that rises at once and then stays constant looks the same, and counts as age for 0.1 s instead of 2.5 s.
 

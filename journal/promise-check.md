@@ -291,3 +291,19 @@ The checker was wrong four times. The table has the waits after these correction
 
 Partitions, power losses, disk and venue faults, memory durability, cancel-on-disconnect, send deadlines, backup and restore, upgrades, and rates above
 20,000 requests/s. A client's record cannot show that two replicas held an entry.
+
+## Fault tests changed since 0.2.0
+
+The verdicts are by reading.
+
+| Test | Verdict against 3a4138e, or its first version |
+|---|---|
+| `RetryCheck` | Weaker: any unsequenced denial could be an outcome. It now needs a journaled denial of a higher ID. |
+| `EventJoin` | Weaker: `REPLACE_REJECTED` could excuse any request from arriving. Now only a replace. |
+| `OrderAgeTest` | Weaker: a sudden network delay counted for 0.1 s. The test and its behaviour are restored for protocol version 3. |
+| `StaleRequests` | Weaker: a clock jump anywhere in an epoch extended all of its deadlines. Now only one within 250 ms after the entry. |
+| `StaleGroupScenarioTest` | Weaker: three cases no longer ran under version 3. Two run under both versions, and `RestoreScenarioTest` has the third. |
+| `TopologyRemovalScenarioTest` | The session's return was dropped. It is tested again. |
+| The waits of `tools/promise-check` | Weaker: an abandoned request now counts until its instance ends, and an added venue from when it listens, for refusals too. |
+| `WaitCheck`, `SharedLimitScenarioTest`, `BackupTest`, moves without a restart | Stricter |
+| `DivergenceTest`, `RelayTest` | As strict; they follow intended changes. |

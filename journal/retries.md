@@ -106,3 +106,9 @@ sync, or 500 ms for the state machine.
 **Wrong guess: the impairment can end with the wait.** A client moves its logon to a relay after 300 ms without an answer. That restarted the wait
 before the handover's delay of 200 ms had passed, without end. The impairment now lasts 30 s, which also stops a cold cache on each new primary from
 passing the role around.
+
+**Wrong guess: a cancel may overtake after 100 ms if its target is then denied.** Only that logon knew of the denial, and a slow lookup causes a handover.
+The next primary would admit the resent order after its cancel had been denied. A cancel that passed a replace named an unknown ID, so its order survived
+without any failover. Both were found by reading. Now a request that names a deferred one, or replaces the same target, is deferred behind it, and a
+cancel-all waits for all of them, with the requests behind it. The cost, not measured: those requests wait for the disk without a limit. Only a replace
+with another target keeps the timeout, because otherwise every replace would wait for every retry.

@@ -102,7 +102,7 @@ class Operator:
         while time.monotonic() < deadline_s:
             groups = self.cluster.run_command("status", exit_codes=(0, 1))["groups"]
             states = [replica.get("replication") for group in groups for replica in group["replicas"]]
-            if all(state and state["versions"]["active"] == VERSION for state in states):
+            if all(state and state["versions"] and state["versions"]["active"] == VERSION for state in states):
                 return
             self.cluster.run_command(f"activate-version {VERSION}", exit_codes=(0, 1))
         raise TimeoutError(f"version {VERSION} was not active after {UPGRADE_TIMEOUT_S} s")
