@@ -40,7 +40,7 @@ and only an omission entry or a venue's logon reply ends a request. No entry typ
 | Question | Choice | Rejected, by reasoning |
 |---|---|---|
 | Which clock? | The wall clock of the batch | Journal time stands still while no primary exists, which is the outage that must count. |
-| From when? | The entry, less a wait for an allocation or a bulk cancel | The creation time would add 8 bytes to each order's entry. The age check bounds the difference to 1 s. |
+| From when? | The entry, less a wait for an allocation | The creation time would add 8 bytes to each order's entry. The age check bounds the difference to 1 s. |
 | How long? | 3 s: a failover, and 2 s of offset between two primaries' clocks | 1 s would end orders in a permitted failover. |
 | "None" in the journal? | The highest value that version 2 accepts | A negative value is refused by 0.2.0 during a rolling upgrade. |
 

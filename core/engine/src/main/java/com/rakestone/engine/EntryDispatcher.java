@@ -109,7 +109,6 @@ final class EntryDispatcher implements RequestProcessor {
                 services.state().strategies,
                 services.state().heldRequests,
                 services.bulkCancels(),
-                services.context(),
                 frame -> dispatchValidEntry(frame, 0));
     }
 
@@ -131,7 +130,7 @@ final class EntryDispatcher implements RequestProcessor {
             return true;
         }
         return length == decoders.getBlockLength(type)
-                && !(isRequest(type) && heldRequests.hasPendingWork())
+                && !(isRequest(type) && heldRequests.mayHoldRequests())
                 && tryDispatchOrderEntry(type, bytes, frameOffset + Frame.HEADER_LENGTH, false);
     }
 

@@ -7,21 +7,30 @@ import static com.rakestone.engine.TestOrder.sell;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Capacities;
+import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.sbe.LogonEntryEncoder;
 import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.protocol.sbe.VersionEntryEncoder;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BulkCancelTest {
     private static final int ORDER_COUNT = 10_000;
     private static final int CANCELS_PER_STEP = 4096;
+    private static final int CANCELS_PER_PACED_STEP = 256;
 
-    private final EngineFixture fixture = new EngineFixture();
-    private final FakeVenue venue = fixture.getVenue(1);
+    private EngineFixture fixture = new EngineFixture();
+    private FakeVenue venue = fixture.getVenue(1);
 
     @BeforeEach
     void submitOrders() {
@@ -29,7 +38,92 @@ class BulkCancelTest {
     }
 
     @Test
-    void laterRequestsOfOnlyThatStrategyWaitForTheLastCancel() {
+    void laterOrderIsAckedAtOnceAndNotCanceled() {
+        venue.confirmRequests();
+        assertAcked(fixture.cancelAll(1, 20_000));
+
+        assertAcked(fixture.submitOrder(sell(20_001, 1, 20)));
+
+        assertThat(venue.queue.getUnansweredCount()).isEqualTo(CANCELS_PER_STEP + 1);
+        assertThat(finishCancels(Reason.CANCEL_ALL)).hasSize(ORDER_COUNT).doesNotContain(20_001L);
+    }
+
+    @Test
+    void secondCancelAllCoversTheOrdersThatTheFirstHasSkipped() throws IOException {
+        venue.confirmRequests();
+        fixture.cancelAll(1, 20_000);
+        venue.confirmRequests();
+        assertAcked(fixture.submitOrder(sell(20_001, 1, 20)));
+        fixture.advanceTime(1);
+        Engine restored = restoreSnapshot();
+
+        fixture.cancelAll(1, 20_002);
+        assertAcked(fixture.submitOrder(sell(20_003, 1, 20)));
+
+        assertThat(finishCancels(Reason.CANCEL_ALL)).contains(20_001L).doesNotContain(20_003L);
+        assertThat(fixture.engine.getSummary().openOrderCount()).isEqualTo(1);
+        assertSameDigestAfterReplay(restored);
+    }
+
+    @Test
+    void rejectedCancelIsNotRepeatedByALaterStep() {
+        venue.confirmRequests();
+        fixture.cancelAll(1, 20_000);
+
+        venue.answerRequest(false);
+
+        assertThat(finishCancels(Reason.CANCEL_ALL)).hasSize(ORDER_COUNT - 1).doesNotContain(1L);
+    }
+
+    @Test
+    void stepIsShortOnlyWhileTheSessionHasABacklog() {
+        venue.confirmRequests();
+        fixture.cancelAll(1, 20_000);
+        assertThat(countCancelsOfNextStep()).isEqualTo(CANCELS_PER_PACED_STEP);
+
+        venue.confirmRequests();
+
+        assertThat(countCancelsOfNextStep()).isEqualTo(CANCELS_PER_STEP / 2 + CANCELS_PER_PACED_STEP / 2);
+    }
+
+    @Test
+    void firstStepAndStepsForADownSessionAreNotPaced() {
+        fixture.cancelAll(1, 20_000);
+        assertThat(venue.queue.getUnansweredCount()).isEqualTo(ORDER_COUNT + CANCELS_PER_STEP);
+
+        venue.markDown();
+
+        assertThat(countCancelsOfNextStep()).isEqualTo(CANCELS_PER_STEP);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 1808", "3, 512"})
+    void killIsPacedFromVersion3(int version, int expectedCancelCount) {
+        restartWithVersion(version);
+        venue.confirmRequests();
+
+        fixture.applyCommand(new Command.Kill(HaltTarget.FIRM));
+
+        assertThat(countCancelsOfNextStep()).isEqualTo(expectedCancelCount);
+        assertThat(finishCancels(Reason.KILL_SWITCH)).hasSize(ORDER_COUNT);
+    }
+
+    @Test
+    void activationOfVersion3ReleasesHeldRequestsInOrder() {
+        restartWithVersion(Versions.V2);
+        venue.confirmRequests();
+        fixture.cancelAll(1, 20_000);
+        fixture.applyEntry(fixture.prepareOrder(sell(20_001, 1, 20)));
+        fixture.applyEntry(new VersionEntryEncoder().wrap(fixture.body, 0).version(Versions.V3));
+
+        assertEvents(fixture.applyEntry(fixture.prepareOrder(sell(20_002, 1, 20))), "ACKED 20001", "ACKED 20002");
+
+        assertThat(finishCancels(Reason.CANCEL_ALL)).hasSize(ORDER_COUNT).doesNotContain(20_001L, 20_002L);
+    }
+
+    @Test
+    void laterRequestsOfOnlyThatStrategyWaitForTheLastCancelInVersion2() {
+        restartWithVersion(Versions.V2);
         venue.confirmRequests();
         assertAcked(fixture.cancelAll(1, 20_000));
         assertThat(venue.queue.getUnansweredCount()).isEqualTo(CANCELS_PER_STEP);
@@ -65,9 +159,10 @@ class BulkCancelTest {
         assertThat(fixture.engine.getSummary().openOrderCount()).isEqualTo(1);
     }
 
-    @Test
-    void requestBehindCancelAllThatWaitedForAllocationIsNotCanceled() {
-        GroupsFixture groups = new GroupsFixture();
+    @ParameterizedTest
+    @ValueSource(ints = {Versions.V2, Versions.V3})
+    void requestBehindCancelAllThatWaitedForAllocationIsNotCanceled(int version) {
+        GroupsFixture groups = new GroupsFixture(version);
         EngineFixture member = groups.getGroup(2);
         groups.setLimit(LimitType.MAX_LONG_POSITION, 40_000);
         LongStream.rangeClosed(1, 5000).forEach(id -> groups.sendOrder(2, sell(id, 1, 20)));
@@ -90,10 +185,10 @@ class BulkCancelTest {
 
     @Test
     void heldRequestIsAppliedOnceAfterSnapshotAndFailover() throws IOException {
+        restartWithVersion(Versions.V2);
         fixture.cancelAll(1, 20_000);
         fixture.applyEntry(fixture.prepareOrder(sell(20_001, 1, 20)));
-        Engine restored = new Engine(Capacities.MINIMAL, fixture.history.copy(), new RecordingOutput());
-        restored.loadSnapshot(new ByteArrayInputStream(Snapshots.takeSnapshot(fixture.engine)));
+        Engine restored = restoreSnapshot();
 
         fixture.output.events.clear();
         fixture.failOver();
@@ -101,6 +196,37 @@ class BulkCancelTest {
         fixture.finishPendingWork();
         assertEvents(fixture.output.events, "ACKED 20001");
 
+        assertSameDigestAfterReplay(restored);
+    }
+
+    private void restartWithVersion(int version) {
+        fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), version);
+        venue = fixture.getVenue(1);
+        submitOrders();
+    }
+
+    private long countCancelsOfNextStep() {
+        long previousNumber = venue.queue.getLastRequestNumber();
+        fixture.advanceTime(1);
+        return venue.queue.getLastRequestNumber() - previousNumber;
+    }
+
+    /** Returns the IDs of the orders that end with {@code reason}. */
+    private List<Long> finishCancels(Reason reason) {
+        fixture.finishPendingWork();
+        return venue.confirmRequests().stream()
+                .filter(event -> event.reason == reason)
+                .map(event -> event.clientOrderId)
+                .toList();
+    }
+
+    private Engine restoreSnapshot() throws IOException {
+        Engine restored = new Engine(Capacities.MINIMAL, fixture.history.copy(), new RecordingOutput());
+        restored.loadSnapshot(new ByteArrayInputStream(Snapshots.takeSnapshot(fixture.engine)));
+        return restored;
+    }
+
+    private void assertSameDigestAfterReplay(Engine restored) {
         fixture.journal.stream().skip(restored.getAppliedIndex()).forEach(entry -> entry.applyAsBatch(restored));
         assertThat(restored.getDigest()).isEqualTo(fixture.engine.getDigest());
     }

@@ -95,17 +95,6 @@ class StaleRequestTest {
     }
 
     @Test
-    void waitBehindABulkCancelCountsTowardTheDeadline() {
-        LongStream.rangeClosed(2, 5000).forEach(id -> fixture.submitOrder(buy(id, 1, 11)));
-        fixture.advanceTime(SECOND_NS);
-        fixture.cancelAll(1, 6000);
-        assertThat(fixture.applyEntry(fixture.prepareOrder(buy(6001, 1, 11)))).isEmpty();
-        fixture.advanceTime(4 * SECOND_NS);
-
-        assertDenied(fixture.output.events.get(fixture.output.events.size() - 1), Reason.SEND_DEADLINE);
-    }
-
-    @Test
     void waitForAnAllocationCountsTowardTheDeadline() {
         GroupsFixture groups = new GroupsFixture();
         groups.setLimit(LimitType.MAX_LONG_POSITION, 400);

@@ -21,6 +21,10 @@ public enum Rule {
     UNANSWERED_REQUEST_COUNTS(Versions.V2),
     /** A bulk cancel sends a bounded number of cancels per entry. */
     BOUNDED_BULK_CANCEL(Versions.V2),
+    /** A bulk cancel skips the orders that follow it, so its strategy's later requests do not wait for it. */
+    CONCURRENT_BULK_CANCEL(Versions.V3),
+    /** The later steps of a kill or bulk cancel are shorter while a session has a backlog. */
+    PACED_CANCELS(Versions.V3),
     /** An order may have more pending replaces, and only pinned IDs count against the replace capacity. */
     LONG_REPLACE_CHAINS(Versions.V2),
     /** An order's settled IDs are doubly linked, and the superseded ones are marked evictable. */

@@ -162,7 +162,7 @@ public final class WaitingRequests {
 
     /** Returns false if the request must wait. */
     private boolean attemptRequest(DirectBuffer buffer, int frameOffset, boolean isDeferred) {
-        if (strategies.hasBulkCancel(dependencies.getStrategyId())
+        if ((strategies.hasBulkCancel(dependencies.getStrategyId()) && !group.isActive(Rule.CONCURRENT_BULK_CANCEL))
                 || (queue.size() > 0 && dependencies.dependsOnWaitingRequest())) {
             return false;
         }

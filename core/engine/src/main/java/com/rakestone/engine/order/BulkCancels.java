@@ -1,6 +1,7 @@
 package com.rakestone.engine.order;
 
 import static com.rakestone.engine.state.GroupTable.BULK_CANCEL_COUNT;
+import static com.rakestone.engine.state.StrategyTable.BULK_CANCEL_NUMBER;
 import static com.rakestone.engine.state.StrategyTable.BULK_CANCEL_REASON;
 
 import com.rakestone.engine.state.CancelableOrderIndex;
@@ -10,11 +11,11 @@ import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.Reason;
-import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 
 /**
- * Queues the cancels of a cancel-all or cancel-on-disconnect in bounded steps. No request of the strategy may be applied
- * before the last step, which would cancel a new order too. See journal/bulk-commands.md.
+ * Queues the cancels of a cancel-all or cancel-on-disconnect in bounded steps. The first step is not paced, so
+ * the cancels of up to 4,096 orders precede the strategy's next request. See journal/bulk-commands.md.
  */
 public final class BulkCancels {
     /** For all strategies together, because the grace periods of many can end in one entry. */
@@ -25,7 +26,9 @@ public final class BulkCancels {
     private final OrderTable orders;
     private final CancelableOrderIndex cancelableOrders;
     private final EntryContext context;
-    private final IntPredicate cancelAction;
+    private final OrderLifecycle lifecycle;
+    private final IntUnaryOperator unpacedCancel;
+    private final IntUnaryOperator pacedCancel;
 
     /** The entry to which {@link #remainingBudget} belongs. */
     private long budgetIndex;
@@ -38,22 +41,30 @@ public final class BulkCancels {
             OrderTable orders,
             CancelableOrderIndex cancelableOrders,
             EntryContext context,
-            OrderLifecycle lifecycle) {
+            OrderLifecycle lifecycle,
+            CancelPacing pacing) {
         this.strategies = strategies;
         this.group = group;
         this.orders = orders;
         this.cancelableOrders = cancelableOrders;
         this.context = context;
-        cancelAction = order -> lifecycle.tryCancelOrder(order, getPendingReason(order));
+        this.lifecycle = lifecycle;
+        unpacedCancel = order -> cancelOrder(order, 1);
+        pacedCancel = order -> cancelOrder(order, pacing.computeCost(order));
     }
 
-    /** Takes the first step. An unfinished bulk cancel of the strategy keeps its reason. */
+    /** Takes the first step. It replaces an unfinished bulk cancel of the strategy, whose reason version 2 keeps. */
     public void startCancel(int strategyId, Reason reason) {
-        if (!isPending(strategyId)) {
+        boolean wasPending = isPending(strategyId);
+        if (group.isActive(Rule.CONCURRENT_BULK_CANCEL)) {
             strategies.set(strategyId, BULK_CANCEL_REASON, reason.value());
-            group.add(BULK_CANCEL_COUNT, 1);
+            strategies.add(strategyId, BULK_CANCEL_NUMBER, 1);
+            cancelableOrders.restoreSkippedOrders(strategyId);
+        } else if (!wasPending) {
+            strategies.set(strategyId, BULK_CANCEL_REASON, reason.value());
         }
-        continueCancel(strategyId);
+        group.add(BULK_CANCEL_COUNT, wasPending ? 0 : 1);
+        takeStep(strategyId, wasPending ? pacedCancel : unpacedCancel);
     }
 
     public boolean isPending(int strategyId) {
@@ -62,13 +73,27 @@ public final class BulkCancels {
 
     /** Returns the reason with which a later step would cancel {@code order}, or NONE. */
     public Reason getPendingReason(int order) {
-        return Reason.get((short) strategies.get(orders.getInt(order, OrderTable.STRATEGY_ID), BULK_CANCEL_REASON));
+        int strategyId = orders.getInt(order, OrderTable.STRATEGY_ID);
+        return orders.getFirstBulkCancelNumber(order) > strategies.get(strategyId, BULK_CANCEL_NUMBER)
+                ? Reason.NONE
+                : Reason.get((short) strategies.get(strategyId, BULK_CANCEL_REASON));
     }
 
     public void continueCancel(int strategyId) {
-        if (!isPending(strategyId)) {
-            return;
+        if (isPending(strategyId)) {
+            takeStep(strategyId, pacedCancel);
         }
+    }
+
+    private int cancelOrder(int order, int cost) {
+        Reason reason = getPendingReason(order);
+        if (reason == Reason.NONE) {
+            return CancelableOrderIndex.SKIPPED;
+        }
+        return lifecycle.tryCancelOrder(order, reason) ? cost : 0;
+    }
+
+    private void takeStep(int strategyId, IntUnaryOperator cancelAction) {
         if (budgetIndex != context.index) {
             budgetIndex = context.index;
             remainingBudget = group.isActive(Rule.BOUNDED_BULK_CANCEL) ? MAX_CANCELS_PER_ENTRY : Integer.MAX_VALUE;

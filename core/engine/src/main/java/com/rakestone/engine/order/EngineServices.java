@@ -32,6 +32,7 @@ public record EngineServices(
         EventPublisher events = new EventPublisher(state.strategies, state.group, context, history, output);
 
         OrderLifecycle lifecycle = new OrderLifecycle(state, exposure, events, images);
+        CancelPacing pacing = new CancelPacing(state.group, state.orders, state.sessions);
         return new EngineServices(
                 state,
                 context,
@@ -40,9 +41,15 @@ public record EngineServices(
                 exposure,
                 events,
                 lifecycle,
-                new Kills(state.halts, state.orderScopes, state.group, lifecycle),
+                new Kills(state.halts, state.orderScopes, state.group, lifecycle, pacing),
                 new BulkCancels(
-                        state.strategies, state.group, state.orders, state.cancelableOrders, context, lifecycle),
+                        state.strategies,
+                        state.group,
+                        state.orders,
+                        state.cancelableOrders,
+                        context,
+                        lifecycle,
+                        pacing),
                 images,
                 new Allocations(state, context, exposure, alarms));
     }

@@ -8,6 +8,7 @@ import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.HaltTable;
 import com.rakestone.engine.state.OrderScopeIndex;
 import com.rakestone.protocol.sbe.Reason;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /** Queues the cancels of kills in bounded steps. A kill's halt keeps new orders out of the rows that it has passed. */
@@ -18,8 +19,15 @@ public final class Kills {
     private final GroupTable group;
     private final HaltTable halts;
     private final OrderLifecycle lifecycle;
+    private final CancelPacing pacing;
 
-    Kills(HaltTable halts, OrderScopeIndex orderScopes, GroupTable group, OrderLifecycle lifecycle) {
+    Kills(
+            HaltTable halts,
+            OrderScopeIndex orderScopes,
+            GroupTable group,
+            OrderLifecycle lifecycle,
+            CancelPacing pacing) {
+        this.pacing = pacing;
         this.orderScopes = orderScopes;
         this.group = group;
         this.lifecycle = lifecycle;
@@ -28,7 +36,7 @@ public final class Kills {
 
     /** Takes the first step. Returns the number of cancels that it queued, plus the open orders left for later steps. */
     public int startKill(int halt) {
-        int cancelCount = cancelOrders(halt, NO_ROW);
+        int cancelCount = cancelOrders(halt, NO_ROW, order -> 1);
         if (!halts.isSet(halt, NEXT_ORDER)) {
             return cancelCount;
         }
@@ -43,7 +51,7 @@ public final class Kills {
     public void continueKills() {
         if (isPending()) {
             int halt = streamUnfinishedKills().findFirst().orElseThrow();
-            cancelOrders(halt, halts.getInt(halt, NEXT_ORDER));
+            cancelOrders(halt, halts.getInt(halt, NEXT_ORDER), pacing::computeCost);
         }
     }
 
@@ -59,15 +67,18 @@ public final class Kills {
         return halts.streamRows().filter(halt -> halts.isSet(halt, NEXT_ORDER));
     }
 
-    private int cancelOrders(int halt, int firstOrder) {
+    private int cancelOrders(int halt, int firstOrder, IntUnaryOperator costFunction) {
         int[] orders = new int[MAX_ORDERS_PER_STEP];
         int orderCount = orderScopes.findOpenOrders(
                 halts.getScope(halt), halts.getInt(halt, HaltTable.TARGET_ID), firstOrder, orders);
         int cancelCount = 0;
-        for (int index = 0; index < orderCount; index++) {
+        int remainingBudget = MAX_ORDERS_PER_STEP;
+        int index = 0;
+        for (; index < orderCount && remainingBudget > 0; index++) {
+            remainingBudget -= costFunction.applyAsInt(orders[index]);
             cancelCount += lifecycle.tryCancelOrder(orders[index], Reason.KILL_SWITCH) ? 1 : 0;
         }
-        int nextOrder = orderCount == orders.length ? orders[orderCount - 1] + 1 : NO_ROW;
+        int nextOrder = remainingBudget <= 0 ? orders[index - 1] + 1 : NO_ROW;
         group.add(UNFINISHED_KILL_COUNT, Integer.signum(nextOrder) - Integer.signum(halts.getInt(halt, NEXT_ORDER)));
         halts.set(halt, NEXT_ORDER, nextOrder);
         return cancelCount;

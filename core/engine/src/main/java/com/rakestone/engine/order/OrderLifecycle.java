@@ -50,6 +50,7 @@ public final class OrderLifecycle {
         int order = orders.insertOrder(orderId, candidate);
         state.indexOpenOrder(order);
         images.excludeOrder(order);
+        excludeFromBulkCancel(candidate.strategyId, order);
         countOpenOrder(candidate.strategyId, 1);
         exposure.addReservation(
                 candidate.accountId,
@@ -129,7 +130,18 @@ public final class OrderLifecycle {
     /** Makes an open order cancelable again, after the venue has rejected its cancel. */
     public void clearPendingCancel(int order) {
         orders.set(order, OrderTable.CANCEL_REASON, Reason.NONE.value());
-        state.cancelableOrders.addOrder(orders.getInt(order, OrderTable.STRATEGY_ID), order);
+        int strategyId = orders.getInt(order, OrderTable.STRATEGY_ID);
+        state.cancelableOrders.addOrder(strategyId, order);
+        excludeFromBulkCancel(strategyId, order);
+    }
+
+    /** A bulk cancel covers the orders that were cancelable at its start, however many steps it takes. */
+    private void excludeFromBulkCancel(int strategyId, int order) {
+        if (group.isSet(GroupTable.BULK_CANCEL_COUNT)
+                && strategies.hasBulkCancel(strategyId)
+                && group.isActive(Rule.CONCURRENT_BULK_CANCEL)) {
+            orders.setFirstBulkCancelNumber(order, strategies.get(strategyId, StrategyTable.BULK_CANCEL_NUMBER) + 1);
+        }
     }
 
     /** Finishes an open order with a CANCELED or REJECTED event. */

@@ -3,7 +3,7 @@ package com.rakestone.engine.state;
 import com.rakestone.protocol.sbe.HaltScope;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Finds a strategy's cancelable orders without a list, whose neighbors would cost two cache misses at each order's end.
@@ -12,9 +12,15 @@ import java.util.function.IntPredicate;
  * derived from the tables and is not in snapshots.
  */
 public final class CancelableOrderIndex {
+    /** The result of a cancel action for an order that stays cancelable. */
+    public static final int SKIPPED = -1;
+
     private final OrderScopeIndex orderScopes;
     private final int initialBlockCount;
     private BitSet[] blocksByStrategy = {};
+
+    /** The searched blocks that have a skipped order. Later steps of the same bulk cancel do not search them again. */
+    private BitSet[] skippedBlocksByStrategy = {};
 
     CancelableOrderIndex(OrderScopeIndex orderScopes, int initialOrderCapacity) {
         this.orderScopes = orderScopes;
@@ -22,7 +28,7 @@ public final class CancelableOrderIndex {
     }
 
     static long getBytesPerStrategy(int orderCapacity) {
-        return orderCapacity / Long.SIZE / Byte.SIZE;
+        return 2L * orderCapacity / Long.SIZE / Byte.SIZE;
     }
 
     /** Must be called whenever an order becomes cancelable. */
@@ -30,33 +36,48 @@ public final class CancelableOrderIndex {
         if (!hasBlocks(strategyId)) {
             blocksByStrategy = Arrays.copyOf(blocksByStrategy, Math.max(blocksByStrategy.length, strategyId + 1));
             blocksByStrategy[strategyId] = new BitSet(initialBlockCount);
+            skippedBlocksByStrategy = Arrays.copyOf(skippedBlocksByStrategy, blocksByStrategy.length);
+            skippedBlocksByStrategy[strategyId] = new BitSet();
         }
         blocksByStrategy[strategyId].set(order / Long.SIZE);
     }
 
+    /** Includes the skipped orders in the next search. */
+    public void restoreSkippedOrders(int strategyId) {
+        if (hasBlocks(strategyId)) {
+            blocksByStrategy[strategyId].or(skippedBlocksByStrategy[strategyId]);
+            skippedBlocksByStrategy[strategyId].clear();
+        }
+    }
+
     /**
-     * Passes the cancelable orders, and some other open ones, in row order, until {@code cancelAction} has returned true
-     * {@code maxCount} times. Returns that count.
+     * Passes the cancelable orders, and some other open ones, in row order, until the costs that {@code cancelAction}
+     * returns reach {@code budget}. Returns their sum.
      */
-    public int drainOrders(int strategyId, int maxCount, IntPredicate cancelAction) {
+    public int drainOrders(int strategyId, int budget, IntUnaryOperator cancelAction) {
         if (!hasBlocks(strategyId)) {
             return 0;
         }
-        int count = 0;
+        int totalCost = 0;
         BitSet blocks = blocksByStrategy[strategyId];
         for (int block = blocks.nextSetBit(0); block >= 0; block = blocks.nextSetBit(block + 1)) {
             int firstRow = block * Long.SIZE;
             for (long bits = orderScopes.matchOrders(HaltScope.STRATEGY, strategyId, firstRow);
                     bits != 0;
                     bits &= bits - 1) {
-                if (count == maxCount) {
-                    return count;
+                if (totalCost >= budget) {
+                    return totalCost;
                 }
-                count += cancelAction.test(firstRow + Long.numberOfTrailingZeros(bits)) ? 1 : 0;
+                int cost = cancelAction.applyAsInt(firstRow + Long.numberOfTrailingZeros(bits));
+                if (cost == SKIPPED) {
+                    skippedBlocksByStrategy[strategyId].set(block);
+                } else {
+                    totalCost += cost;
+                }
             }
             blocks.clear(block);
         }
-        return count;
+        return totalCost;
     }
 
     private boolean hasBlocks(int strategyId) {

@@ -17,9 +17,6 @@ public final class HeldRequestTable extends SlotTable {
     private static final Column NEXT = LAYOUT.addRowNumber("next");
     private static final BytesColumn FRAME = LAYOUT.addBytes("frame", FRAME_LENGTH);
 
-    /** In journal time; 0 if unknown. */
-    private static final Column ARRIVAL_TIME_NS = LAYOUT.addLong("arrival_time_ns");
-
     private final StrategyTable strategies;
 
     HeldRequestTable(StrategyTable strategies) {
@@ -32,10 +29,9 @@ public final class HeldRequestTable extends SlotTable {
     }
 
     /** {@code frame} has {@link #FRAME_LENGTH} bytes, with its padding. */
-    public void appendRequest(int strategyId, DirectBuffer frame, long arrivalTimeNs) {
+    public void appendRequest(int strategyId, DirectBuffer frame) {
         int row = allocateRow();
         setBytes(row, FRAME, frame, 0);
-        set(row, ARRIVAL_TIME_NS, arrivalTimeNs);
         if (hasRequests(strategyId)) {
             set(strategies.getInt(strategyId, NEWEST_HELD_REQUEST), NEXT, row);
         } else {
@@ -44,13 +40,11 @@ public final class HeldRequestTable extends SlotTable {
         strategies.set(strategyId, NEWEST_HELD_REQUEST, row);
     }
 
-    /** Moves the strategy's oldest request into {@code frame}, and returns its arrival time. */
-    public long removeOldestRequest(int strategyId, byte[] frame) {
+    /** Moves the strategy's oldest request into {@code frame}. */
+    public void removeOldestRequest(int strategyId, byte[] frame) {
         int row = strategies.getInt(strategyId, OLDEST_HELD_REQUEST);
         getBytes(row, FRAME, frame, 0);
         strategies.set(strategyId, OLDEST_HELD_REQUEST, get(row, NEXT));
-        long arrivalTimeNs = get(row, ARRIVAL_TIME_NS);
         freeRow(row);
-        return arrivalTimeNs;
     }
 }

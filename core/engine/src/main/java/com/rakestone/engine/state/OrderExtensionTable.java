@@ -21,6 +21,9 @@ public final class OrderExtensionTable extends RowTable {
     static final Column OLDER_PENDING_ALIASES = LAYOUT.addRowNumber("older_pending_aliases");
     static final Column PENDING_REPLACE_COUNT = LAYOUT.addBits("pending_replace_count", Short.SIZE);
 
+    /** The first of its strategy's bulk cancels that covers the order; 0 if all do. */
+    static final Column FIRST_BULK_CANCEL_NUMBER = LAYOUT.addLong("first_bulk_cancel_number");
+
     /** Set only between the load of a format 8 snapshot and {@link OrderTable#migrateFormat8Order}. */
     static final Column IS_SELL = LAYOUT.addFlag("is_sell");
 
@@ -38,6 +41,7 @@ public final class OrderExtensionTable extends RowTable {
                 order,
                 CURRENT_ID.set(words, offset, 0)
                         + FILLED_QUANTITY.set(words, offset, 0)
+                        + FIRST_BULK_CANCEL_NUMBER.set(words, offset, 0)
                         + SETTLED_ALIASES.set(words, offset, 0));
     }
 }

@@ -150,6 +150,15 @@ public final class OrderTable extends KeyedTable {
         extensions.set(order, OrderExtensionTable.FILLED_QUANTITY, quantity);
     }
 
+    public void setFirstBulkCancelNumber(int order, long number) {
+        addExtension(order);
+        extensions.set(order, OrderExtensionTable.FIRST_BULK_CANCEL_NUMBER, number);
+    }
+
+    public long getFirstBulkCancelNumber(int order) {
+        return extensions.get(getExtension(order), OrderExtensionTable.FIRST_BULK_CANCEL_NUMBER);
+    }
+
     /** Must precede the first write to the order's row of {@link #extensions}. */
     public void addExtension(int order) {
         setFlag(order, HAS_EXTENSION, true);

@@ -60,7 +60,10 @@ public final class StrategyTable extends TopologyTable {
     /** The reason code of a cancel-all or cancel-on-disconnect that has not queued all its cancels; otherwise 0. */
     public static final Column BULK_CANCEL_REASON = LAYOUT.addBits("bulk_cancel_reason", Byte.SIZE);
 
-    /** The ends of the queue of requests that wait for that bulk cancel. */
+    /** Increases with each cancel-all or cancel-on-disconnect. */
+    public static final Column BULK_CANCEL_NUMBER = LAYOUT.addLong("bulk_cancel_number");
+
+    /** In version 2: the ends of the queue of requests that wait for a bulk cancel. */
     static final Column OLDEST_HELD_REQUEST = LAYOUT.addRowNumber("oldest_held_request");
 
     static final Column NEWEST_HELD_REQUEST = LAYOUT.addRowNumber("newest_held_request");

@@ -3,7 +3,6 @@ package com.rakestone.engine.strategy;
 import static com.rakestone.engine.state.GroupTable.BULK_CANCEL_STRATEGY_ID;
 
 import com.rakestone.engine.order.BulkCancels;
-import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.HeldRequestTable;
 import com.rakestone.engine.state.StrategyTable;
@@ -14,7 +13,7 @@ import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** Continues the unfinished bulk cancels, and keeps each strategy's later requests in order behind its own. */
+/** Continues the unfinished bulk cancels. In version 2, it keeps each strategy's later requests in order behind its own. */
 public final class HeldRequests {
     private static final int MAX_RELEASES_PER_STEP = 512;
 
@@ -28,7 +27,6 @@ public final class HeldRequests {
     private final StrategyTable strategies;
     private final HeldRequestTable queues;
     private final BulkCancels bulkCancels;
-    private final EntryContext context;
     private final Consumer<DirectBuffer> requestProcessor;
     private final UnsafeBuffer frame = new UnsafeBuffer(new byte[HeldRequestTable.FRAME_LENGTH]);
 
@@ -41,10 +39,8 @@ public final class HeldRequests {
             StrategyTable strategies,
             HeldRequestTable queues,
             BulkCancels bulkCancels,
-            EntryContext context,
             Consumer<DirectBuffer> requestProcessor) {
         this.requestProcessor = requestProcessor;
-        this.context = context;
         this.group = group;
         this.strategies = strategies;
         this.queues = queues;
@@ -55,9 +51,14 @@ public final class HeldRequests {
         return group.isSet(GroupTable.BULK_CANCEL_COUNT) || queues.size() > 0;
     }
 
+    public boolean mayHoldRequests() {
+        return queues.size() > 0
+                || (group.isSet(GroupTable.BULK_CANCEL_COUNT) && !group.isActive(Rule.CONCURRENT_BULK_CANCEL));
+    }
+
     /** Returns false, with no effect, if the caller must apply the request. */
     public boolean tryHoldRequest(DirectBuffer buffer, int frameOffset) {
-        if (!hasPendingWork()) {
+        if (!mayHoldRequests()) {
             return false;
         }
         fields.wrap(buffer, frameOffset + Frame.HEADER_LENGTH, CancelAllEntryDecoder.BLOCK_LENGTH, 0);
@@ -67,7 +68,7 @@ public final class HeldRequests {
         }
         frame.setMemory(0, frame.capacity(), (byte) 0);
         frame.putBytes(0, buffer, frameOffset, Frame.getFrameLength(buffer, frameOffset));
-        queues.appendRequest(strategyId, frame, group.isActive(Rule.DEFAULT_SEND_DEADLINE) ? context.journalTimeNs : 0);
+        queues.appendRequest(strategyId, frame);
         releaseRequests(strategyId, RELEASES_PER_ARRIVAL);
         if (queues.size() > MAX_HELD_COUNT) {
             takeStep();
@@ -83,24 +84,24 @@ public final class HeldRequests {
         int strategyId = group.getInt(BULK_CANCEL_STRATEGY_ID);
         do {
             strategyId = (strategyId + 1) % strategies.getRowLimit();
-        } while (!isHeld(strategyId));
+        } while (!bulkCancels.isPending(strategyId) && !queues.hasRequests(strategyId));
         group.set(BULK_CANCEL_STRATEGY_ID, strategyId);
         bulkCancels.continueCancel(strategyId);
         releaseRequests(strategyId, MAX_RELEASES_PER_STEP);
     }
 
     private boolean isHeld(int strategyId) {
-        return bulkCancels.isPending(strategyId) || queues.hasRequests(strategyId);
+        return isBlocked(strategyId) || queues.hasRequests(strategyId);
+    }
+
+    private boolean isBlocked(int strategyId) {
+        return bulkCancels.isPending(strategyId) && !group.isActive(Rule.CONCURRENT_BULK_CANCEL);
     }
 
     private void releaseRequests(int strategyId, int maxCount) {
-        for (int count = 0;
-                count < maxCount && queues.hasRequests(strategyId) && !bulkCancels.isPending(strategyId);
-                count++) {
-            long arrivalTimeNs = queues.removeOldestRequest(strategyId, frame.byteArray());
-            context.requestDelayNs = arrivalTimeNs == 0 ? 0 : context.journalTimeNs - arrivalTimeNs;
+        for (int count = 0; count < maxCount && queues.hasRequests(strategyId) && !isBlocked(strategyId); count++) {
+            queues.removeOldestRequest(strategyId, frame.byteArray());
             requestProcessor.accept(frame);
         }
-        context.requestDelayNs = 0;
     }
 }

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.checker.history.Action;
 import com.rakestone.checker.history.TraceRow;
+import com.rakestone.protocol.VersionRange;
+import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -18,13 +21,8 @@ class BulkCancelScenarioTest extends ClusterScenario {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void requestsHeldBehindACancelAllSurviveTheEndOfTheirLogon(boolean isFailover) {
-        options.bufferScale = 16;
-        startCluster();
-        for (int count = 0; count < ORDER_COUNT; count++) {
-            sendOrder();
-        }
-        cluster.runUntilSettled();
-        group.replicas().forEach(replica -> replica.getDisk().setLatency(Duration.ofMillis(5)));
+        options.versions = new VersionRange(Versions.V1, Versions.V2);
+        startWithRestingOrders();
         TraceRow cancelAll = createRequest(Action.CANCEL_ALL, venue.getName());
         strategy.sendRequest(cancelAll);
         TraceRow order = sendOrder();
@@ -40,5 +38,29 @@ class BulkCancelScenarioTest extends ClusterScenario {
 
         invariants.settleAndCheck();
         assertThat(listEvents(order)).last().extracting(event -> event.reason).isEqualTo(Reason.CANCEL_REQUESTED);
+    }
+
+    @Test
+    void cancelAllContinuesAfterAFailoverAndSkipsALaterOrder() {
+        startWithRestingOrders();
+        TraceRow cancelAll = createRequest(Action.CANCEL_ALL, venue.getName());
+        strategy.sendRequest(cancelAll);
+        TraceRow order = sendOrder();
+        awaitEvent(cancelAll, EventType.ACKED);
+
+        primary.kill();
+
+        invariants.settleAndCheck();
+        assertThat(listEventTypes(order)).containsExactly(EventType.ACKED, EventType.ACCEPTED);
+    }
+
+    private void startWithRestingOrders() {
+        options.bufferScale = 16;
+        startCluster();
+        for (int count = 0; count < ORDER_COUNT; count++) {
+            sendOrder();
+        }
+        cluster.runUntilSettled();
+        group.replicas().forEach(replica -> replica.getDisk().setLatency(Duration.ofMillis(5)));
     }
 }
