@@ -74,7 +74,7 @@ orders, or 30,000 symbols in one shared account. Each column is one run.
 | Then a raise of it | 72 | 1.8 |
 | The open orders of the firm | 1.6 | 0.2 |
 
-- **A cancel-all holds its strategy's later requests** until its last step. Marking orders with a generation would avoid the wait, but a new
+- **In version 2, a cancel-all holds its strategy's later requests** until its last step. Marking orders with a generation would avoid the wait, but a new
   order would then overtake the cancels, and could trade with the strategy's own old quote. Waiting in the strategy stage instead would cost every
   small cancel-all a commit. On a local cluster, the order after a cancel-all of a million waited 1.9 s.
 - **A shared account's symbols are reviewed in steps,** and so are the deficits that the home group polls.
@@ -83,6 +83,29 @@ orders, or 30,000 symbols in one shared account. Each column is one run.
 Wrong guesses about the cut of every override: reviewing the symbols in steps left 131 to 156 ms, and a limit on the exclusions of equal shares
 left 145 ms. Stack samples then showed the poll, which scanned every symbol of a base row whose deficit had already ended. The limit on
 exclusions stayed, for the raise of a default; its gain was not measured alone. Keeping the rate window's cursors in local variables gained little.
+
+## Requests behind a bulk cancel
+
+A cancel-all of a million orders held its strategy's requests until they were too old. A kill queued 1,600,000 cancels a second, twice what
+the group could carry, so every other strategy waited behind them.
+
+- **A bulk cancel has a number,** and an order that becomes cancelable meanwhile stores the next one in its extension. The price is the one that
+  version 2 avoided: a new order can pass the cancel of an old quote. The first 4,096 cancels are still queued at once.
+  A few spare bits of the order's row would wrap, and one flag cannot separate the orders before a second cancel-all from those after it.
+- **A cancel costs 16 times as much of its step** while its session has 2,048 unanswered requests. A fixed window would let other strategies'
+  traffic, or one frozen venue, stop a kill. Skipping a full session's orders would scan them again at each tick. Neither was built.
+
+A million orders on four venues, beside 60 strategies at 50,000 requests/s. One order-path thread, 12 cores of a shared machine, every run:
+
+| | Longest wait of the others, ms | Of the owner, ms | `ORDER_TOO_OLD` | Last `CANCELED`, s after second 12 |
+|---|---|---|---|---|
+| Cancel-all, before | 41 | 1,810 | 654 | 1.80 |
+| Numbered, paced from 4,096 | 20 | 13 | 0 | 1.26 |
+| Kill, before | 925, 778, 851 | 313, 172, 274 | 0 | 1.50, 1.20, 1.31 |
+| Paced from 4,096 | 403 | 55 | 0 | 1.32 |
+| **Paced from 2,048** | 45, 48 | 35, 37 | 0 | 1.33, 1.37 |
+| Direct cancel of one venue, before | 56 | 50 | 0 | 0.60 |
+| Limit cut, before | 24 | 23 | 0 | |
 
 ## What is still one step
 
