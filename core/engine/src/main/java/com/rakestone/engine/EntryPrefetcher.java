@@ -1,5 +1,10 @@
 package com.rakestone.engine;
 
+import com.rakestone.protocol.sbe.ReportRunEntryDecoder;
+import com.rakestone.protocol.VenueReport;
+import com.rakestone.protocol.ReportRunReader;
+import com.rakestone.engine.table.RowBatch;
+import com.rakestone.engine.state.RequestTable;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 import static com.rakestone.protocol.LittleEndian.getInt;
 import static com.rakestone.protocol.LittleEndian.getLong;
@@ -20,22 +25,30 @@ import com.rakestone.protocol.sbe.ReplaceEntryDecoder;
 /**
  * Loads the rows that the next entries will need into the cache. It changes no state, so the entries may be
  * uncommitted. With a million working orders most of an entry's time is otherwise spent on dependent cache misses
- * (journal/engine-table-layout.md).
+ * (journal/engine-table-layout.md, journal/answer-prefetch.md).
  */
 public final class EntryPrefetcher {
-    /** Enough to keep the memory system busy, and few enough that the rows stay in the L2 cache. */
-    private static final int WINDOW_ENTRY_COUNT = 128;
+    /** Enough to keep the memory system busy, and few enough that the rows stay in the L2 cache. A report counts as an entry. */
+    private static final int WINDOW_ENTRY_COUNT = 256;
 
     private final State state;
     private final OrderTable orders;
     private final ReplaceChainTable replaceChains;
     private final LookupBatch positions;
 
-    /** The orders of cancels, replaces and fills, and their keys. An answer follows its request too soon to miss. */
+    /** The orders of cancels, replaces, fills and unsolicited cancels, and their keys. */
     private final LookupBatch targets;
 
     private final int[] targetStrategyIds = new int[WINDOW_ENTRY_COUNT];
     private final long[] targetIds = new long[WINDOW_ENTRY_COUNT];
+
+    /** A cancel request modifies only the order's own row. */
+    private final boolean[] isCancelTarget = new boolean[WINDOW_ENTRY_COUNT];
+
+    private final ReportRunReader runReader = new ReportRunReader();
+    private final RowBatch answeredRequests = new RowBatch(WINDOW_ENTRY_COUNT);
+    private final RowBatch answeredOrders = new RowBatch(WINDOW_ENTRY_COUNT);
+    private final OrderPrefetcher changedOrders;
 
     /** The targets that are not order IDs. */
     private final LookupBatch targetAliases;
@@ -56,6 +69,7 @@ public final class EntryPrefetcher {
         this.state = state;
         orders = state.orders;
         replaceChains = state.replaceChains;
+        changedOrders = new OrderPrefetcher(state, WINDOW_ENTRY_COUNT);
         positions = new LookupBatch(state.positions, WINDOW_ENTRY_COUNT);
         orderBuckets = new LookupBatch(orders, WINDOW_ENTRY_COUNT);
         aliasBuckets = new LookupBatch(replaceChains, WINDOW_ENTRY_COUNT);
@@ -70,9 +84,7 @@ public final class EntryPrefetcher {
             int bodyLength = Frame.getBodyLength(bytes, offset);
             addEntry(Frame.getType(bytes, offset), bytes, offset + Frame.HEADER_LENGTH, bodyLength);
             offset += Frame.HEADER_LENGTH + bodyLength;
-            if (++entryCount == WINDOW_ENTRY_COUNT) {
-                loadRows();
-            }
+            countEntry();
         }
     }
 
@@ -86,7 +98,8 @@ public final class EntryPrefetcher {
         orderBuckets.loadBuckets();
         loadedSum += targets.loadFirstRows() + positions.loadFirstRows();
         loadedSum += targets.loadSecondRows() + positions.loadSecondRows();
-        loadedSum += loadTargetReferences() + loadAliases() + loadSymbols();
+        classifyTargets();
+        loadedSum += loadAnsweredOrders() + loadAliases() + loadSymbols() + changedOrders.loadReferences();
         symbolCount = 0;
         aliasBuckets.loadBuckets();
         orderBuckets.loadSecondLinks();
@@ -95,21 +108,40 @@ public final class EntryPrefetcher {
         positions.clear();
         targets.clear();
         targetAliases.clear();
+        answeredRequests.clear();
+        answeredOrders.clear();
         entryCount = 0;
     }
 
-    private long loadTargetReferences() {
-        long sum = 0;
+    private void countEntry() {
+        if (++entryCount == WINDOW_ENTRY_COUNT) {
+            loadRows();
+        }
+    }
+
+    private void classifyTargets() {
         for (int index = 0; index < targets.size(); index++) {
             int order = targets.getRow(index);
             if (order == NO_ROW) {
                 targetAliases.addKey(targetStrategyIds[index], targetIds[index]);
+            } else if (!isCancelTarget[index]) {
+                changedOrders.addOrderWithExtension(order);
             }
         }
-        for (int index = 0; index < targets.size(); index++) {
-            sum += touchReferences(targets.getRow(index));
+    }
+
+    private long loadAnsweredOrders() {
+        RequestTable requests = state.requests;
+        for (int index = 0; index < answeredRequests.size(); index++) {
+            answeredOrders.addRow(requests.getInt(answeredRequests.getRow(index), RequestTable.ORDER));
         }
-        return sum;
+        for (int index = 0; index < answeredRequests.size(); index++) {
+            // The answer to a new order nearly always modifies only the order's own row. NEW is the lowest kind.
+            int kind = requests.getInt(answeredRequests.getRow(index), RequestTable.KIND);
+            int amendmentMask = (RequestTable.NEW - kind) >> (Integer.SIZE - 1);
+            changedOrders.addOrder(answeredOrders.getRow(index) & amendmentMask);
+        }
+        return answeredOrders.loadRows(orders);
     }
 
     private long loadSymbols() {
@@ -124,29 +156,39 @@ public final class EntryPrefetcher {
         targetAliases.loadBuckets();
         long sum = targetAliases.loadFirstRows();
         for (int index = 0; index < targetAliases.size(); index++) {
-            sum += orders.touchRow(replaceChains.getInt(targetAliases.getRow(index), ReplaceChainTable.ORDER));
-        }
-        for (int index = 0; index < targetAliases.size(); index++) {
-            sum += touchReferences(replaceChains.getInt(targetAliases.getRow(index), ReplaceChainTable.ORDER));
+            int order = replaceChains.getInt(targetAliases.getRow(index), ReplaceChainTable.ORDER);
+            changedOrders.addOrder(order);
+            sum += orders.touchRow(order);
         }
         return sum;
-    }
-
-    private long touchReferences(int order) {
-        return state.positions.touchRow(orders.getInt(order, OrderTable.POSITION))
-                + state.orderScopes.touchOrder(order)
-                + orders.touchAllocator(order)
-                + orders.extensions.touchRow(order);
     }
 
     private void addEntry(int type, byte[] bytes, int offset, int length) {
         if (type <= ReplaceEntryDecoder.TEMPLATE_ID && length >= CancelEntryDecoder.BLOCK_LENGTH) {
             addRequest(type, bytes, offset, length);
+        } else if (type == ReportRunEntryDecoder.TEMPLATE_ID && length >= ReportRunEntryDecoder.BLOCK_LENGTH) {
+            addReports(bytes, offset, length);
         } else if (type == ExecutionReportEntryDecoder.TEMPLATE_ID
                 && length >= ExecutionReportEntryDecoder.BLOCK_LENGTH) {
             addTarget(
                     getUnsignedShort(bytes, offset + ExecutionReportEntryDecoder.strategyIdEncodingOffset()),
-                    getLong(bytes, offset + ExecutionReportEntryDecoder.orderIdEncodingOffset()));
+                    getLong(bytes, offset + ExecutionReportEntryDecoder.orderIdEncodingOffset()), false);
+        }
+    }
+
+    private void addReports(byte[] bytes, int offset, int length) {
+        VenueReport report = runReader.report;
+        runReader.startRun(bytes, offset, length);
+        while (runReader.readReport(bytes)) {
+            if (report.isExecution || report.requestNumber == 0) {
+                addTarget(report.strategyId, report.orderId, false);
+            } else {
+                answeredRequests.addRow(state.requests.locateRow(report.sessionId, report.requestNumber));
+            }
+            if (report.isExecution) {
+                positions.addKey(report.accountId, report.symbolId);
+            }
+            countEntry();
         }
     }
 
@@ -163,7 +205,7 @@ public final class EntryPrefetcher {
             aliasBuckets.addKey(strategyId, clientOrderId);
         }
         if (type > DeadlineOrderEntryDecoder.TEMPLATE_ID) {
-            addTarget(strategyId, getLong(bytes, offset + CancelEntryDecoder.origClientOrderIdEncodingOffset()));
+            addTarget(strategyId, getLong(bytes, offset + CancelEntryDecoder.origClientOrderIdEncodingOffset()), type == CancelEntryDecoder.TEMPLATE_ID);
         } else if (length >= NewOrderEntryDecoder.BLOCK_LENGTH) {
             int symbolId = getInt(bytes, offset + NewOrderEntryDecoder.symbolIdEncodingOffset());
             positions.addKey(getInt(bytes, offset + NewOrderEntryDecoder.accountIdEncodingOffset()), symbolId);
@@ -173,7 +215,8 @@ public final class EntryPrefetcher {
         }
     }
 
-    private void addTarget(int strategyId, long targetId) {
+    private void addTarget(int strategyId, long targetId, boolean isCancel) {
+        isCancelTarget[targets.size()] = isCancel;
         targetStrategyIds[targets.size()] = strategyId;
         targetIds[targets.size()] = targetId;
         targets.addKey(strategyId, targetId);

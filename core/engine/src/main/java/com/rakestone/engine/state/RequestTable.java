@@ -72,8 +72,13 @@ public final class RequestTable extends RowTable {
 
     /** Returns {@code NO_ROW} unless the request is unanswered. */
     public int findRow(int sessionId, long number) {
-        int request = toRow(findPage(sessionId, number), number);
+        int request = locateRow(sessionId, number);
         return KIND.isSet(getWords(), REQUESTS.getOffset(request)) ? request : NO_ROW;
+    }
+
+    /** As {@link #findRow}, but reads no row: the result is an empty row unless the request is unanswered. */
+    public int locateRow(int sessionId, long number) {
+        return toRow(findPage(sessionId, number), number);
     }
 
     public void enqueueRequest(int sessionId, int kind, int order, long argument) {

@@ -183,7 +183,7 @@ public class KeyedTable extends SlotTable {
         return KEY.get(words, offset) == key && OWNER.get(words, offset) == owner;
     }
 
-    private int computeRowHash(int row) {
+    final int computeRowHash(int row) {
         return computeHash(getInt(row, OWNER), get(row, KEY));
     }
 }

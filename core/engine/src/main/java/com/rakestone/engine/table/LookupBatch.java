@@ -31,6 +31,10 @@ public final class LookupBatch {
         hashes[size++] = table.computeHash(owner, key);
     }
 
+    public void addKeyOfRow(int row) {
+        hashes[size++] = table.computeRowHash(row);
+    }
+
     /** Loads each key's bucket, which is all that an insert reads. */
     public void loadBuckets() {
         for (int index = 0; index < size; index++) {
