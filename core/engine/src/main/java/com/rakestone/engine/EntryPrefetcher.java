@@ -1,10 +1,5 @@
 package com.rakestone.engine;
 
-import com.rakestone.protocol.sbe.ReportRunEntryDecoder;
-import com.rakestone.protocol.VenueReport;
-import com.rakestone.protocol.ReportRunReader;
-import com.rakestone.engine.table.RowBatch;
-import com.rakestone.engine.state.RequestTable;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 import static com.rakestone.protocol.LittleEndian.getInt;
 import static com.rakestone.protocol.LittleEndian.getLong;
@@ -12,15 +7,20 @@ import static com.rakestone.protocol.LittleEndian.getUnsignedShort;
 
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.ReplaceChainTable;
+import com.rakestone.engine.state.RequestTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.engine.table.LookupBatch;
+import com.rakestone.engine.table.RowBatch;
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.ReportRunReader;
+import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.CancelEntryDecoder;
 import com.rakestone.protocol.sbe.DeadlineOrderEntryDecoder;
 import com.rakestone.protocol.sbe.ExecutionReportEntryDecoder;
 import com.rakestone.protocol.sbe.NewOrderEntryDecoder;
 import com.rakestone.protocol.sbe.ReplaceEntryDecoder;
+import com.rakestone.protocol.sbe.ReportRunEntryDecoder;
 
 /**
  * Loads the rows that the next entries will need into the cache. It changes no state, so the entries may be
@@ -172,7 +172,8 @@ public final class EntryPrefetcher {
                 && length >= ExecutionReportEntryDecoder.BLOCK_LENGTH) {
             addTarget(
                     getUnsignedShort(bytes, offset + ExecutionReportEntryDecoder.strategyIdEncodingOffset()),
-                    getLong(bytes, offset + ExecutionReportEntryDecoder.orderIdEncodingOffset()), false);
+                    getLong(bytes, offset + ExecutionReportEntryDecoder.orderIdEncodingOffset()),
+                    false);
         }
     }
 
@@ -205,7 +206,10 @@ public final class EntryPrefetcher {
             aliasBuckets.addKey(strategyId, clientOrderId);
         }
         if (type > DeadlineOrderEntryDecoder.TEMPLATE_ID) {
-            addTarget(strategyId, getLong(bytes, offset + CancelEntryDecoder.origClientOrderIdEncodingOffset()), type == CancelEntryDecoder.TEMPLATE_ID);
+            addTarget(
+                    strategyId,
+                    getLong(bytes, offset + CancelEntryDecoder.origClientOrderIdEncodingOffset()),
+                    type == CancelEntryDecoder.TEMPLATE_ID);
         } else if (length >= NewOrderEntryDecoder.BLOCK_LENGTH) {
             int symbolId = getInt(bytes, offset + NewOrderEntryDecoder.symbolIdEncodingOffset());
             positions.addKey(getInt(bytes, offset + NewOrderEntryDecoder.accountIdEncodingOffset()), symbolId);

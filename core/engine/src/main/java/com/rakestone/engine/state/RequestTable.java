@@ -119,14 +119,18 @@ public final class RequestTable extends RowTable {
 
     /** Returns the lowest unanswered number above {@code number}, or {@link VenueQueue#NO_REQUEST}. */
     public long findNextNumber(int sessionId, long number) {
-        if (!sessions.isSet(sessionId, UNANSWERED_COUNT) || number >= sessions.get(sessionId, LAST_UNANSWERED_NUMBER)) {
+        long[] sessionWords = sessions.getWords();
+        long session = sessions.getOffset(sessionId);
+        long unansweredCount = UNANSWERED_COUNT.get(sessionWords, session);
+        long last = LAST_UNANSWERED_NUMBER.get(sessionWords, session);
+        if (unansweredCount == 0 || number >= last) {
             return VenueQueue.NO_REQUEST;
         }
-        long first = sessions.get(sessionId, FIRST_UNANSWERED_NUMBER);
+        long first = FIRST_UNANSWERED_NUMBER.get(sessionWords, session);
         if (number < first) {
             return first;
         }
-        if (sessions.get(sessionId, LAST_UNANSWERED_NUMBER) - first < sessions.get(sessionId, UNANSWERED_COUNT)) {
+        if (last - first < unansweredCount) {
             return number + 1;
         }
         int page = findPage(sessionId, number);

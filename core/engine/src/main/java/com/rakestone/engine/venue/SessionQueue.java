@@ -1,5 +1,7 @@
 package com.rakestone.engine.venue;
 
+import static com.rakestone.engine.state.Strides.ORDERS;
+import static com.rakestone.engine.state.Strides.REQUESTS;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.api.VenueQueue;
@@ -40,13 +42,16 @@ public final class SessionQueue implements VenueQueue {
     @Override
     public void copyRequest(long requestNumber, long[] words, int offset) {
         int request = requireRequest(requestNumber);
-        int kind = requests.getInt(request, RequestTable.KIND);
-        int order = requests.getInt(request, RequestTable.ORDER);
-        long argument = requests.get(request, RequestTable.ARGUMENT);
-        long orderId = orders.get(order, OrderTable.ORDER_ID);
+        long[] requestWords = requests.getWords();
+        int kind = RequestTable.KIND.getInt(requestWords, REQUESTS.getOffset(request));
+        int order = RequestTable.ORDER.getInt(requestWords, REQUESTS.getOffset(request));
+        long argument = RequestTable.ARGUMENT.get(requestWords, REQUESTS.getOffset(request));
+        long[] orderWords = orders.getWords();
+        long orderOffset = ORDERS.getOffset(order);
+        long orderId = OrderTable.ORDER_ID.get(orderWords, orderOffset);
         long clientOrderId = kind == RequestTable.NEW ? orderId : argument;
-        long quantity = orders.get(order, OrderTable.QUANTITY);
-        long price = orders.get(order, OrderTable.PRICE);
+        long quantity = OrderTable.QUANTITY.get(orderWords, orderOffset);
+        long price = OrderTable.PRICE.get(orderWords, orderOffset);
         if (kind == RequestTable.REPLACE) {
             int alias = (int) argument;
             clientOrderId = state.replaceChains.get(alias, ReplaceChainTable.CLIENT_ORDER_ID);
@@ -54,15 +59,15 @@ public final class SessionQueue implements VenueQueue {
             price = state.replaceChains.get(alias, ReplaceChainTable.PRICE);
         }
         RequestRecord.putHeader(
-                words, offset, requestNumber, kind, orders.getInt(order, OrderTable.STRATEGY_ID), order);
+                words, offset, requestNumber, kind, OrderTable.STRATEGY_ID.getInt(orderWords, orderOffset), order);
         RequestRecord.putIds(
                 words,
                 offset,
                 orderId,
                 clientOrderId,
-                orders.getInt(order, OrderTable.ACCOUNT_ID),
+                OrderTable.ACCOUNT_ID.getInt(orderWords, orderOffset),
                 state.group.getTradingDay());
-        RequestRecord.putTerms(words, offset, quantity, price, orders.getAttributes(order));
+        RequestRecord.putTerms(words, offset, quantity, price, OrderTable.ATTRIBUTES.get(orderWords, orderOffset));
         RequestRecord.putSendDeadline(words, offset, unsentRequests.getDeadline(kind, order, argument));
         if (isRowWithheld(kind, order, argument)) {
             RequestRecord.markWithheld(words, offset);
