@@ -42,6 +42,11 @@ public final class OutcomeLookup {
         return history != null && mayBeUsed(history, clientOrderId);
     }
 
+    /** Returns whether a search may read a mapped filter. Increasing IDs never cause one to be written. */
+    public boolean hasMappedFilters() {
+        return !secondaryIndex.runSet.getRuns().isEmpty();
+    }
+
     /** Does what {@link EventHistory#findOutcome} does, with {@link #searchOutcome}. It may block. */
     public long findOutcome(int tradingDay, int strategyId, long clientOrderId, Event outcome) {
         return searchOutcome(tradingDay, strategyId, clientOrderId, true) == SearchResult.FOUND

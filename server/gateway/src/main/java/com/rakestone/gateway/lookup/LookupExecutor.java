@@ -19,6 +19,12 @@ final class LookupExecutor {
         this.mayReadDisk = mayReadDisk;
     }
 
+    /** As {@link #tryExecute}, but also returns false if the search could take a page fault. */
+    boolean tryExecuteInHeap(Lookup lookup) {
+        refreshStore();
+        return outcomes != null && !outcomes.hasMappedFilters() && tryExecute(lookup);
+    }
+
     /** Returns false if {@code lookup} needs a disk read that this instance may not make. */
     boolean tryExecute(Lookup lookup) {
         refreshStore();

@@ -20,6 +20,11 @@ public final class MemoryLookups {
     /** The lookups between two wakeups of the strategy stage. */
     private static final int BATCH_LIMIT = 32;
 
+    /** Bounds the time that a flood of retries takes from each duty cycle of the strategy stage. */
+    private static final int MAX_INLINE_LOOKUPS_PER_CYCLE = 4;
+
+    private final Supplier<@Nullable EventStore> currentStore;
+    private final LookupExecutor inlineExecutor;
     private final Runnable agentWakeup;
     private final Runnable stageWakeup;
 
@@ -28,13 +33,17 @@ public final class MemoryLookups {
 
     private final QueuedPipe<Lookup> handoffQueue = new OneToOneConcurrentArrayQueue<>(HANDOFF_CAPACITY);
 
-    public MemoryLookups(Runnable agentWakeup, Runnable stageWakeup) {
+    private int inlineLookupCount;
+
+    public MemoryLookups(Supplier<@Nullable EventStore> currentStore, Runnable agentWakeup, Runnable stageWakeup) {
+        this.currentStore = currentStore;
+        inlineExecutor = new LookupExecutor(currentStore, false);
         this.agentWakeup = agentWakeup;
         this.stageWakeup = stageWakeup;
     }
 
     /** Returns the one agent of this instance. It can block on a page fault. */
-    public Agent createAgent(Supplier<@Nullable EventStore> currentStore, DiskLookups diskLookups) {
+    public Agent createAgent(DiskLookups diskLookups) {
         return new SearchAgent(new LookupExecutor(currentStore, false), diskLookups);
     }
 
@@ -42,14 +51,18 @@ public final class MemoryLookups {
         return new Lookup(tradingDay, strategyId, stageWakeup);
     }
 
-    /** Starts {@code lookup} at the next {@link #publish}. Strategy stage only. */
+    /** Completes {@code lookup} from the heap, or starts it at the next {@link #publish}. Strategy stage only. */
     public void submitLookup(Lookup lookup, long clientOrderId) {
         lookup.reset(clientOrderId);
-        unpublishedLookups.add(lookup);
+        if (++inlineLookupCount > MAX_INLINE_LOOKUPS_PER_CYCLE || !inlineExecutor.tryExecuteInHeap(lookup)) {
+            unpublishedLookups.add(lookup);
+        }
     }
 
     /** The strategy stage calls this in every duty cycle. */
     public void publish() {
+        inlineLookupCount = 0;
+        inlineExecutor.refreshStore();
         if (unpublishedLookups.isEmpty()) {
             return;
         }

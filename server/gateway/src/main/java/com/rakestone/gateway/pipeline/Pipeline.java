@@ -1,5 +1,6 @@
 package com.rakestone.gateway.pipeline;
 
+import com.rakestone.gateway.lookup.MemoryLookups;
 import com.rakestone.engine.api.CommandResult;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.eventstore.EventStore;
@@ -103,7 +104,7 @@ public final class Pipeline {
                         wakeups.getWakeup(Stage.STRATEGY, index),
                         sequencerWakeup,
                         engineWakeup,
-                        wakeups.getWakeup(Stage.LOOKUP, index)))
+                        new MemoryLookups(() -> eventStore, wakeups.getWakeup(Stage.LOOKUP, index), wakeups.getWakeup(Stage.STRATEGY, index))))
                 .toList();
         engineEntries = new ChunkQueue(queueCapacity, sequencerWakeup);
         venueEntries = new ChunkQueue(queueCapacity, sequencerWakeup);

@@ -48,11 +48,11 @@ public final class StrategyChannel {
             Runnable wakeup,
             Runnable sequencerWakeup,
             Runnable engineWakeup,
-            Runnable lookupWakeup) {
+            MemoryLookups lookups) {
         this.wakeup = wakeup;
         entries = new ChunkQueue(queueCapacity, sequencerWakeup);
         notifications = new ChunkQueue(queueCapacity, wakeup);
-        lookups = new MemoryLookups(lookupWakeup, wakeup);
+        this.lookups = lookups;
         imageRequests = new ChunkQueue(queueCapacity, engineWakeup);
     }
 
