@@ -1,5 +1,6 @@
 package com.rakestone.gateway;
 
+import java.util.ArrayList;
 import com.rakestone.config.GatewaySettings.ThreadLayout;
 import com.rakestone.config.NodeTuning;
 import com.rakestone.gateway.pipeline.Pipeline;
@@ -30,6 +31,8 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
 
     /** A lookup stage has no timer, and is woken for each lookup. */
     private static final long LOOKUP_BLOCK_TIMEOUT_MS = 1000;
+
+    private static final int MERGED_STRATEGY_THREAD_COUNT = 2;
 
     private record Worker(AgentThread thread, TransportContext transport, boolean isIdleBackoffAllowed) {}
 
@@ -64,8 +67,18 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
 
     /** On a shared thread, agents run in the order of their stages, so an order crosses them in one duty cycle. */
     void start(List<StageAgent> agents, Pipeline pipeline, ErrorHandler errorHandler) {
+        List<StageAgent> allAgents = new ArrayList<>(agents);
+        if (tuning.hasThreadMerging()) {
+            LoadMonitor monitor = new LoadMonitor(
+                    () -> pipeline.areOrdersExpected(Stage.ENGINE),
+                    pipeline.appliedPosition::getIndex,
+                    () -> pipeline.backlogStartTimeNs,
+                    SystemNanoClock.INSTANCE);
+            allAgents.add(new StageAgent(Stage.SEQUENCER, 0, monitor));
+            enableMerging(monitor);
+        }
         for (Worker worker : workers.values()) {
-            List<Agent> ownAgents = agents.stream()
+            List<Agent> ownAgents = allAgents.stream()
                     .filter(agent ->
                             getWorker(agent.stage(), agent.instanceIndex()).equals(worker))
                     .sorted(Comparator.comparing(StageAgent::stage))
@@ -81,6 +94,23 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
     @Override
     public void close() {
         workers.values().forEach(worker -> worker.thread().close());
+    }
+
+    /** Below a high load, the order path has one thread and strategy I/O two. At a low load, all share one. */
+    private void enableMerging(LoadMonitor monitor) {
+        AgentThread sequencer = getWorker(Stage.SEQUENCER, 0).thread();
+        BooleanSupplier isBelowHighLoad = () -> monitor.getLevel() != LoadMonitor.Level.HIGH;
+        for (Stage stage : List.of(Stage.ENGINE, Stage.VENUE, Stage.EVENTS)) {
+            getWorker(stage, 0).thread().enableMerging(sequencer, isBelowHighLoad);
+        }
+        for (int index = 0; index < tuning.getStrategyThreadCount(); index++) {
+            AgentThread thread = getWorker(Stage.STRATEGY, index).thread();
+            if (index < MERGED_STRATEGY_THREAD_COUNT) {
+                thread.enableMerging(sequencer, () -> monitor.getLevel() == LoadMonitor.Level.LOW);
+            } else {
+                thread.enableMerging(getWorker(Stage.STRATEGY, index % MERGED_STRATEGY_THREAD_COUNT).thread(), isBelowHighLoad);
+            }
+        }
     }
 
     private Stream<Agent> applyTuning(StageAgent agent, Pipeline pipeline) {

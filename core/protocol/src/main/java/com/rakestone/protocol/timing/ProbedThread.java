@@ -13,7 +13,8 @@ public final class ProbedThread extends Thread {
     private static final Map<String, ProbedThread> RUNNING_THREADS = new ConcurrentSkipListMap<>();
 
     private final AtomicLong workingTimeNs = new AtomicLong();
-    private final long[] lastSampleNumbers = new long[Probe.values().length];
+    private final long[] ownSampleNumbers = new long[Probe.values().length];
+    private long[] lastSampleNumbers = ownSampleNumbers;
 
     public ProbedThread(Runnable task, String name) {
         super(task, name);
@@ -41,6 +42,11 @@ public final class ProbedThread extends Thread {
     /** Only this thread may call it. */
     public void addWorkingTime(long durationNs) {
         workingTimeNs.setRelease(workingTimeNs.getPlain() + durationNs);
+    }
+
+    /** Continues the probes of {@code owner}, whose agents this thread runs next. Only this thread may call it. */
+    public void useProbesOf(ProbedThread owner) {
+        lastSampleNumbers = owner.ownSampleNumbers;
     }
 
     boolean hasNewSample(Probe probe, long lastIndex) {
