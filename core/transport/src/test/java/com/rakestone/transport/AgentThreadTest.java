@@ -79,6 +79,78 @@ class AgentThreadTest {
     }
 
     @Test
+    void agentRunsOnOneThreadAtATimeWhileItMergesAndSeparates() throws InterruptedException {
+        AtomicInteger mergeDepth = new AtomicInteger();
+        AtomicBoolean isInDutyCycle = new AtomicBoolean();
+        BlockingQueue<String> threadNames = new LinkedBlockingQueue<>(1);
+        try (AgentThread child = createSpinningThread("child");
+                AgentThread grandchild = createSpinningThread("grandchild")) {
+            grandchild.enableMerging(child, () -> mergeDepth.get() >= 1);
+            child.enableMerging(thread, () -> mergeDepth.get() == 2);
+            thread.start(List.of(new TestAgent("idle", () -> 0)), failure::complete);
+            child.start(List.of(new TestAgent("idle", () -> 0)), failure::complete);
+            grandchild.start(
+                    List.of(new TestAgent("recorder", () -> {
+                        if (isInDutyCycle.getAndSet(true)) {
+                            failure.complete(new AssertionError("two duty cycles overlap"));
+                        }
+                        threadNames.offer(Thread.currentThread().getName());
+                        Thread.sleep(2);
+                        isInDutyCycle.set(false);
+                        return 0;
+                    })),
+                    failure::complete);
+
+            for (int step = 0; step < 30; step++) {
+                mergeDepth.set(step % 3);
+                String expectedName = List.of("grandchild", "child", "test").get(step % 3);
+                long deadlineNs = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
+                while (!expectedName.equals(threadNames.poll(1, TimeUnit.SECONDS))) {
+                    assertThat(deadlineNs - System.nanoTime()).as(expectedName).isPositive();
+                }
+            }
+        }
+        assertThat(failure).isNotDone();
+    }
+
+    @Test
+    void agentThatFailsWhileMergedNeverRunsAgain() {
+        AtomicBoolean shouldMerge = new AtomicBoolean(true);
+        AtomicInteger callCount = new AtomicInteger();
+        try (AgentThread child = createSpinningThread("child")) {
+            child.enableMerging(thread, shouldMerge::get);
+            thread.start(List.of(new TestAgent("idle", () -> 0)), failure::complete);
+            child.start(
+                    List.of(new Agent() {
+                        @Override
+                        public int doWork() {
+                            callCount.incrementAndGet();
+                            shouldMerge.set(false);
+                            throw new IllegalStateException("half-updated");
+                        }
+
+                        @Override
+                        public void onClose() {
+                            callCount.incrementAndGet();
+                        }
+
+                        @Override
+                        public String roleName() {
+                            return "failing";
+                        }
+                    }),
+                    failure::complete);
+
+            assertThat(failure.join()).hasMessage("half-updated");
+        }
+        assertThat(callCount).hasValue(1);
+    }
+
+    private static AgentThread createSpinningThread(String name) {
+        return new AgentThread(name, new TcpNetwork().createPoller(), Long.MAX_VALUE, 1);
+    }
+
+    @Test
     void idleBackoffAppliesOnlyWhileAllowedAndEndsWithWork() throws InterruptedException {
         RecordingPoller poller = new RecordingPoller(new LinkedBlockingQueue<>());
         AtomicBoolean isAllowed = new AtomicBoolean(true);
