@@ -2,6 +2,7 @@ package com.rakestone.bench;
 
 import com.rakestone.bench.activity.ActivityPeriod;
 import com.rakestone.bench.cluster.BenchCluster;
+import com.rakestone.bench.cluster.ClusterOptions;
 import com.rakestone.bench.cluster.GatewayNode;
 import com.rakestone.bench.fault.FaultInjector;
 import com.rakestone.bench.fault.FaultRecord;
@@ -23,9 +24,11 @@ import com.rakestone.bench.support.Ranges;
 import com.rakestone.bench.workload.Workload;
 import com.rakestone.checker.history.LedgerSource;
 import com.rakestone.checker.history.RunMetadata;
+import com.rakestone.config.Layout;
 import com.rakestone.protocol.TradingDays;
 import com.rakestone.storage.disk.DiskInterrupts;
 import com.rakestone.supervisor.FileTrees;
+import com.rakestone.supervisor.LocalNode;
 import com.rakestone.supervisor.ReferenceData;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,6 +36,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -42,12 +46,16 @@ public final class Bench {
     /** Twice this is shorter than the second after which a gateway reports the stopped venues' sessions as down. */
     private static final Duration EVENT_SILENCE = Duration.ofMillis(300);
 
+    /** A lighter run may share its host with another, which would choose the same CPUs. */
+    private static final long MIN_PINNED_RATE = 100_000;
+
     private static final String LOG_DIRECTORY_NAME = "logs";
 
     private final BenchOptions options;
     private final Cleanup cleanup;
     private final Consumer<String> output;
     private final RunFiles files;
+    private final Optional<NodeAffinity> nodeAffinity;
     private final BenchCluster cluster;
     private final FaultSchedule schedule;
     private final FaultInjector injector;
@@ -65,7 +73,17 @@ public final class Bench {
                         time.toMillis() / 1e3,
                         0,
                         files.getTrace().countSeconds()));
-        cluster = createCluster(options, files, cleanup);
+        boolean isRateHigh = files.getTrace().countRequests()
+                >= MIN_PINNED_RATE * files.getTrace().countSeconds();
+        nodeAffinity =
+                options.nodeAffinity().resolve(isRateHigh) && options.cluster().layout() == Layout.SHARED
+                        ? NodeAffinity.planCpus(
+                                findJournalCpu(),
+                                ClusterOptions.selectVenues(files.getTrace()).size())
+                        : Optional.empty();
+        cluster = createCluster(nodeAffinity
+                .map(affinity -> options.cluster().withDefault("gateway.order_path_cpus=" + affinity.orderPathCpus()))
+                .orElse(options.cluster()));
         cluster.getGateways().stream()
                 .map(GatewayNode::getNode)
                 .forEach(node -> node.addJvmOptions(files.getTraceDirectory()
@@ -82,16 +100,23 @@ public final class Bench {
         }
     }
 
-    private static BenchCluster createCluster(BenchOptions options, RunFiles files, Cleanup cleanup) {
+    private Path createDataDirectory() {
+        return Io.call(() -> Files.createDirectories(options.dataDirectory()));
+    }
+
+    private OptionalInt findJournalCpu() {
+        return new DiskInterrupts(Path.of("/")).findCompletionCpu(createDataDirectory());
+    }
+
+    private BenchCluster createCluster(ClusterOptions clusterOptions) {
         Path directory = cleanup.acquire(
-                () -> Io.call(() -> Files.createTempDirectory(
-                        Files.createDirectories(options.dataDirectory()), "rakestone-cluster-")),
+                () -> Io.call(() -> Files.createTempDirectory(createDataDirectory(), "rakestone-cluster-")),
                 FileTrees::delete);
         Workload workload = options.run().workload();
         return cleanup.acquire(
                 () -> new BenchCluster(
                         directory,
-                        options.cluster(),
+                        clusterOptions,
                         files.getTrace(),
                         new ReferenceData(workload.symbols(), workload.limits()),
                         files.getLedgerDirectory()),
@@ -163,6 +188,12 @@ public final class Bench {
                 + cluster.getVenues().size() + " venues: " + cluster.getConfigurationFile());
         cleanup.runUnlessClosed(cluster::startNodes);
         cluster.awaitTrading();
+        nodeAffinity.ifPresent(affinity -> {
+            affinity.pinVenues(
+                    cluster.getVenues().stream().map(LocalNode::getPid).toList());
+            output.accept(
+                    "The order path has CPUs " + affinity.orderPathCpus() + ", and the venues " + affinity.venueCpus());
+        });
         output.accept("Live page: "
                 + cluster.getConfiguration().groups().get(0).getReplica(0).getPageUrl());
         output.accept("Starting " + files.getTrace().strategies().size() + " strategies");
@@ -178,7 +209,7 @@ public final class Bench {
         boolean isOversubscribed =
                 options.run().processes().isOversubscribed(Runtime.getRuntime().availableProcessors());
         Executor launcher = options.strategyAffinity().resolve(isOversubscribed)
-                ? new StrategyAffinity(new DiskInterrupts(Path.of("/")).findCompletionCpu(options.dataDirectory()))
+                ? new StrategyAffinity(findJournalCpu())
                 : Runnable::run;
         return files.startLoad(cluster.getConfigurationFile(), launcher);
     }

@@ -1,13 +1,13 @@
 package com.rakestone.transport;
 
-import java.util.concurrent.locks.LockSupport;
-import java.util.Objects;
-import java.util.ArrayList;
 import com.rakestone.protocol.timing.ProbedThread;
 import java.lang.invoke.VarHandle;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.agrona.ErrorHandler;
 import org.agrona.concurrent.Agent;

@@ -1,9 +1,11 @@
 package com.rakestone.config;
 
 import com.rakestone.config.toml.Default;
+import com.rakestone.config.toml.InvalidSettingException;
 import com.rakestone.config.toml.Range;
 import com.rakestone.config.toml.Toml;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -19,6 +21,8 @@ import java.util.Optional;
  *     if the node's cores are its own (journal/thread-layout.md)
  * @param journalAffinity saves CPU wakeups in each synced write; automatically off with under four cores per gateway,
  *     because it keeps one CPU busy. Turn it on if one is free (journal/journal-cpu.md)
+ * @param orderPathCpus removes stalls of several milliseconds in which the order path shares a CPU with another thread.
+ *     Empty by default, because only the operator knows which CPUs are free. Set it if some are (journal/cpu-placement.md)
  * @param preallocation zeroes segments while idle instead of under load; automatically off with under four cores per
  *     gateway, because it takes 768 MiB. Turn it on for the peak rate (journal/order-path-latency.md)
  * @param archiveDirectory the parent of each replica's archive; by default the archive is in the data directory
@@ -36,6 +40,7 @@ public record GatewaySettings(
         @Default("'auto'") Toggle warmUp,
         @Default("'auto'") Toggle spin,
         @Default("'auto'") Toggle journalAffinity,
+        @Default("[]") List<Integer> orderPathCpus,
         @Default("2_000_000") @Range(min = 1) long snapshotIntervalEntries,
         @Default("64") @Range(min = 1, max = 1024) int segmentSizeMib,
         @Default("'auto'") Toggle preallocation,
@@ -45,6 +50,19 @@ public record GatewaySettings(
         @Default("false") boolean trustDiskAfterReboot,
         @Default("'/dev/shm'") Path witnessDirectory) {
     public static final GatewaySettings DEFAULTS = Toml.createDefaults(GatewaySettings.class);
+
+    private static final int MAX_CPU_INDEX = 1023;
+
+    public GatewaySettings {
+        if (orderPathCpus.stream()
+                        .filter(cpu -> cpu >= 0 && cpu <= MAX_CPU_INDEX)
+                        .distinct()
+                        .count()
+                != orderPathCpus.size()) {
+            throw new InvalidSettingException(
+                    "order_path_cpus", orderPathCpus + " must be distinct numbers from 0 to " + MAX_CPU_INDEX);
+        }
+    }
 
     /** A switch that {@link NodeTuning} sets from the core count if it is {@code AUTO}. */
     public enum Toggle {

@@ -9,6 +9,9 @@ import java.time.Duration;
  * @param hostCoreCount the host's cores. Standbys use less than their share, which leaves more for a primary
  */
 public record NodeTuning(GatewaySettings settings, int coreCount, int hostCoreCount) {
+    /** Read once, because it follows the affinity that {@code order_path_cpus} changes. */
+    private static final int AVAILABLE_CORE_COUNT = Runtime.getRuntime().availableProcessors();
+
     private static final int MIN_CORES_FOR_FOUR_STRATEGY_THREADS = 8;
     private static final int MIN_HOST_CORES_FOR_FOUR_STRATEGY_THREADS = 16;
     private static final int MIN_CORES_TO_WARM_UP = 2;
@@ -41,7 +44,9 @@ public record NodeTuning(GatewaySettings settings, int coreCount, int hostCoreCo
         boolean hasVenue = configuration.venues().stream()
                 .anyMatch(venue -> venue.address().host().equals(address.host()));
         long shareCount = gatewayCount + (hasVenue ? 1 : 0);
-        int hostCoreCount = Runtime.getRuntime().availableProcessors();
+        // The JVM does not count isolated CPUs.
+        int hostCoreCount = Math.max(
+                AVAILABLE_CORE_COUNT, configuration.gateway().orderPathCpus().size());
         return new NodeTuning(configuration.gateway(), (int) (hostCoreCount / shareCount), hostCoreCount);
     }
 
@@ -83,7 +88,7 @@ public record NodeTuning(GatewaySettings settings, int coreCount, int hostCoreCo
                 : GatewaySettings.ThreadLayout.SINGLE;
     }
 
-    /** Returns whether pipelined stages share threads while the load allows it. */
+    /** Returns whether pipelined stages share one thread while the load is low. */
     public boolean hasThreadMerging() {
         return settings.threads() == GatewaySettings.ThreadLayout.AUTO
                 && getThreadLayout() == GatewaySettings.ThreadLayout.PIPELINED

@@ -309,8 +309,7 @@ public final class Gateway implements AutoCloseable {
     private void createLookupStages() {
         for (int index = 0; index < options.strategyStageCount(); index++) {
             MemoryLookups lookups = pipeline.strategyChannels.get(index).lookups;
-            agents.add(new StageAgent(
-                    Stage.LOOKUP, index, lookups.createAgent(pipeline.diskLookups)));
+            agents.add(new StageAgent(Stage.LOOKUP, index, lookups.createAgent(pipeline.diskLookups)));
         }
         for (int index = 0; index < DISK_LOOKUP_STAGES_PER_STRATEGY_STAGE * options.strategyStageCount(); index++) {
             Runnable wakeup = environment.threads().getWakeup(Stage.DISK_LOOKUP, index);

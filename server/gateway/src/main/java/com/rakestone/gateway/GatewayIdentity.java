@@ -2,6 +2,7 @@ package com.rakestone.gateway;
 
 import com.rakestone.config.Address;
 import com.rakestone.config.ClusterConfiguration;
+import com.rakestone.config.GroupConfiguration;
 import com.rakestone.config.NodeTuning;
 import com.rakestone.config.ReplicaConfiguration;
 import com.rakestone.gateway.allocation.PeerGroup;
@@ -15,6 +16,8 @@ import com.rakestone.transport.Principal;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +40,30 @@ public record GatewayIdentity(ClusterConfiguration configuration, ClusterSecret 
 
     NodeTuning getTuning() {
         return NodeTuning.of(configuration, getReplica().strategyAddress());
+    }
+
+    /**
+     * Returns this gateway's part of {@code order_path_cpus}. The list starts with a CPU for the sequencer of each gateway
+     * on the host, and the host's groups divide the rest evenly.
+     */
+    List<Integer> selectOrderPathCpus() {
+        String host = getReplica().strategyAddress().host();
+        Predicate<ReplicaConfiguration> isLocal =
+                replica -> replica.strategyAddress().host().equals(host);
+        List<GroupConfiguration> groups = configuration.groups().stream()
+                .filter(group -> group.replicas().stream().anyMatch(isLocal))
+                .toList();
+        List<ReplicaConfiguration> replicas = groups.stream()
+                .flatMap(group -> group.replicas().stream())
+                .filter(isLocal)
+                .toList();
+        List<Integer> cpus = configuration.gateway().orderPathCpus();
+        long cpusPerGroup = Math.max(0, cpus.size() - replicas.size()) / groups.size();
+        long groupOffset = replicas.size() + cpusPerGroup * groups.indexOf(configuration.getGroup(groupId));
+        return Stream.concat(
+                        cpus.stream().skip(replicas.indexOf(getReplica())).limit(1),
+                        cpus.stream().skip(groupOffset).limit(cpusPerGroup))
+                .toList();
     }
 
     Membership toMembership() {

@@ -59,8 +59,7 @@ public final class GatewayProcess implements AutoCloseable {
     public static GatewayProcess start(
             ClusterConfiguration configuration, int groupId, int replicaId, VenueProtocol venueProtocol) {
         GatewayIdentity identity = loadIdentity(configuration, groupId, replicaId);
-        GatewayThreads threads =
-                new GatewayThreads(identity.getTuning(), identity.getReplica().dataDirectory());
+        GatewayThreads threads = new GatewayThreads(identity);
         Gateway gateway = null;
         MonitoringServer monitoring = null;
         try {

@@ -1,6 +1,5 @@
 package com.rakestone.gateway;
 
-import java.util.ArrayList;
 import com.rakestone.config.GatewaySettings.ThreadLayout;
 import com.rakestone.config.NodeTuning;
 import com.rakestone.gateway.pipeline.Pipeline;
@@ -10,13 +9,17 @@ import com.rakestone.transport.AgentThread;
 import com.rakestone.transport.TransportContext;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.ErrorHandler;
 import org.agrona.concurrent.Agent;
@@ -32,18 +35,16 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
     /** A lookup stage has no timer, and is woken for each lookup. */
     private static final long LOOKUP_BLOCK_TIMEOUT_MS = 1000;
 
-    private static final int MERGED_STRATEGY_THREAD_COUNT = 2;
-
     private record Worker(AgentThread thread, TransportContext transport, boolean isIdleBackoffAllowed) {}
 
     private final Map<String, Worker> workers = new LinkedHashMap<>();
     private final NodeTuning tuning;
 
-    private final Path dataDirectory;
+    private final GatewayIdentity identity;
 
-    GatewayThreads(NodeTuning tuning, Path dataDirectory) {
-        this.tuning = tuning;
-        this.dataDirectory = dataDirectory;
+    GatewayThreads(GatewayIdentity identity) {
+        tuning = identity.getTuning();
+        this.identity = identity;
     }
 
     @Override
@@ -69,26 +70,22 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
     void start(List<StageAgent> agents, Pipeline pipeline, ErrorHandler errorHandler) {
         List<StageAgent> allAgents = new ArrayList<>(agents);
         if (tuning.hasThreadMerging()) {
-            LoadMonitor monitor = new LoadMonitor(
-                    () -> pipeline.areOrdersExpected(Stage.ENGINE),
-                    pipeline.appliedPosition::getIndex,
-                    () -> pipeline.backlogStartTimeNs,
-                    SystemNanoClock.INSTANCE);
-            allAgents.add(new StageAgent(Stage.SEQUENCER, 0, monitor));
-            enableMerging(monitor);
+            allAgents.add(enableMerging(pipeline));
         }
-        for (Worker worker : workers.values()) {
-            List<Agent> ownAgents = allAgents.stream()
+        Map<String, Agent> pinningAgents = createPinningAgents(pipeline);
+        workers.forEach((name, worker) -> {
+            Stream<Agent> stageAgents = allAgents.stream()
                     .filter(agent ->
-                            getWorker(agent.stage(), agent.instanceIndex()).equals(worker))
+                            getThreadName(agent.stage(), agent.instanceIndex()).equals(name))
                     .sorted(Comparator.comparing(StageAgent::stage))
-                    .flatMap(agent -> applyTuning(agent, pipeline))
+                    .flatMap(agent -> applyTuning(agent, pipeline));
+            List<Agent> ownAgents = Stream.concat(stageAgents, Stream.ofNullable(pinningAgents.get(name)))
                     .toList();
             if (worker.isIdleBackoffAllowed()) {
                 worker.thread().enableIdleBackoff(() -> !pipeline.hasResponsiveStrategy());
             }
             worker.thread().start(ownAgents, errorHandler);
-        }
+        });
     }
 
     @Override
@@ -96,21 +93,44 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
         workers.values().forEach(worker -> worker.thread().close());
     }
 
-    /** Below a high load, the order path has one thread and strategy I/O two. At a low load, all share one. */
-    private void enableMerging(LoadMonitor monitor) {
+    /** Returns the names of the order path's threads. The sequencer's is the first. */
+    private List<String> listOrderPathThreads() {
+        return Stream.concat(
+                        Stream.of(Stage.SEQUENCER, Stage.ENGINE, Stage.VENUE, Stage.EVENTS)
+                                .map(stage -> getThreadName(stage, 0)),
+                        IntStream.range(0, tuning.getStrategyThreadCount())
+                                .mapToObj(index -> getThreadName(Stage.STRATEGY, index)))
+                .distinct()
+                .toList();
+    }
+
+    /** Merges the order path into the sequencer's thread at a low load. Returns the agent that detects it. */
+    private StageAgent enableMerging(Pipeline pipeline) {
+        LoadMonitor monitor = new LoadMonitor(
+                () -> pipeline.areOrdersExpected(Stage.ENGINE),
+                pipeline.appliedPosition::getIndex,
+                SystemNanoClock.INSTANCE);
         AgentThread sequencer = getWorker(Stage.SEQUENCER, 0).thread();
-        BooleanSupplier isBelowHighLoad = () -> monitor.getLevel() != LoadMonitor.Level.HIGH;
-        for (Stage stage : List.of(Stage.ENGINE, Stage.VENUE, Stage.EVENTS)) {
-            getWorker(stage, 0).thread().enableMerging(sequencer, isBelowHighLoad);
-        }
-        for (int index = 0; index < tuning.getStrategyThreadCount(); index++) {
-            AgentThread thread = getWorker(Stage.STRATEGY, index).thread();
-            if (index < MERGED_STRATEGY_THREAD_COUNT) {
-                thread.enableMerging(sequencer, () -> monitor.getLevel() == LoadMonitor.Level.LOW);
-            } else {
-                thread.enableMerging(getWorker(Stage.STRATEGY, index % MERGED_STRATEGY_THREAD_COUNT).thread(), isBelowHighLoad);
+        listOrderPathThreads().stream()
+                .skip(1)
+                .map(name -> Objects.requireNonNull(workers.get(name)).thread())
+                .forEach(thread -> thread.enableMerging(sequencer, monitor::isLoadLow));
+        return new StageAgent(Stage.SEQUENCER, 0, monitor);
+    }
+
+    /** A standby pins only its sequencer, so that the replicas of one host can share the other CPUs. */
+    private Map<String, Agent> createPinningAgents(Pipeline pipeline) {
+        Map<String, Agent> agentsByThread = new HashMap<>();
+        List<Integer> hostCpus = tuning.settings().orderPathCpus();
+        if (!hostCpus.isEmpty()) {
+            OrderPathCpus cpus = OrderPathCpus.reserveCpus(hostCpus, identity.selectOrderPathCpus());
+            for (String name : listOrderPathThreads()) {
+                boolean isSequencer = name.equals(getThreadName(Stage.SEQUENCER, 0));
+                cpus.createPinningAgent(name, () -> isSequencer || pipeline.servingEpoch != 0)
+                        .ifPresent(agent -> agentsByThread.put(name, agent));
             }
         }
+        return agentsByThread;
     }
 
     private Stream<Agent> applyTuning(StageAgent agent, Pipeline pipeline) {
@@ -128,7 +148,8 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
 
     private Agent applyAffinity(StageAgent agent, BooleanSupplier isLagging) {
         OptionalInt cpuIndex = agent.stage() == Stage.JOURNAL && tuning.hasJournalAffinity()
-                ? new DiskInterrupts(Path.of("/")).findCompletionCpu(dataDirectory)
+                ? new DiskInterrupts(Path.of("/"))
+                        .findCompletionCpu(identity.getReplica().dataDirectory())
                 : OptionalInt.empty();
         return cpuIndex.isPresent()
                 ? new PinnedJournalAgent(agent.agent(), cpuIndex.getAsInt(), tuning.getSpinDuration(), isLagging)

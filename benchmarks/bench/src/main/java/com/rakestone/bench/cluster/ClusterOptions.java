@@ -9,6 +9,7 @@ import com.rakestone.config.Layout;
 import com.rakestone.config.StrategyConfiguration;
 import com.rakestone.config.VenueSwitches;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The local cluster of a run.
@@ -30,6 +31,14 @@ public record ClusterOptions(
 
     public ClusterOptions {
         Ranges.requireInRange("--groups", groupCount, 0, MAX_GROUP_COUNT);
+    }
+
+    /** Returns a copy with {@code assignment}, unless an existing override sets the same key. */
+    public ClusterOptions withDefault(String assignment) {
+        List<String> assignments =
+                Stream.concat(Stream.of(assignment), overrides.stream()).toList();
+        return new ClusterOptions(
+                layout, groupCount, durability, assignments, venueOverrides, gatewayJvmOptions, venueJvmOptions);
     }
 
     /** Returns a cluster that permits each strategy the accounts that it uses in {@code trace}. */

@@ -32,6 +32,13 @@ final class LocalClusterOptions extends CommonClusterOptions {
     GatewaySettings.Toggle strategyAffinity = GatewaySettings.Toggle.AUTO;
 
     @Option(
+            names = "--node-affinity",
+            paramLabel = "MODE",
+            description =
+                    "Whether the order path and the venues get their own CPUs, with at least 30: on, off, or auto (default), which is on from 100000 requests/s.")
+    GatewaySettings.Toggle nodeAffinity = GatewaySettings.Toggle.AUTO;
+
+    @Option(
             names = "--data-dir",
             paramLabel = "DIRECTORY",
             description = "Where the cluster keeps its temporary data (default: the output directory).")
@@ -45,6 +52,7 @@ final class LocalClusterOptions extends CommonClusterOptions {
                 new ClusterOptions(
                         layout, groupCount, durability, settings, venueSettings, gatewayJvmOptions, venueJvmOptions),
                 strategyAffinity,
+                nodeAffinity,
                 Objects.requireNonNullElseGet(dataDirectory, run::getWorkDirectory),
                 scheduleFactory,
                 replayTimes);

@@ -1,10 +1,10 @@
 package com.rakestone.gateway.pipeline;
 
-import com.rakestone.gateway.lookup.MemoryLookups;
 import com.rakestone.engine.api.CommandResult;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.eventstore.EventStore;
 import com.rakestone.gateway.lookup.DiskLookups;
+import com.rakestone.gateway.lookup.MemoryLookups;
 import com.rakestone.replication.Replica;
 import com.rakestone.transport.FrameQueue;
 import java.util.List;
@@ -104,7 +104,10 @@ public final class Pipeline {
                         wakeups.getWakeup(Stage.STRATEGY, index),
                         sequencerWakeup,
                         engineWakeup,
-                        new MemoryLookups(() -> eventStore, wakeups.getWakeup(Stage.LOOKUP, index), wakeups.getWakeup(Stage.STRATEGY, index))))
+                        new MemoryLookups(
+                                () -> eventStore,
+                                wakeups.getWakeup(Stage.LOOKUP, index),
+                                wakeups.getWakeup(Stage.STRATEGY, index))))
                 .toList();
         engineEntries = new ChunkQueue(queueCapacity, sequencerWakeup);
         venueEntries = new ChunkQueue(queueCapacity, sequencerWakeup);

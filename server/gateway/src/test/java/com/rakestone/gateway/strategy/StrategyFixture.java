@@ -85,8 +85,7 @@ final class StrategyFixture {
     private final EventStore eventStore = EventStore.openEmpty(new EventStoreContext(
             new MemoryDisk(), fileName -> {}, environment::getTimeNs, new EventStoreOptions(4096, 16, 1, 4, 4, 32)));
     private final HistoryAgent history = new HistoryAgent(pipeline);
-    private final Executable memoryLookups =
-            channel.lookups.createAgent(pipeline.diskLookups)::doWork;
+    private final Executable memoryLookups = channel.lookups.createAgent(pipeline.diskLookups)::doWork;
     private final Executable diskLookups = pipeline.diskLookups.createWorker(() -> {})::doWork;
     private final StrategyAgent stage = new StrategyAgent(
             StrategyContext.of(pipeline),
