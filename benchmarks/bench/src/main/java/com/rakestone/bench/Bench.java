@@ -82,12 +82,17 @@ public final class Bench {
                                 ClusterOptions.selectVenues(files.getTrace()).size())
                         : Optional.empty();
         cluster = createCluster(nodeAffinity
-                .map(affinity -> options.cluster().withDefault("gateway.order_path_cpus=" + affinity.orderPathCpus()))
+                .map(affinity -> options.cluster().withDefault(affinity.formatGatewaySetting()))
                 .orElse(options.cluster()));
         cluster.getGateways().stream()
                 .map(GatewayNode::getNode)
                 .forEach(node -> node.addJvmOptions(files.getTraceDirectory()
                         .buildJvmOptions(node.getName(), files.getTrace().countRequests())));
+        // A restarted gateway inherits the reduced affinity of this process, which must not change its tuning.
+        nodeAffinity.ifPresent(affinity -> cluster.getGateways()
+                .forEach(gateway -> gateway.getNode()
+                        .addJvmOptions(List.of("-XX:ActiveProcessorCount="
+                                + affinity.allowedCpus().cardinality()))));
         schedule = options.scheduleFactory().apply(cluster.getConfiguration());
         injector = cleanup.acquire(() -> new FaultInjector(cluster, schedule));
     }
@@ -156,6 +161,7 @@ public final class Bench {
         GeneratorStatistics generator = load.stop();
         cluster.stopNodes();
 
+        nodeAffinity.ifPresent(NodeAffinity::restoreOwnAffinity);
         output.accept("Checking the history");
         return files.writeResults(
                 files.createHistory(
@@ -189,7 +195,7 @@ public final class Bench {
         cleanup.runUnlessClosed(cluster::startNodes);
         cluster.awaitTrading();
         nodeAffinity.ifPresent(affinity -> {
-            affinity.pinVenues(
+            affinity.applyAffinity(
                     cluster.getVenues().stream().map(LocalNode::getPid).toList());
             output.accept(
                     "The order path has CPUs " + affinity.orderPathCpus() + ", and the venues " + affinity.venueCpus());

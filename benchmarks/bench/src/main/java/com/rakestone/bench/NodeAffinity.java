@@ -8,11 +8,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import net.openhft.affinity.Affinity;
 import net.openhft.affinity.impl.LinuxHelper;
 
 /** Gives the highest CPUs to the order path of one group and to the venues' trading threads. See journal/cpu-placement.md. */
-record NodeAffinity(List<Integer> orderPathCpus, List<Integer> venueCpus) {
+record NodeAffinity(BitSet allowedCpus, List<Integer> orderPathCpus, List<Integer> venueCpus) {
     /** Three sequencers, and the primary's engine, venue, event and four strategy threads. */
     private static final int ORDER_PATH_CPU_COUNT = 10;
 
@@ -26,28 +28,43 @@ record NodeAffinity(List<Integer> orderPathCpus, List<Integer> venueCpus) {
         int venueStart = orderPathStart - venueCount;
         return venueStart > cpus.size() / 2
                 ? Optional.of(new NodeAffinity(
-                        cpus.subList(orderPathStart, cpus.size()), cpus.subList(venueStart, orderPathStart)))
+                        Affinity.getAffinity(),
+                        cpus.subList(orderPathStart, cpus.size()),
+                        cpus.subList(venueStart, orderPathStart)))
                 : Optional.empty();
     }
 
-    void pinVenues(List<Long> processIds) {
-        BitSet backgroundCpus = Affinity.getAffinity();
+    /** The gateways have no thread for the venues' CPUs at the end of the list, so they only keep off them. */
+    String formatGatewaySetting() {
+        return "gateway.order_path_cpus="
+                + Stream.concat(orderPathCpus.stream(), venueCpus.stream()).toList();
+    }
+
+    /** Pins the venues' trading threads, and moves their other threads and this process to the remaining CPUs. */
+    void applyAffinity(List<Long> venueProcessIds) {
+        BitSet backgroundCpus = (BitSet) allowedCpus.clone();
         orderPathCpus.forEach(backgroundCpus::clear);
         venueCpus.forEach(backgroundCpus::clear);
-        for (int index = 0; index < processIds.size(); index++) {
+        for (int index = 0; index < venueProcessIds.size(); index++) {
             BitSet ownCpu = new BitSet();
             ownCpu.set(venueCpus.get(index));
-            for (File thread :
-                    Objects.requireNonNull(new File("/proc/" + processIds.get(index) + "/task").listFiles())) {
-                try {
-                    boolean isTradingThread =
-                            Files.readString(thread.toPath().resolve("comm")).equals("venue\n");
-                    LinuxHelper.sched_setaffinity(
-                            Integer.parseInt(thread.getName()), isTradingThread ? ownCpu : backgroundCpus);
-                } catch (IOException | IllegalStateException failure) {
-                    if (thread.exists()) {
-                        throw new IllegalStateException("cannot set the CPUs of " + thread, failure);
-                    }
+            setAffinity(venueProcessIds.get(index), name -> name.equals("venue") ? ownCpu : backgroundCpus);
+        }
+        setAffinity(ProcessHandle.current().pid(), name -> backgroundCpus);
+    }
+
+    void restoreOwnAffinity() {
+        setAffinity(ProcessHandle.current().pid(), name -> allowedCpus);
+    }
+
+    private static void setAffinity(long processId, Function<String, BitSet> cpusByThreadName) {
+        for (File thread : Objects.requireNonNull(new File("/proc/" + processId + "/task").listFiles())) {
+            try {
+                String name = Files.readString(thread.toPath().resolve("comm")).strip();
+                LinuxHelper.sched_setaffinity(Integer.parseInt(thread.getName()), cpusByThreadName.apply(name));
+            } catch (IOException | IllegalStateException failure) {
+                if (thread.exists()) {
+                    throw new IllegalStateException("cannot set the CPUs of " + thread, failure);
                 }
             }
         }

@@ -4,16 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.rakestone.config.Address;
 import com.rakestone.config.ClusterBuilder;
+import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.Layout;
-import com.rakestone.config.Address;
-import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.gateway.pipeline.PipelineFixture;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import net.openhft.affinity.Affinity;
@@ -54,10 +53,12 @@ class OrderPathCpusTest {
         assertThatThrownBy(() -> OrderPathCpus.reserveCpus(List.of(1023), List.of()))
                 .isInstanceOf(InvalidInputException.class)
                 .hasMessageContaining("CPU 1023");
-        assertThatThrownBy(() -> OrderPathCpus.reserveCpus(allowedCpus.stream().boxed().toList(), List.of()))
+        assertThatThrownBy(() ->
+                        OrderPathCpus.reserveCpus(allowedCpus.stream().boxed().toList(), List.of()))
                 .isInstanceOf(InvalidInputException.class)
                 .hasMessageContaining("leaves no CPU");
-        assertThatThrownBy(() -> selectCpus("[1, 1]", 1, 0)).hasMessageContaining("order_path_cpus: [1, 1] must be distinct");
+        assertThatThrownBy(() -> selectCpus("[1, 1]", 1, 0))
+                .hasMessageContaining("order_path_cpus: [1, 1] must be distinct");
         assertThat(Affinity.getAffinity()).isEqualTo(allowedCpus);
     }
 

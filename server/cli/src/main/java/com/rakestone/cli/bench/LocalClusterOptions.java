@@ -35,7 +35,8 @@ final class LocalClusterOptions extends CommonClusterOptions {
             names = "--node-affinity",
             paramLabel = "MODE",
             description =
-                    "Whether the order path and the venues get their own CPUs, with at least 30: on, off, or auto (default), which is on from 100000 requests/s.")
+                    "Whether the order path and the venues get their own CPUs, on a host with at least 30: on, off,"
+                            + " or auto (default), which is on from 100000 requests/s.")
     GatewaySettings.Toggle nodeAffinity = GatewaySettings.Toggle.AUTO;
 
     @Option(
