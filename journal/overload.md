@@ -110,3 +110,8 @@ The range denies every unused ID in it, so a client sheds only while its IDs are
 
 **Wrong guess: the overload lasts while the state machine is saturated.** On one shared thread that signal comes and goes, so the window was lifted
 after a second, and the backlog formed again. The overload now lasts while the client sheds in four consecutive ticks.
+
+## A cancel behind lookups
+
+With random overloads, a cancel of a working order waited over 400 ms in 19 of 19 simulated runs. One retry in a flood was enough: the requests behind its
+lookup moved from the backlog into the retry filter's queue, which no cancel overtakes. That queue is now as long as the current in-flight limit.

@@ -31,10 +31,6 @@ final class InFlightLimit {
         timer = new IntervalTimer(ADJUSTMENT_INTERVAL_NS, nowNs);
     }
 
-    int getMaxLimit() {
-        return maxLimit;
-    }
-
     int getLimit() {
         return limit;
     }

@@ -56,9 +56,10 @@ final class RetryFilter {
         outcomes = Objects.requireNonNull(stage.history).outcomes;
     }
 
+    /** No cancel overtakes {@link #orderedRequests}, so they are limited to what one round trip journals. */
     boolean isFull() {
         return queuedCount == queueCapacity
-                || orderedRequests.size() >= Math.max(RESERVED_QUEUE_CAPACITY, stage.inFlightLimit.getMaxLimit());
+                || orderedRequests.size() >= stage.inFlightLimit.getLimit();
     }
 
     /** Returns whether a request that may be new is not journaled yet. */
