@@ -5,6 +5,7 @@ import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.HandoverRequestDecoder;
 import com.rakestone.protocol.sbe.PositionReplyDecoder;
 import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.protocol.sbe.ShedRunDecoder;
 import com.rakestone.protocol.sbe.SnapshotChunkDecoder;
 import com.rakestone.protocol.sbe.SnapshotFileOfferDecoder;
 import com.rakestone.protocol.sbe.SnapshotUnavailableDecoder;
@@ -42,6 +43,8 @@ final class PathCounter implements ClusterListener {
                     frame.decodeBody(new VenueStatusReplyDecoder()).requests()) {
                 countPath("in_doubt", request.status().name());
             }
+        } else if (frame.hasType(WireFrame.Schema.STRATEGY, ShedRunDecoder.TEMPLATE_ID)) {
+            countPath("client", "SHED_RUN");
         } else if (frame.schema() == WireFrame.Schema.REPLICATION) {
             String name = findReplicationPath(frame);
             if (name != null) {

@@ -54,6 +54,14 @@ final class RandomOptions {
         options.snapshotIntervalEntries *= 10;
     }
 
+    /** Lets a few thousand requests a second overload a gateway. */
+    static void allowOverload(ClusterOptions options) {
+        options.limits = ClusterOptions::createAmpleLimits;
+        options.bufferScale = 1;
+        options.busyStepNs = TimeUnit.MILLISECONDS.toNanos(1);
+        options.snapshotIntervalEntries *= 10;
+    }
+
     /** Gives every link and disk its own latency, so that messages and syncs complete in unusual orders. */
     static void drawLatencies(SimulatedCluster cluster) {
         RandomGenerator random = cluster.getRandom();

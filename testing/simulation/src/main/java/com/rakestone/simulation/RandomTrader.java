@@ -29,7 +29,10 @@ final class RandomTrader implements ClusterListener {
     private static final int BURST_LENGTH = 40;
 
     /** More than the state machine cancels in one step. */
-    private static final int BULK_ORDER_COUNT = 4400;
+    private static final int BULK_ORDER_COUNT = 6000;
+
+    /** An order at this price is not retried, because its cancel would wait for the retry. */
+    private static final long RESTING_PRICE = ClusterOptions.REFERENCE_PRICE - 50 * ClusterOptions.TICK_SIZE;
 
     private static final int MAX_QUANTITY = 100;
     private static final int MAX_UNANSWERED_REQUESTS = 100;
@@ -46,6 +49,7 @@ final class RandomTrader implements ClusterListener {
     private final int minSkippedIdCount;
 
     private final Set<Long> probeIds = new HashSet<>();
+    private boolean hasConsecutiveIds;
     private long highestId;
     private long nextRequestTimeNs;
 
@@ -67,24 +71,51 @@ final class RandomTrader implements ClusterListener {
         }
     }
 
-    /** Sends small orders far from the reference price, which rest. */
     void sendBulkOrders() {
         strategy.setSendTimeout(Duration.ZERO);
         for (int count = 0; count < BULK_ORDER_COUNT; count++) {
-            TraceRow order = drawOrder();
-            order.side = Side.BUY;
-            order.timeInForce = TimeInForce.DAY;
-            order.quantity = 1;
-            order.price = ClusterOptions.REFERENCE_PRICE - 50 * ClusterOptions.TICK_SIZE;
-            strategy.sendRequest(order);
+            sendRestingOrder();
         }
     }
 
-    /** The requests after it arrive while its cancels are being queued. */
-    void sendCancelAllAndOrders() {
-        strategy.sendRequest(
-                createRequest(Action.CANCEL_ALL, strategy.listVenueNames().get(0)));
-        sendRequests(BURST_LENGTH, this::drawOrder);
+    /** Sends a small order far from the reference price. */
+    TraceRow sendRestingOrder() {
+        TraceRow order = drawOrder();
+        order.side = Side.BUY;
+        order.timeInForce = TimeInForce.DAY;
+        order.quantity = 1;
+        order.price = RESTING_PRICE;
+        strategy.sendRequest(order);
+        return order;
+    }
+
+    /** The cancel has the highest ID, which lets it overtake a backlog of increasing IDs. */
+    TraceRow sendCancel(TraceRow order) {
+        TraceRow cancel = drawAmendment(Action.CANCEL, order);
+        cancel.clientOrderId = cancel.clientOrderId == highestId ? highestId : ++highestId;
+        strategy.sendRequest(cancel);
+        return cancel;
+    }
+
+    /** Most are new orders, so that the cancels alone stay within the strategy's share. */
+    void sendFloodRequests(int requestCount) {
+        sendRequests(requestCount, () -> random.nextInt(3) == 0 ? drawRequest() : drawOrder());
+    }
+
+    /** Must precede the first request. A client sheds orders only if its IDs are consecutive. */
+    void prepareFlood() {
+        hasConsecutiveIds = random.nextInt(3) != 0;
+        strategy.setClientSettings(builder -> builder.maxPendingRequests(4096));
+        strategy.restart();
+    }
+
+    /** The requests after the first cancel-all arrive while its cancels are being queued. */
+    void sendCancelAllsAndOrders() {
+        for (int count = random.nextInt(1, 4); count > 0; count--) {
+            strategy.sendRequest(
+                    createRequest(Action.CANCEL_ALL, strategy.listVenueNames().get(0)));
+            sendRequests(BURST_LENGTH, this::drawOrder);
+        }
     }
 
     /** Sends one order to each venue, none of which may be denied. */
@@ -186,13 +217,15 @@ final class RandomTrader implements ClusterListener {
     }
 
     private TraceRow drawRetry(TraceRow original) {
-        if (strategy.getLog().isDuplicated(original.clientOrderId)
+        if (original.price == RESTING_PRICE
+                || strategy.getLog().isDuplicated(original.clientOrderId)
                 || strategy.getLog().getUnansweredRequests().stream()
                         .anyMatch(request -> request.clientOrderId == original.clientOrderId)) {
             return drawOrder();
         }
         TraceRow retry = new TraceRow().copyFrom(original);
-        if (retry.quantity != 0 && random.nextInt(4) == 0) {
+        // The gateway does not have the fields of a shed request, so it cannot detect a conflict with one.
+        if (retry.quantity != 0 && random.nextInt(4) == 0 && !hasConsecutiveIds) {
             retry.quantity++;
         }
         return retry;
@@ -212,6 +245,9 @@ final class RandomTrader implements ClusterListener {
     }
 
     private long drawUnusedId() {
+        if (hasConsecutiveIds) {
+            return ++highestId;
+        }
         while (skippedIds.size() < minSkippedIdCount || random.nextInt(5) == 0) {
             skippedIds.add(++highestId);
         }

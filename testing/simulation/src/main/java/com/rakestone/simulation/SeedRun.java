@@ -27,6 +27,7 @@ public final class SeedRun implements ClusterListener {
     private final int phaseCount;
     private final boolean hasBulkCancel;
     private final boolean hasRelaySchedule;
+    private final boolean hasOverload;
     private final SimulatedCluster cluster;
     private final RandomGenerator random;
     private final PathCounter paths = new PathCounter();
@@ -46,8 +47,13 @@ public final class SeedRun implements ClusterListener {
         if (hasBulkCancel) {
             RandomOptions.allowBulkOrders(options);
         }
-        cluster = new SimulatedCluster(optionsRandom.nextLong(), options);
+        long clusterSeed = optionsRandom.nextLong();
         hasRelaySchedule = optionsRandom.nextInt(20) == 0 && !hasBulkCancel;
+        hasOverload = optionsRandom.nextInt(30) == 0 && !hasBulkCancel && !hasRelaySchedule;
+        if (hasOverload) {
+            RandomOptions.allowOverload(options);
+        }
+        cluster = new SimulatedCluster(clusterSeed, options);
         random = cluster.getRandom();
         hash = new RunHash(cluster);
         invariants = new Invariants(cluster);
@@ -92,7 +98,7 @@ public final class SeedRun implements ClusterListener {
     private void runPhases() {
         if (hasRelaySchedule) {
             runRelaySchedule();
-        } else if (phaseCount == 1 && !hasBulkCancel && random.nextInt(8) == 0) {
+        } else if (phaseCount == 1 && !hasBulkCancel && !hasOverload && random.nextInt(8) == 0) {
             runSingleFault();
         } else {
             for (int phaseIndex = 0; phaseIndex < phaseCount; phaseIndex++) {
@@ -141,7 +147,15 @@ public final class SeedRun implements ClusterListener {
             paths.countPath("schedule", "BULK_CANCEL");
             traders.get(0).sendBulkOrders();
             cluster.runUntil(cluster::isSettled);
-            traders.get(0).sendCancelAllAndOrders();
+            traders.get(0).sendCancelAllsAndOrders();
+        } else if (phaseIndex == 0 && hasOverload) {
+            paths.countPath("schedule", "OVERLOAD");
+            OverloadSchedule overload =
+                    new OverloadSchedule(cluster, cluster.getStrategies().get(0), traders.get(0));
+            traders.get(0).prepareFlood();
+            cluster.runUntilSettled();
+            trafficEndTimeNs = Long.MAX_VALUE;
+            overload.runFlood(Duration.ofMillis(random.nextInt(800)));
         } else if (random.nextInt(8) != 0) {
             cluster.runUntil(cluster::isSettled);
         }

@@ -58,8 +58,7 @@ final class RetryFilter {
 
     /** No cancel overtakes {@link #orderedRequests}, so they are limited to what one round trip journals. */
     boolean isFull() {
-        return queuedCount == queueCapacity
-                || orderedRequests.size() >= stage.inFlightLimit.getLimit();
+        return queuedCount == queueCapacity || orderedRequests.size() >= stage.inFlightLimit.getLimit();
     }
 
     /** Returns whether a request that may be new is not journaled yet. */

@@ -34,6 +34,7 @@ public final class Invariants {
             invariants.add(new AllocationSums(cluster));
         }
         invariants.add(new VenueArrivals());
+        invariants.add(new RequestOrder());
         invariants.add(new StaleRequests(cluster, halts));
         invariants.add(new JournalTime(cluster));
         invariants.add(new NoVenueBreak(cluster));
