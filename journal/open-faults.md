@@ -49,3 +49,9 @@ See [retries.md](retries.md#slow-lookups) and [overload.md](overload.md).
 - A strategy has one range of shed IDs a day. If two instances shed, an order with an unused ID between their ranges is denied.
 - A shed ID has no fingerprint. An order that reuses it with other fields gets the denial, not `ID_CONFLICT`, and a cancel that reuses it is applied.
 - For a client of 0.2.0, a sudden and constant network delay counts as age for only 0.1 s, because it looks like a suspension.
+
+## The start of an overload
+
+Until its client sheds, which takes 1 to 3 s, a flooding strategy's cancel of a working order waited up to 1,117 ms, against a target of 100 ms. The likely
+cause is a full client window or socket, in which no cancel overtakes. With one order-path thread, a quiet strategy waited up to 278 ms.
+[overload.md](overload.md#every-run-with-shedding) has the runs.

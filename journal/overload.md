@@ -115,3 +115,28 @@ after a second, and the backlog formed again. The overload now lasts while the c
 
 With random overloads, a cancel of a working order waited over 400 ms in 19 of 19 simulated runs. One retry in a flood was enough: the requests behind its
 lookup moved from the backlog into the retry filter's queue, which no cancel overtakes. That queue is now as long as the current in-flight limit.
+
+## Every run with shedding
+
+60 strategies with Zipf rates flood for 7 s, beside one at 5,000 requests/s. Each also cancels a working order every 30 ms. The 32 cores were
+shared with builds, at a load average near 35, and each row is one run. The runs precede the change to the retry filter, and have no retries.
+The capacities were assumed, and were too low, so the lower rate is barely an overload. `single` and `split` each had one unexplained takeover.
+
+| Layout | Offered, thousands/s | Acked | Quiet strategy's longest wait, ms: first 3 s; later | Cancel to its venue, ms: first 3 s; later | Longest wait in the 2 s after the flood, ms |
+|---|---|---|---|---|---|
+| `single` | 825 | 642 | 65; 164 | 349; 207 | 23, 41 |
+| `single` | 1,650 | 615 | 278; 47 | 758; 33 | 41, 10 |
+| `split` | 975 | 928 | 57; 19 | 564; 18 | 14, 11 |
+| `split` | 1,950 | 1,263 | 66; 53 | 1,117; 112 | 29, 10 |
+| `pipelined` | 1,500 | 1,285 | 60; 35 | 718; 610 | 9, 22 |
+| `pipelined` | 3,000 | 1,351 | 58; 49 | 371; 71 | 89, 14 |
+
+The quiet strategy had no denial in any run. Further runs, with one order-path thread on 12 cores:
+
+| Load | Acked, thousands/s | Quiet strategy's longest wait, ms |
+|---|---|---|
+| 675,000/s, then 1,350,000/s, for 8 s each | 507, 673 | 114, 159 |
+| 1,650,000/s for 20 s | 536 in the last 15 s | 151 |
+| 1,650,000/s from 20 equal strategies for 10 s | 288, 129, then 607 to 735 | 242 |
+
+After a freeze of 500 ms with a maximum age of 100 ms, the checker reported a wait of 626 ms. The longest time to an answer or a venue was 274 ms.
