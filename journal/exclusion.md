@@ -74,5 +74,6 @@ With two replicas in dispute and the third behind the pruned journal, neither se
 | In a dispute, send a snapshot that was complete before the last matching comparison | Failed a test: a diverged replica that had not yet seen the mismatch sent its newest snapshot. |
 | **Always prefer such a snapshot** | The receiver replays one more snapshot interval if the newest is younger than the last comparison. After a refusal it asks the other peer. |
 
-Confirmations are not stored. If both disputing replicas restart and still differ, each from its own snapshot, no evidence says which is
-right, and neither sends one. The operator stops the suspect and restarts the other.
+Confirmations are not stored, so at first two disputing replicas that had both restarted sent nothing. Storing them is unnecessary: a snapshot
+completes only after a confirmation, so the newer of the two kept snapshots proves that the older one qualifies. A disputed replica sends the older one.
+A replica with one snapshot has pruned nothing, unless it installed that snapshot from a peer.

@@ -45,8 +45,7 @@ asks every group for the same candidates.
 
 With a kill on each of four venues, `status` said DEGRADED with four sessions UP, because a session's state described only its connection.
 The first attempt to reproduce this killed the venue processes, which already gave NOT_TRADING. `SessionState` now includes the halts of the
-venue and the firm, and the engine's summary says whether the halts cover every symbol, or every strategy with each of its accounts.
-A mixture is not detected, such as a halt of an account's only venue together with halts of all other accounts: that stays DEGRADED.
+venue and the firm, and the engine's summary says whether the halts cover every symbol, or every permitted strategy, account and venue.
 
 The page cut its list of reasons at eight, in the order of discovery, so eight halts hid a venue break. Each reason is now a `Problem` with a
 severity and a next step, and the page collapses only the end of the sorted list. The switch over the alarm kinds has no default, so a new
@@ -60,7 +59,7 @@ A venue that restarted without its state caused a break and SESSION_UP in the sa
 |---|---|
 | Keep the session marked down during the break | Not built: the gateway reads that flag for takeovers, and the session is connected and sends cancels. |
 | Withhold SESSION_UP until the break ends | Chosen, as the rule `SESSION_UP_AFTER_BREAK`. It needs no new column. |
-| Also send SESSION_DOWN when a connected session gets a break | Not built yet. A strategy learns of such a break from its first `VENUE_BREAK` denial. |
+| Also send SESSION_DOWN when a connected session gets a break | Chosen too, as `SESSION_DOWN_AT_BREAK`. |
 
 ## Charts and in-place updates
 

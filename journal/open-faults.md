@@ -7,10 +7,6 @@ Each was seen once. None lost or repeated an order.
 - `demo` broke the one-second limit on commit 847b798, on a machine that other work had saturated. At its lowest rate of 500 requests/s the
   median to the venue was 200 ms. The takeover after the kill was reported after 11,254 ms, and 451 waits exceeded one second, by up to
   2,469 ms. Lack of CPU or disk capacity is the likely cause, but the logs were not kept.
-- In a cold start with a dead venue, the next step in `status` is `rakestone reconcile`, which cannot end the wait. It should name the venue or `accept-journal`.
-- For a `RECOVERING` replica that waits for an unreachable peer, the next step is to watch its lag. Nothing names `force-join`.
-- `day close` with a dead venue prints `CLOSING` and exits with 3, without naming the venue or `session detach`.
-- After an account has moved, `status` shows its halt with the key that ran `config apply`, not the key that halted it.
 
 ## Old clients and clocks
 
@@ -31,14 +27,7 @@ Each was seen once. None lost or repeated an order.
 
 See [operator-recovery.md](operator-recovery.md) and [exclusion.md](exclusion.md).
 
-- After an accidental `day close`, a plain `day open` from a script, or one confirmed at a terminal, still ends today permanently.
 - A replica that neither its peers nor the revoking command can reach accepts a revoked admin key until it catches up.
-- Two disputing replicas that have both restarted send no snapshot. The operator must stop one and restart the other.
-
-## A very late bust of a removed session
-
-A removed session receives busts through the next trading day, while its group runs. A later bust changes no position and raises no alarm; only `reconcile`
-lists it. See [retired-sessions.md](retired-sessions.md).
 
 ## Slow lookups and shedding
 

@@ -26,11 +26,20 @@ A scheduled `day close; day open` that ran twice ended tomorrow before its first
 | Reopen any unused day that is not past | Rejected: an evening job would reopen an idle Saturday, and then stay one day behind. |
 | **Reopen an unused future day** | The command decides from every group's state. |
 
-A job that runs twice after midnight still skips today. From version 3 such a date stays available, so `day close` and `day open --date` correct it.
+From version 3 an unused date that was skipped stays available, so `day close` and `day open --date` correct it.
 An idle group would then accept a date that another has traded, so the command first checks every group's ended days.
 
 After an accidental close, a plain `day open` is the same request as an evening roll. Reverting it would need the ended day's ID index and filled
-notional, which the roll discards. It therefore asks at a terminal, and a script is not asked.
+notional, which the roll discards. So the request had to change.
+
+| Option | Result |
+|---|---|
+| Ask at a terminal | Built first. A script, or a habitual "y", still ended today. |
+| Always reopen today | Rejected: an evening job would silently stay one date behind. |
+| **Refuse to end a day that is not past, unless `--date` names the next** | An evening job needs `--date`, which also makes it idempotent. |
+
+Two cases need no date. A move between groups has already ended the day. An unused day that was opened on its own date is reopened, which covers
+a job that runs twice after midnight.
 
 ## Announcements
 

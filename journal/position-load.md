@@ -34,6 +34,9 @@ The runbooks corrected a position with `positions load --partial`, which on an o
 | A journaled command that sets the net quantity | Needs version 3, and erases a fill that is booked while the command travels. In `per-venue` it would still have to read the members' parts. |
 | The command reads the day's fills, and loads the opening quantity that gives the requested position | Chosen. It works under version 2, and a concurrent fill stays on top. |
 
+A note in the output still left that load doubling the position. No check of the numbers can tell the two kinds of file apart, so a load over the
+day's fills is refused unless `--opening` states what the file has.
+
 `--dry-run` validates with a preview of position limits for the same rows, which has the same checks of symbols and capacity, so it needs no new command either.
 
 ## An execution of an earlier day

@@ -6,7 +6,7 @@ A venue reports a bust only to the session of the fill. After `config apply` rem
 |---|---|
 | Refuse to remove a session that has traded | Blocks every change of venue for a day, and a session cannot exist without routes. |
 | Raise an alarm at each removal | A warning without a correction, and almost always false. |
-| Keep the session logged on, without routes, through the next trading day | Chosen. Reports, failovers and breaks use the existing code. |
+| Keep the session logged on, without routes | Chosen. Reports, failovers and breaks use the existing code. |
 
 A retired session is absent from the topology, gets no `VenueEndOfDay`, and takes no part in the cold-start check. Otherwise a venue that was switched off would
 block the next close, or every strategy after a restart. If it is down, its alarm stays until `clear-breaks`, which also ends the session.
@@ -14,4 +14,5 @@ block the next close, or every strategy after a restart. If it is down, its alar
 The simulator's first 300 seeds failed once: the checker reset the report sequences of only the configured sessions after a ledger loss. Random seeds have
 no busts, so `TopologyRemovalTest` and `TopologyRemovalScenarioTest` cover the bust itself.
 
-A bust later than the next trading day, or after the session's whole group has been stopped, still appears only in `reconcile`.
+At first the session expired after the next trading day, so a later bust was silent. The expiry is gone: only `clear-breaks` ends the session, after
+its alarm. A bust after that, or after the whole group has been stopped, has no connection to arrive on, and appears only in `reconcile`.

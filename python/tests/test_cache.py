@@ -6,6 +6,7 @@ import subprocess
 import sys
 import time
 import unittest
+from datetime import UTC, datetime, timedelta
 from decimal import Decimal, localcontext
 from pathlib import Path
 from unittest import mock
@@ -135,7 +136,7 @@ class CacheClusterTest(unittest.IsolatedAsyncioTestCase):
         client = self.connect_client(3, restarted_cache)
         self.assertEqual([order.order_id for order in restarted_cache.list_open_orders()], [resting_id])
         self.run_admin_command("day close --yes")
-        self.run_admin_command("day open")
+        self.run_admin_command(f"day open --date {datetime.now(UTC).date() + timedelta(days=1)}")
         with self.assertRaisesRegex(ClientTerminatedError, "WRONG_TRADING_DAY"):
             poll_until(client, lambda _: False)
 

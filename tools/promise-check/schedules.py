@@ -6,6 +6,7 @@ import signal
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from datetime import UTC, datetime, timedelta
 
 from cluster import Cluster
 from record import ADDED_VENUE, PRICE_SCALE, SECOND_NS, SYMBOLS, Halt, Record, Setting
@@ -87,7 +88,7 @@ class Operator:
             lambda: self.load_position(1, SYMBOLS[0], -300),
             lambda: self.cluster.run_command("snapshot take", exit_codes=(0, 1)),
             lambda: self.suspend_trading(list(LIMITS_BY_STRATEGY), "day close --yes", "day reopen"),
-            lambda: (self.apply_command("day close --yes"), self.apply_command("day open")),
+            self.roll_day,
             lambda: self.set_limits(2, {"gross-notional": 1_500_000}),
             lambda: self.suspend_trading(list(LIMITS_BY_STRATEGY), "kill --firm", "resume --firm"),
         ]
@@ -106,6 +107,10 @@ class Operator:
                 return
             self.cluster.run_command(f"activate-version {VERSION}", exit_codes=(0, 1))
         raise TimeoutError(f"version {VERSION} was not active after {UPGRADE_TIMEOUT_S} s")
+
+    def roll_day(self) -> None:
+        self.apply_command("day close --yes")
+        self.apply_command(f"day open --date {datetime.now(UTC).date() + timedelta(days=1)}")
 
     def suspend_trading(self, strategy_ids: list[int], start_command: str, end_command: str) -> None:
         # `kill` exits with 1 if a fault delays the confirmation of a cancel.
@@ -126,7 +131,7 @@ class Operator:
         path = self.cluster.directory / "positions.csv"
         path.write_text(f"account,symbol,position\nACCOUNT{strategy_id},{symbol},{position}\n")
         start_time_ns = time.monotonic_ns()
-        self.cluster.run_command("positions load --partial", path)
+        self.cluster.run_command("positions load --partial --opening", path)
         self.record.settings.append(Setting(strategy_id, symbol, position, start_time_ns, time.monotonic_ns()))
 
     def revoke_key(self, strategy_id: int) -> None:

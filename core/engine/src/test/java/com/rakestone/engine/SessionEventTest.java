@@ -35,6 +35,18 @@ class SessionEventTest {
         group.openOrder(buy(2, 10, 20));
     }
 
+    @ParameterizedTest
+    @CsvSource({"2,0", "3,2"})
+    void breakOfAConnectedSessionSendsSessionDownOnceFromVersion3(int version, int expectedEventCount) {
+        FakeVenue brokenVenue =
+                new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), version).getVenue(1);
+
+        assertThat(brokenVenue.reconcileSession(7))
+                .hasSize(expectedEventCount)
+                .allMatch(event -> event.type == EventType.SESSION_DOWN);
+        assertThat(brokenVenue.reconcileSession(8)).isEmpty();
+    }
+
     @Test
     void sessionThatIsDownWhenItsBreakEndsIsAnnouncedAtItsReconnection() {
         venue.reconcileSession(7);

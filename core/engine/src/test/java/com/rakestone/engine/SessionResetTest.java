@@ -64,7 +64,11 @@ class SessionResetTest {
 
     @Test
     void fillInAnUnknownSymbolReachesTheStrategyAndOutlastsTheBreak() {
-        assertEvents(venue.fillOrder(buy(1, 10, 20).withNames("MAIN", "NEW"), 10, 20), "FILLED 1");
+        assertEvents(
+                venue.fillOrder(buy(1, 10, 20).withNames("MAIN", "NEW"), 10, 20),
+                "FILLED 1",
+                "SESSION_DOWN 0",
+                "SESSION_DOWN 0");
         fixture.applyCommand(new Command.ResyncSessions(1));
         venue.resetSession(0);
 

@@ -18,6 +18,8 @@ import com.rakestone.protocol.sbe.Reason;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Order 1 rests at the venue with 100 at 11, as request 1. */
 class StaleRequestTest {
@@ -72,6 +74,29 @@ class StaleRequestTest {
         fixture.applyCommand(new Command.Halt(HaltTarget.FIRM));
 
         assertThat(reconcileSession(1)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, HALTED, SESSION_DOWN", "3, NONE, NONE"})
+    void reducingReplaceIsAdmittedLikeACancel(int version, Reason expectedHaltReason, Reason expectedOutageReason) {
+        fixture = createFixture(version);
+        fixture.applyCommand(new Command.Halt(HaltTarget.FIRM));
+        assertThat(fixture.replaceOrder(buy(2, 90, 11), 1).reason).isEqualTo(expectedHaltReason);
+        assertDenied(fixture.replaceOrder(buy(3, 80, 12), 1), Reason.HALTED);
+        assertThat(reconcileSession(1)).isEmpty();
+
+        fixture.applyCommand(new Command.Resume(HaltTarget.FIRM));
+        fixture.getVenue(1).markDown();
+        assertThat(fixture.replaceOrder(buy(4, 70, 11), 1).reason).isEqualTo(expectedOutageReason);
+    }
+
+    @Test
+    void haltWithholdsTheReductionOfAnUnsentIncrease() {
+        assertAcked(fixture.replaceOrder(buy(2, 500, 12), 1));
+        fixture.applyCommand(new Command.Halt(HaltTarget.FIRM));
+        assertAcked(fixture.replaceOrder(buy(3, 400, 12), 1));
+
+        assertThat(reconcileSession(1)).containsExactly("REPLACE_REJECTED 2 HALTED", "REPLACE_REJECTED 3 HALTED");
     }
 
     @Test

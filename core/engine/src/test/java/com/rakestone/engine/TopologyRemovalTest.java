@@ -90,7 +90,7 @@ class TopologyRemovalTest {
     }
 
     @Test
-    void retiredSessionGetsNoRequestAndEndsAfterTheNextDay() {
+    void retiredSessionGetsNoRequestAndBooksABustOnALaterDay() {
         removeSessionAndOpenDay(Versions.V3);
 
         fixture.applyCommand(new Command.CloseDay());
@@ -100,7 +100,9 @@ class TopologyRemovalTest {
         assertThat(listConnectedSessionIds()).containsExactly(1, 2, 3, 4);
         fixture.applyCommand(new Command.OpenDay(SECOND_DAY + 1));
 
-        assertThat(listConnectedSessionIds()).containsExactly(2, 3, 4);
+        assertThat(listConnectedSessionIds()).containsExactly(1, 2, 3, 4);
+        assertThat(bustFill()).hasSize(1);
+        assertThat(fixture.getActiveAlarms()).containsExactly(Alarm.Kind.PREVIOUS_DAY_EXECUTION);
     }
 
     @Test

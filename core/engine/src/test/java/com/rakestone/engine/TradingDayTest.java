@@ -8,15 +8,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.AcceptedLogon;
 import com.rakestone.engine.api.Alarm;
+import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.CommandResult;
 import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.engine.api.ResultData;
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.TradingDays;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.LogoutReason;
 import com.rakestone.protocol.sbe.Reason;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -92,6 +96,21 @@ class TradingDayTest {
     void openDayIsRefusedForInvalidDateOrWhileDayIsOpen(int tradingDay) {
         assertThat(fixture.sendCommand(new Command.OpenDay(tradingDay)).status())
                 .isEqualTo(CommandResult.Status.REFUSED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void openingOnTheDaysOwnDateIsRecordedFromVersion3(int version) {
+        EngineFixture group = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), version);
+        group.applyCommand(new Command.CloseDay());
+        IntStream.rangeClosed(1, 4).forEach(venueId -> group.getVenue(venueId).confirmRequests());
+        group.advanceTime(TimeUnit.DAYS.toNanos(TradingDays.toDate(NEXT_DAY).toEpochDay()) - group.wallClockNs);
+        group.applyCommand(new Command.OpenDay(NEXT_DAY));
+
+        ResultData.GroupState state = (ResultData.GroupState)
+                group.sendCommand(new Command.QueryGroupState()).data();
+
+        assertThat(state.isDayOpenedOnItsDate()).isEqualTo(version == 3);
     }
 
     private void fillAndOpenNextDay() {

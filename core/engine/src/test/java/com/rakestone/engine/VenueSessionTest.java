@@ -132,8 +132,8 @@ class VenueSessionTest {
     @Test
     void reportGapDeniesOrdersUntilTheSessionIsResynchronized() {
         TestOrder order = fixture.openOrder(buy(1, 10, 20));
-        assertThat(fixture.applyEntry(venue.prepareFill(order, 1, 20).sequence(3)))
-                .isEmpty();
+        assertEvents(
+                fixture.applyEntry(venue.prepareFill(order, 1, 20).sequence(3)), "SESSION_DOWN 0", "SESSION_DOWN 0");
         assertDenied(fixture.submitOrder(buy(2, 10, 20)), Reason.VENUE_BREAK);
         assertThat(fixture.output.alarms.get(0).detail()).contains("session 1 (VENUE1): REPORT_GAP at number 2");
         venue.lastSequence = venue.queue.getLastReportSequence();
@@ -147,8 +147,10 @@ class VenueSessionTest {
     @Test
     void answerForAnotherOrderIsBreakAndReleasesNothing() {
         fixture.submitOrder(buy(1, 10, 20));
-        assertThat(venue.sendReport(new FakeVenue.Request(1, 0, 1, 99), EventType.REJECTED, Reason.NONE))
-                .isEmpty();
+        assertEvents(
+                venue.sendReport(new FakeVenue.Request(1, 0, 1, 99), EventType.REJECTED, Reason.NONE),
+                "SESSION_DOWN 0",
+                "SESSION_DOWN 0");
         assertThat(fixture.getActiveAlarms()).containsExactly(Alarm.Kind.VENUE_BREAK);
         assertThat(fixture.getExposure().workingNotional()).isEqualTo(200);
     }

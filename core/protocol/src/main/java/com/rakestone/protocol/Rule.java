@@ -67,6 +67,8 @@ public enum Rule {
     END_OF_DAY_RECORD(Versions.V2),
     /** A date that is not past, and that ends without a request or an execution, can be opened again. */
     UNUSED_DATE_STAYS_AVAILABLE(Versions.V3),
+    /** Opening a day records whether its date is today's. */
+    OPENING_DATE_RECORD(Versions.V3),
     /** A position load must name the current trading day and match its state. */
     POSITION_LOAD_DAY_CHECK(Versions.V2),
     /** Each group books its own part of a shared account's loaded position. */
@@ -87,12 +89,16 @@ public enum Rule {
     DEFAULT_SEND_DEADLINE(Versions.V3),
     /** SESSION_UP is withheld while the session has a break, and sent when the break ends. */
     SESSION_UP_AFTER_BREAK(Versions.V3),
+    /** A break of a connected session sends SESSION_DOWN. */
+    SESSION_DOWN_AT_BREAK(Versions.V3),
     /** A halt withholds the unsent new orders and replaces in its scope. */
     HALT_WITHHOLDS_REQUESTS(Versions.V3),
     /** A withheld replace ends with REPLACE_REJECTED, and a withheld request's event names the cause. */
     UNSENT_REPLACE_REJECTION(Versions.V3),
     /** A replace that only lowers the quantity is exempt from the age check. */
     REDUCING_REPLACE_AT_ANY_AGE(Versions.V3),
+    /** Like a cancel, a replace that only lowers the quantity is admitted during a halt or a venue outage. */
+    REDUCING_REPLACE_DURING_HALT_OR_OUTAGE(Versions.V3),
     /** A loss of history that a venue or a group proves starts a journal generation, as a restore does. */
     RESTORE_AFTER_LOST_HISTORY(Versions.V3),
     /** A limit change of an account without a route is refused, because an account move would overwrite it. */
@@ -103,7 +109,7 @@ public enum Rule {
     POSITIONS_SET_IN_ALARM(Versions.V3),
     /** The event of another day's execution has the negated client order ID, and its account, symbol and side. */
     NEGATED_PREVIOUS_DAY_ID(Versions.V3),
-    /** A removed session stays logged on through the next trading day, to receive busts. */
+    /** A removed session stays logged on to receive busts, until it fails and its alarm is cleared. */
     RETIRED_SESSIONS(Versions.V3),
     /** The stored event of every execution has its account, symbol and side. */
     NAMED_EXECUTIONS(Versions.V3),

@@ -120,7 +120,7 @@ class DivergenceTest extends GroupFixture {
     }
 
     @Test
-    void disputedSnapshotIsNotCopied() {
+    void restartedReplicasInDisputeSendTheirOlderSnapshot() {
         standbyB.wipeDisk();
         pruneJournals();
         injectDivergence(standbyA);
@@ -132,8 +132,11 @@ class DivergenceTest extends GroupFixture {
 
         standbyB.start();
 
-        assertNoEntryIsAccepted();
-        assertThat(standbyB.application.installCount).isZero();
+        group.runFor(3000);
+        group.commitEntry();
+        assertThat(standbyB.application.installCount).isOne();
+        assertThat(standbyB.application.digestError).isZero();
+        assertThat(group.getPrimary()).isNotSameAs(standbyA);
     }
 
     private void pruneJournals() {

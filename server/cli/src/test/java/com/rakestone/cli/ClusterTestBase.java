@@ -3,6 +3,7 @@ package com.rakestone.cli;
 import com.rakestone.config.ClusterBuilder;
 import com.rakestone.config.KeyDirectory;
 import com.rakestone.config.TextFiles;
+import com.rakestone.protocol.TradingDays;
 import com.rakestone.supervisor.LocalCluster;
 import com.rakestone.supervisor.LocalNode;
 import com.rakestone.supervisor.ReferenceData;
@@ -85,6 +86,17 @@ abstract class ClusterTestBase {
                 commandText,
                 Stream.concat(Stream.of(moreArguments), Stream.of("--config=" + cluster.getConfigurationFile()))
                         .toArray());
+    }
+
+    CommandRun openNextDay() {
+        int tradingDay = cluster.awaitStatus(status -> status.findPrimary(1).isPresent(), TIMEOUT)
+                .findPrimary(1)
+                .orElseThrow()
+                .engine()
+                .orElseThrow()
+                .tradingDay();
+        return run("day open --json --date", TradingDays.toDate(tradingDay).plusDays(1))
+                .expectDone();
     }
 
     /** Submits a buy of 10 at 95, which no background order reaches. */

@@ -26,7 +26,7 @@ class TradingCommandsTest extends ClusterTestBase {
     @BeforeAll
     void startDayWithoutEvents() {
         run("day close").expectDone();
-        run("day open").expectDone();
+        openNextDay();
     }
 
     @Test
@@ -171,10 +171,27 @@ class TradingCommandsTest extends ClusterTestBase {
 
     @Test
     void openingPositionCountsAgainstLimit() {
-        run("positions load", writeFile("positions.csv", "account,symbol,position\nACCOUNT6,SYM2,9999995\n"))
+        run("positions load --opening", writeFile("positions.csv", "account,symbol,position\nACCOUNT6,SYM2,9999995\n"))
                 .expectDone();
 
         submitRestingOrder(6, 1).expectRefusal("POSITION_LIMIT");
+    }
+
+    @Test
+    void positionLoadOverTheDaysFillsNeedsOpening() {
+        run("order submit --strategy 12 --id 900 --venue ALPHA --symbol SYM9 --side BUY --quantity 1 --price 101 --wait 30")
+                .expectDone();
+        await().atMost(TIMEOUT).until(() -> run("events --strategy 12").output().contains("FILLED"));
+        Path file = writeFile("current.csv", "account,symbol,position\nACCOUNT12,SYM9,1\n");
+
+        run("positions load --partial", file).expectErrorLine(ExitCodes.REFUSED, "position would be 2");
+        run("positions load", file).expectErrorLine(ExitCodes.REFUSED, "'positions set'");
+
+        assertThat(run("positions load --partial --opening --json", file)
+                        .expectDone()
+                        .getJson("/positions/0/old_position")
+                        .asInt())
+                .isEqualTo(1);
     }
 
     @Test

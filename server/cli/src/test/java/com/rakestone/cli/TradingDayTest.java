@@ -79,8 +79,7 @@ class TradingDayTest extends ClusterTestBase {
 
     /** The position, the limit and the kill carry over, and IDs are free again. */
     private void startNextDay() {
-        String day = "--day="
-                + run("day open --json").expectDone().getJson("/trading_day").asString();
+        String day = "--day=" + openNextDay().getJson("/trading_day").asString();
         run(BUY_AT_BRAVO + " --id 1 --price 95").expectRefusal("ACKED");
         run(BUY_AT_BRAVO + " --id 1 --price 95", day).expectDone().expectOutput("ACKED sequence=1");
         run(BUY_AT_BRAVO + " --id 2 --price 95", day).expectRefusal("POSITION_LIMIT");

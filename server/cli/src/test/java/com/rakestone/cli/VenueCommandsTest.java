@@ -58,9 +58,11 @@ class VenueCommandsTest extends ClusterTestBase {
                 .containsOnly("REPORT_MISSING_AT_VENUE", "ENGINE_ALARM");
 
         stopVenue(venue);
-        run("day close --timeout 1").expectExitCode(ExitCodes.UNKNOWN_OUTCOME);
+        run("day close --timeout 1")
+                .expectExitCode(ExitCodes.UNKNOWN_OUTCOME)
+                .expectOutput("BRAVO", "session detach --venue");
         run("session detach --venue BRAVO").expectDone();
-        run("day open").expectDone();
+        openNextDay();
         submitRestingOrder(2, 2).expectDone();
         run("status").expectOutput("session 2 (BRAVO) is detached");
     }

@@ -48,6 +48,10 @@ final class DateValidator {
                 && endedDay >= TradingDays.fromDate(getToday());
     }
 
+    boolean isToday(int tradingDay) {
+        return tradingDay == TradingDays.fromDate(getToday());
+    }
+
     private LocalDate getToday() {
         return LocalDate.ofInstant(Instant.EPOCH.plusNanos(context.wallClockNs), ZoneOffset.UTC);
     }

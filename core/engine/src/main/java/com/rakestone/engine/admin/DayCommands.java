@@ -90,7 +90,6 @@ final class DayCommands {
         // What was traded under a mistyped date belongs to the corrected day.
         if (!isCorrection) {
             carryExposureOver();
-            new SessionRetirement(services).removeExpiredSessions();
         }
         state.counters.resetCounters();
         // Client order IDs restart. Ticks have usually deleted the orphans already.
@@ -98,6 +97,9 @@ final class DayCommands {
             state.replaceChainIndex.deleteOrphans();
         }
         state.group.set(GroupTable.TRADING_DAY, tradingDay);
+        state.group.setFlag(
+                GroupTable.IS_DAY_OPENED_ON_ITS_DATE,
+                state.group.isActive(Rule.OPENING_DATE_RECORD) && dates.isToday(tradingDay));
         state.group.setFlag(GroupTable.IS_DAY_OPEN, true);
         services.exposure().reviewAllAccounts();
         services.events().getHistory().startDay(tradingDay);

@@ -124,6 +124,8 @@ public final class Queries {
                 !state.counters.hasRequestOrExecution()
                         && !state.group.isSet(GroupTable.HAS_MOVE_SINCE_CLOSE)
                         && !state.group.mayLackRequestsOfDay(),
+                state.group.isSet(GroupTable.IS_DAY_OPENED_ON_ITS_DATE),
+                state.group.isSet(GroupTable.HAS_MOVE_SINCE_CLOSE),
                 state.limitHistory.getRevision(),
                 state.sessions
                         .streamRetiredIds()
@@ -194,11 +196,20 @@ public final class Queries {
         PermissionTable permissions = state.permissions;
         IntPredicate isPermissionHalted =
                 row -> halts.isHalted(HaltScope.STRATEGY, permissions.getInt(row, PermissionTable.STRATEGY_ID))
-                        || halts.isHalted(HaltScope.ACCOUNT, permissions.getInt(row, PermissionTable.ACCOUNT_ID));
+                        || isAccountHaltedAtEveryVenue(permissions.getInt(row, PermissionTable.ACCOUNT_ID));
         return halts.size() > 0
                 && (permissions.streamRows().allMatch(isPermissionHalted)
                         || IntStream.range(0, state.symbols.size())
                                 .allMatch(symbolId -> halts.isHalted(HaltScope.SYMBOL, symbolId)));
+    }
+
+    private boolean isAccountHaltedAtEveryVenue(int accountId) {
+        return state.halts.isHalted(HaltScope.ACCOUNT, accountId)
+                || state.sessions
+                        .streamTopologyIds()
+                        .map(sessionId -> state.sessions.getInt(sessionId, SessionTable.VENUE_ID))
+                        .filter(venueId -> state.routes.findSessionId(accountId, venueId) != 0)
+                        .allMatch(venueId -> state.halts.isHalted(HaltScope.VENUE, venueId));
     }
 
     private EngineSummary.Session describeSession(int sessionId) {

@@ -4,10 +4,9 @@ import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.Rule;
-import java.util.function.IntPredicate;
 
 /**
- * Keeps a session that the topology omits logged on through the next trading day, because a venue reports a bust only
+ * Keeps a session that the topology omits logged on while its venue accepts it, because a venue reports a bust only
  * to the session of its fill. See journal/retired-sessions.md.
  */
 final class SessionRetirement {
@@ -32,23 +31,12 @@ final class SessionRetirement {
         }
     }
 
-    /** Removes the sessions that were retired before the day that is ending, unless an alarm about them is active. */
-    void removeExpiredSessions() {
-        removeSessions(sessionId -> sessions.get(sessionId, SessionTable.RETIREMENT_DAY) != state.group.getTradingDay()
-                && !hasFailed(sessionId));
-    }
-
     /** Removes the retired sessions that have an alarm, and returns their number. */
     int removeFailedSessions() {
-        return removeSessions(this::hasFailed);
-    }
-
-    private boolean hasFailed(int sessionId) {
-        return sessions.isSet(sessionId, SessionTable.IS_DOWN) || sessions.isSet(sessionId, SessionTable.HAS_BREAK);
-    }
-
-    private int removeSessions(IntPredicate filter) {
-        int[] sessionIds = sessions.streamRetiredIds().filter(filter).toArray();
+        int[] sessionIds = sessions.streamRetiredIds()
+                .filter(sessionId -> sessions.isSet(sessionId, SessionTable.IS_DOWN)
+                        || sessions.isSet(sessionId, SessionTable.HAS_BREAK))
+                .toArray();
         for (int sessionId : sessionIds) {
             services.alarms().endBreak(sessionId);
             sessions.removeId(sessionId);

@@ -5,6 +5,9 @@ public record Alarm(Kind kind, String detail) {
     /** Ends the detail of a restore's alarm. */
     public static final String RESTORE_SUFFIX = "then run 'confirm-restore'";
 
+    /** Is part of the detail of a cold start's alarm. */
+    public static final String COLD_START_WAIT = "strategies wait for 'accept-journal' or an answer from ";
+
     /**
      * A break ends after {@link Command.ResyncSessions}, the next three kinds with {@link Command.ClearBreaks}, and the
      * others with their cause.
@@ -23,5 +26,9 @@ public record Alarm(Kind kind, String detail) {
     /** A restore has no kind of its own, which earlier builds could not read. */
     public boolean isUnconfirmedRestore() {
         return kind == Kind.HISTORY_IN_DOUBT && detail.endsWith(RESTORE_SUFFIX);
+    }
+
+    public boolean isColdStartWait() {
+        return kind == Kind.HISTORY_IN_DOUBT && detail.contains(COLD_START_WAIT);
     }
 }

@@ -8,7 +8,7 @@ import java.util.Map;
  * One replica's state for status and metrics. Its cost does not depend on the number of orders.
  *
  * @param tradingDay 0 until the first day opens
- * @param isEveryOrderHalted whether the halts cover every symbol, or every strategy with each of its accounts
+ * @param isEveryOrderHalted whether the halts cover every symbol, or every permitted strategy, account and venue
  * @param registeredGroupIds see {@link Command.RegisterGroup}
  * @param releasedAccounts the accounts that have lost their last route here, and that no group has taken over yet
  * @param retiredSessionIds the {@code sessions} that were removed, and only receive busts

@@ -60,6 +60,8 @@ public sealed interface ResultData {
      * @param registeredGroupIds see {@link Command.RegisterGroup}
      * @param endedDays the trading days that cannot be opened again
      * @param isDayUnused the current trading day has had no request, execution or move, so it can always be reopened
+     * @param isDayOpenedOnItsDate the current trading day was opened on its own date in UTC, not in advance
+     * @param hasMoveSinceClose a move between groups has ended the closed day, so it cannot be reopened
      * @param retiredSessions the removed sessions that are still logged on, to receive busts
      */
     record GroupState(
@@ -72,6 +74,8 @@ public sealed interface ResultData {
             List<Integer> registeredGroupIds,
             List<Integer> endedDays,
             boolean isDayUnused,
+            boolean isDayOpenedOnItsDate,
+            boolean hasMoveSinceClose,
             int limitRevision,
             List<Topology.Session> retiredSessions)
             implements ResultData {

@@ -25,11 +25,11 @@ public record EngineServices(
     public static EngineServices create(Capacities preallocation, EventHistory history, EngineOutput output) {
         State state = new State(preallocation);
         EntryContext context = new EntryContext();
-        Alarms alarms = new Alarms(state, context, output);
+        EventPublisher events = new EventPublisher(state.strategies, state.group, context, history, output);
+        Alarms alarms = new Alarms(state, context, output, new SessionNotifier(state, events)::notifyBreak);
         StateImages images = new StateImages(state, output);
         Exposure exposure = new Exposure(
                 state.group, state.accounts, state.positions, state.limits, alarms, images::preservePosition);
-        EventPublisher events = new EventPublisher(state.strategies, state.group, context, history, output);
 
         OrderLifecycle lifecycle = new OrderLifecycle(state, exposure, events, images);
         CancelPacing pacing = new CancelPacing(state.group, state.orders, state.sessions);

@@ -80,15 +80,15 @@ public final class AdmissionChecks {
         }
         if (group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)
                 || (state.halts.size() > 0
-                        && state.halts.isOrderHalted(
-                                candidate.accountId, candidate.strategyId, candidate.attributes))) {
+                        && state.halts.isOrderHalted(candidate.accountId, candidate.strategyId, candidate.attributes)
+                        && !isTreatedAsCancel(candidate))) {
             return outcome.deny(Reason.HALTED);
         }
         // Only version 1 sets the group's flag.
         if (SessionTable.HAS_BREAK.isSet(words, session) || group.isSet(GroupTable.HAS_BREAK)) {
             return outcome.deny(Reason.VENUE_BREAK);
         }
-        if (SessionTable.IS_DOWN.isSet(words, session)) {
+        if (SessionTable.IS_DOWN.isSet(words, session) && !isTreatedAsCancel(candidate)) {
             return outcome.deny(Reason.SESSION_DOWN);
         }
         long unansweredCount = SessionTable.UNANSWERED_COUNT.get(words, session);
@@ -100,6 +100,11 @@ public final class AdmissionChecks {
         return (requestsPerSecond == 0 || checkThrottle(requestsPerSecond, unansweredCount, ownCount))
                 && (!CapacityShares.isScarce(capacity, admissionCount)
                         || checkShare(capacity, admissionCount, ownCount));
+    }
+
+    /** If it is no reduction of the version at the venue, a halt still withholds it at the send. */
+    private boolean isTreatedAsCancel(Candidate candidate) {
+        return candidate.isReducing && group.isActive(Rule.REDUCING_REPLACE_DURING_HALT_OR_OUTAGE);
     }
 
     private boolean checkCapacities(Candidate candidate) {

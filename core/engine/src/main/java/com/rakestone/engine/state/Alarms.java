@@ -7,6 +7,7 @@ import com.rakestone.protocol.sbe.BreakCause;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -18,8 +19,11 @@ public final class Alarms {
     private final State state;
     private final EntryContext context;
     private final EngineOutput output;
+    private final IntConsumer breakListener;
 
-    public Alarms(State state, EntryContext context, EngineOutput output) {
+    /** {@code breakListener} gets the session ID of each new break. */
+    public Alarms(State state, EntryContext context, EngineOutput output, IntConsumer breakListener) {
+        this.breakListener = breakListener;
         this.state = state;
         this.context = context;
         this.output = output;
@@ -50,6 +54,7 @@ public final class Alarms {
                 state.sessions.describeSession(sessionId) + ": " + cause + " at number " + number);
         state.alarms.latchAlarm(alarm, stopsGroup ? 0 : sessionId);
         output.onAlarm(alarm);
+        breakListener.accept(sessionId);
     }
 
     public void endBreak(int sessionId) {
@@ -142,7 +147,7 @@ public final class Alarms {
         if (!state.group.isSet(GroupTable.IS_AWAITING_VENUES)) {
             return Optional.empty();
         }
-        return Optional.of("the disks may be old copies, so strategies wait for 'accept-journal' or an answer from "
+        return Optional.of("the disks may be old copies, so " + Alarm.COLD_START_WAIT
                 + state.sessions
                         .streamUncheckedIds()
                         .mapToObj(state.sessions::describeSession)

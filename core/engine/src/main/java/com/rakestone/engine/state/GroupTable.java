@@ -109,6 +109,8 @@ public final class GroupTable extends ScalarTable {
     public static final Column LAST_RESTORED_DAY = LAYOUT.addBits("last_restored_day", Integer.SIZE);
     /** The lost history may have opened the next trading day without a trace at any venue. */
     public static final Column IS_NEXT_DAY_RESTORED = LAYOUT.addFlag("is_next_day_restored");
+    /** The trading day was opened on its own date in UTC, not in advance. */
+    public static final Column IS_DAY_OPENED_ON_ITS_DATE = LAYOUT.addFlag("is_day_opened_on_its_date");
 
     GroupTable() {
         super(LAYOUT);

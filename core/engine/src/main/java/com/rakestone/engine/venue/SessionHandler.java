@@ -8,6 +8,7 @@ import static com.rakestone.engine.state.Strides.SESSIONS;
 import com.rakestone.engine.api.Attribution;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.RiskNotifier;
+import com.rakestone.engine.order.SessionNotifier;
 import com.rakestone.engine.state.Alarms;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.HaltTable;
@@ -39,7 +40,7 @@ public final class SessionHandler {
         state = services.state();
         sessions = state.sessions;
         alarms = services.alarms();
-        notifier = new SessionNotifier(services);
+        notifier = new SessionNotifier(state, services.events());
         unsentRequests = new UnsentRequests(services);
     }
 

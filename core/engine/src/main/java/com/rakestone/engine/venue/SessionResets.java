@@ -7,6 +7,7 @@ import static com.rakestone.engine.state.SessionTable.IS_RESYNC_REQUESTED;
 import static com.rakestone.engine.state.SessionTable.LAST_REQUEST_NUMBER;
 
 import com.rakestone.engine.order.EngineServices;
+import com.rakestone.engine.order.SessionNotifier;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.Column;
@@ -36,7 +37,7 @@ public final class SessionResets {
         this.services = services;
         state = services.state();
         sessions = state.sessions;
-        notifier = new SessionNotifier(services);
+        notifier = new SessionNotifier(state, services.events());
         sessionOrders = new SessionOrders(services);
         carriedExposure = new CarriedExposure(services);
     }

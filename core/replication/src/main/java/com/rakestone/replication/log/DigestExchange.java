@@ -52,9 +52,12 @@ public final class DigestExchange {
         return confirmedIndex;
     }
 
-    /** Returns the index of the latest snapshot after whose completion or load a peer had the same digest, or 0. */
+    /**
+     * Returns the index of the latest snapshot after whose completion or load a peer had the same digest, or 0. A restart
+     * loses that index, but a snapshot completes only after a confirmation, so the older of two always qualifies.
+     */
     long getConfirmedSnapshotIndex() {
-        return confirmedSnapshotIndex;
+        return isDisputed() ? Math.max(confirmedSnapshotIndex, snapshots.getPrunableIndex()) : confirmedSnapshotIndex;
     }
 
     /** Returns an empty string if the state is confirmed. */

@@ -2,11 +2,15 @@ package com.rakestone.admin.change;
 
 import com.rakestone.admin.CommandOrigin;
 import com.rakestone.admin.GroupRequests;
+import com.rakestone.engine.api.Attribution;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.ResultData.ActiveHalt;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.protocol.sbe.HaltScope;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -14,6 +18,8 @@ import java.util.Set;
 
 /** Gives a group the halts, kills and key revocations that only other groups have journaled. */
 record ControlTransfers(GroupRequests requests, GroupStates states) {
+    private static final String COPY_PREFIX = "copy of the halt by ";
+
     void copyRevocations(int targetId) {
         Set<Command.RevokeKeys> ownRevocations =
                 Set.copyOf(states.getState(targetId).revocations());
@@ -65,9 +71,22 @@ record ControlTransfers(GroupRequests requests, GroupStates states) {
         requests.executeStep(
                 targetId,
                 halt.isKill() ? new Command.Kill(target) : new Command.Halt(target),
-                new CommandOrigin(
-                        requests.originFactory().get().commandId(),
-                        halt.attribution().author(),
-                        halt.attribution().reason()));
+                createCopyOrigin(halt.attribution()));
+    }
+
+    /** The target group authenticates only the key of the copying command, so the reason names the original one. */
+    private CommandOrigin createCopyOrigin(Attribution original) {
+        String reason = original.reason().startsWith(COPY_PREFIX)
+                ? original.reason()
+                : COPY_PREFIX
+                        + original.describeAuthor()
+                        + (original.reason().isEmpty() ? "" : ": " + original.reason());
+        ByteBuffer truncatedReason = ByteBuffer.allocate(Attribution.MAX_REASON_BYTES);
+        StandardCharsets.UTF_8.newEncoder().encode(CharBuffer.wrap(reason), truncatedReason, true);
+        CommandOrigin origin = requests.originFactory().get();
+        return new CommandOrigin(
+                origin.commandId(),
+                origin.author(),
+                StandardCharsets.UTF_8.decode(truncatedReason.flip()).toString());
     }
 }

@@ -34,8 +34,10 @@ public final class DayRoll {
     }
 
     /**
-     * Returns the day that a group has already opened; otherwise {@code today}, or the day after a later closed one. A
-     * closed future day that no group has used is still the next one, so a repeated roll changes nothing.
+     * Returns the day that a group has already opened; otherwise {@code today}. A closed day that is not past is selected
+     * again after a repeated roll, and is followed by the next date only if a move has already ended it.
+     *
+     * @throws AdminException if the closed day is not past, and its close may have been accidental
      */
     public int selectNextDay(LocalDate today) {
         int closedDay = findLatestDay(state -> !state.isDayOpen());
@@ -48,17 +50,22 @@ public final class DayRoll {
         } else if (closedDay < calendarDay) {
             return calendarDay;
         }
-        boolean isUnused = states.streamStates()
+        List<GroupState> closedStates = states.streamStates()
                 .filter(state -> isClosedOn(state, closedDay))
-                .allMatch(GroupState::isDayUnused);
-        return closedDay > calendarDay && isUnused
-                ? closedDay
-                : TradingDays.fromDate(TradingDays.toDate(closedDay).plusDays(1));
-    }
-
-    /** Returns the latest day that any group has opened, or 0. */
-    public int getLatestDay() {
-        return findLatestDay(state -> true);
+                .toList();
+        LocalDate closedDate = TradingDays.toDate(closedDay);
+        if (closedStates.stream().anyMatch(GroupState::hasMoveSinceClose)) {
+            return TradingDays.fromDate(closedDate.plusDays(1));
+        }
+        if (closedStates.stream()
+                .allMatch(state -> state.isDayUnused() && (closedDay > calendarDay || state.isDayOpenedOnItsDate()))) {
+            return closedDay;
+        }
+        throw new AdminException(
+                Outcome.REFUSED,
+                "today is " + today + " (UTC), so trading day " + closedDate
+                        + " is not past; 'day reopen' continues it, and 'day open --date " + closedDate.plusDays(1)
+                        + "' ends it permanently; nothing was changed");
     }
 
     /** Opens {@code tradingDay}. A group that has closed this very day reopens it. */
@@ -83,7 +90,7 @@ public final class DayRoll {
 
     /** Reverts the close of the current day. */
     public Result reopenDay(CommandOrigin origin) {
-        int tradingDay = getLatestDay();
+        int tradingDay = findLatestDay(state -> true);
         if (states.streamStates().anyMatch(state -> state.tradingDay() != tradingDay && state.tradingDay() != 0)) {
             throw states.createDayRefusal("'day reopen' needs every group on the same trading day");
         }

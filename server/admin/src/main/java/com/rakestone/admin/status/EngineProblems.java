@@ -71,19 +71,23 @@ final class EngineProblems {
             case OVER_LIMIT -> new Problem(CRITICAL, description, "rakestone exposure --positions");
             case LOW_DISK_SPACE ->
                 new Problem(CRITICAL, description, "move the archive-*.lz4 files off the primary's disk");
-            case HISTORY_IN_DOUBT ->
-                new Problem(
-                        CRITICAL,
-                        description,
-                        alarm.isUnconfirmedRestore()
-                                ? "repeat the lost changes, then rakestone confirm-restore --reason TEXT"
-                                : "rakestone reconcile");
+            case HISTORY_IN_DOUBT -> new Problem(CRITICAL, description, selectHistoryStep(alarm));
             case MOVED_ACCOUNT_EXECUTION ->
                 new Problem(CRITICAL, description, "correct the position, then " + clearCommand);
             case MALFORMED_ENTRY -> new Problem(WARNING, description, "rakestone reconcile, then " + clearCommand);
             case PREVIOUS_DAY_EXECUTION ->
                 new Problem(WARNING, description, "report it to settlement, then " + clearCommand);
         };
+    }
+
+    private static String selectHistoryStep(Alarm alarm) {
+        if (alarm.isUnconfirmedRestore()) {
+            return "repeat the lost changes, then rakestone confirm-restore --reason TEXT";
+        }
+        if (alarm.isColdStartWait()) {
+            return "restore the venue that has not answered; if the disks are current, rakestone accept-journal --reason TEXT";
+        }
+        return alarm.detail().isEmpty() ? "rakestone status" : "rakestone reconcile";
     }
 
     /** Removes the session's alarm from {@code alarms}, so that one fault is one problem. */

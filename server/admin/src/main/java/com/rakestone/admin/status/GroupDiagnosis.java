@@ -72,9 +72,10 @@ record GroupDiagnosis(List<ReplicaStatus> replicas, Optional<ReplicaStatus> refe
                                 ? "new orders are blocked until the restore is confirmed"
                                 : "no strategy is served, because the journal may be incomplete")
                 .or(() -> findDayOutage(engine))
-                .or(() -> findHaltOutage(engine))
+                .or(() -> findFirmHalt(engine))
                 .or(() -> findAlarmOutage(engine, Alarm.Kind.LOW_DISK_SPACE, "the primary is low on disk space"))
-                .or(() -> findSessionOutage(source));
+                .or(() -> findSessionOutage(source))
+                .or(() -> findHaltOutage(engine));
     }
 
     private static Optional<Problem> findAlarmOutage(EngineSummary engine, Alarm.Kind kind, String description) {
@@ -96,13 +97,16 @@ record GroupDiagnosis(List<ReplicaStatus> replicas, Optional<ReplicaStatus> refe
         };
     }
 
+    private static Optional<Problem> findFirmHalt(EngineSummary engine) {
+        return engine.halts().stream().anyMatch(halt -> halt.target().equals(HaltTarget.FIRM))
+                ? createOutage("new orders are blocked for the whole firm", formatResumeCommand(HaltScope.FIRM, ""))
+                : Optional.empty();
+    }
+
     private static Optional<Problem> findHaltOutage(EngineSummary engine) {
-        if (engine.halts().stream().anyMatch(halt -> halt.target().equals(HaltTarget.FIRM))) {
-            return createOutage("new orders are blocked for the whole firm", formatResumeCommand(HaltScope.FIRM, ""));
-        }
         return engine.isEveryOrderHalted()
                 ? createOutage(
-                        "new orders are blocked: the halts cover every account, strategy or symbol",
+                        "new orders are blocked: together, the halts cover every order",
                         "rakestone resume, with the scope of a halt")
                 : Optional.empty();
     }
@@ -134,9 +138,19 @@ record GroupDiagnosis(List<ReplicaStatus> replicas, Optional<ReplicaStatus> refe
                 .map(condition -> new Problem(
                         Problem.Severity.WARNING,
                         "replica " + replicaId + " is " + condition,
-                        replica.isReachable()
-                                ? WAIT_STEP + replicaId
-                                : "read the log of replica " + replicaId + ", then start or reconnect it"));
+                        selectReplicaStep(replica)));
+    }
+
+    private String selectReplicaStep(ReplicaStatus replica) {
+        int replicaId = replica.replicaId();
+        if (!replica.isReachable()) {
+            return "read the log of replica " + replicaId + ", then start or reconnect it";
+        }
+        return replicas.stream()
+                .filter(peer -> replica.role() == ReplicaStatus.Role.RECOVERING && !peer.isReachable())
+                .findFirst()
+                .map(peer -> "start or reconnect replica " + peer.replicaId() + "; if it is lost, rakestone force-join")
+                .orElse(WAIT_STEP + replicaId);
     }
 
     private Optional<String> findReplicaCondition(ReplicaStatus replica) {

@@ -4,6 +4,7 @@ import static com.rakestone.admin.status.ReplicaStatus.Role.PRIMARY;
 import static com.rakestone.admin.status.ReplicaStatus.Role.STANDBY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.HaltTarget;
 import java.util.Arrays;
 import java.util.List;
@@ -122,6 +123,27 @@ class GroupStatusTest {
         assertThat(group.problems())
                 .last()
                 .returns("rakestone resume --symbol 'A'\\''$B' --reason TEXT", Problem::nextStep);
+    }
+
+    @Test
+    void coldStartWithDeadVenueNamesAcceptJournal() {
+        Alarm alarm = new Alarm(Alarm.Kind.HISTORY_IN_DOUBT, Alarm.COLD_START_WAIT + "session 1 (ALPHA)");
+
+        assertThat(evaluateGroup(new StatusBuilder(0, PRIMARY).withAlarm(alarm))
+                        .problems()
+                        .get(0)
+                        .nextStep())
+                .contains("venue", "accept-journal");
+    }
+
+    @Test
+    void recoveringReplicaNamesItsUnreachablePeerAndForceJoin() {
+        GroupStatus group =
+                evaluateGroup(new StatusBuilder(0, ReplicaStatus.Role.RECOVERING), new StatusBuilder(1, STANDBY));
+
+        assertThat(group.problems())
+                .map(Problem::nextStep)
+                .contains("start or reconnect replica 2; if it is lost, rakestone force-join");
     }
 
     /** A replica that is not among {@code answers} is unreachable. */

@@ -62,6 +62,11 @@ public final class StatusBuilder {
         return this;
     }
 
+    StatusBuilder withAlarm(Alarm alarm) {
+        alarms.add(alarm);
+        return this;
+    }
+
     StatusBuilder withJournaledOutage() {
         isSessionDown = true;
         return this;

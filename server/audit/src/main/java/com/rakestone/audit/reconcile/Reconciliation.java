@@ -3,7 +3,6 @@ package com.rakestone.audit.reconcile;
 import com.rakestone.audit.replay.GroupJournal;
 import com.rakestone.audit.replay.Replay;
 import com.rakestone.audit.replay.ReplayOptions;
-import com.rakestone.config.InvalidInputException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -45,13 +44,7 @@ public final class Reconciliation {
                 reconciler.finishSessions();
             }
         }
-        for (LedgerFile ledger : ledgers) {
-            if (result.sessions.stream().noneMatch(session -> session.venue().equals(ledger.venue()))) {
-                throw new InvalidInputException(
-                        ledger.path() + ": the journal has no session at venue " + ledger.venue());
-            }
-            result.uncomparedVenues.remove(ledger.venue());
-        }
+        ledgers.forEach(ledger -> result.uncomparedVenues.remove(ledger.venue()));
         result.uncomparedVenues.stream()
                 .filter(isVenueSelected)
                 .forEach(venue -> result.addBreak(new Break(

@@ -17,6 +17,7 @@ import com.rakestone.supervisor.Polling;
 import java.io.Console;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -53,6 +54,9 @@ public final class DayCommand {
             ClusterStatus status = Polling.pollUntil(session::getStatus, ClusterStatus::isDayClosed, timeout);
             boolean isClosed = status.isDayClosed();
             report.addValue("day_state", isClosed ? EngineSummary.DayState.CLOSED : EngineSummary.DayState.CLOSING);
+            if (!isClosed) {
+                reportUnconfirmedClose(status, report);
+            }
             results.reportOutcomes(report);
             return isClosed ? JournalArchiving.archiveJournals(session, status, report) : ExitCodes.UNKNOWN_OUTCOME;
         }
@@ -65,16 +69,12 @@ public final class DayCommand {
         @Option(
                 names = "--date",
                 paramLabel = "YYYY-MM-DD",
-                description =
-                        "By default today (UTC), or the day after the closed one if that is later. A closed future day without a request is reopened.")
+                description = "By default today (UTC). Required to end a trading day whose date is not past.")
         @Nullable
         LocalDate date;
 
         @Option(names = "--confirm-date", description = "Accept a --date that was refused as implausible.")
         boolean isDateConfirmed;
-
-        @Option(names = "--yes", description = "Do not ask at a terminal before a future day starts.")
-        boolean isConfirmed;
 
         Open() {
             super(AdminRole.OPERATE);
@@ -87,25 +87,11 @@ public final class DayCommand {
             }
             CommandOrigin origin = createOrigin(report);
             DayRoll roll = new DayRoll(session.createRequests(origin));
-            int tradingDay = date == null ? selectNextDay(roll) : TradingDays.fromDate(date);
-            return reportResult(roll.openDay(tradingDay, isDateConfirmed, origin), report);
-        }
-
-        /** After an accidental close, the default is tomorrow, and nothing reverts the end of today. */
-        private int selectNextDay(DayRoll roll) {
-            LocalDate today = LocalDate.now(ZoneOffset.UTC);
-            int tradingDay = roll.selectNextDay(today);
-            if (!isConfirmed && tradingDay > Math.max(roll.getLatestDay(), TradingDays.fromDate(today))) {
-                findTerminal()
-                        .ifPresent(terminal -> requireConfirmation(
-                                terminal,
-                                "Today is %s (UTC), and 'day reopen' continues trading day %s. End that day permanently and open %s?"
-                                        .formatted(
-                                                today,
-                                                TradingDays.toDate(roll.getLatestDay()),
-                                                TradingDays.toDate(tradingDay))));
-            }
-            return tradingDay;
+            return reportResult(
+                    date == null
+                            ? roll.openNextDay(LocalDate.now(ZoneOffset.UTC), origin)
+                            : roll.openDay(TradingDays.fromDate(date), isDateConfirmed, origin),
+                    report);
         }
     }
 
@@ -128,6 +114,22 @@ public final class DayCommand {
     private static int reportResult(DayRoll.Result result, Report report) {
         report.addValue("trading_day", TradingDays.toDate(result.tradingDay()));
         return new GroupResults(result.groupResults()).reportOutcomes(report);
+    }
+
+    private static void reportUnconfirmedClose(ClusterStatus status, Report report) {
+        List<String> venues = status.streamPrimaryEngines()
+                .flatMap(engine -> engine.sessions().stream())
+                .filter(session -> session.unansweredCount() > 0)
+                .map(EngineSummary.Session::venue)
+                .distinct()
+                .toList();
+        report.addValue("awaited_venues", venues);
+        report.addValue(
+                "next_step",
+                venues.isEmpty()
+                        ? "rakestone status"
+                        : "repeat rakestone day close; for a dead venue, rakestone session detach --venue "
+                                + venues.get(0));
     }
 
     /** Asks an operator at a terminal before working orders expire, which 'day reopen' cannot revert. */

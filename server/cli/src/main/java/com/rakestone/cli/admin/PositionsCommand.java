@@ -1,6 +1,8 @@
 package com.rakestone.cli.admin;
 
+import com.rakestone.admin.AdminException;
 import com.rakestone.admin.CommandOrigin;
+import com.rakestone.admin.Outcome;
 import com.rakestone.admin.change.PositionLoad;
 import com.rakestone.cli.ExitCodes;
 import com.rakestone.cli.Report;
@@ -31,24 +33,22 @@ public final class PositionsCommand {
             super(AdminRole.RISK);
         }
 
+        /** Throws {@link AdminException} to refuse the planned {@code changes}. */
+        void checkChanges(List<PositionLoad.Change> changes) {}
+
         final int changePositions(
                 AdminSession session, List<OpeningPosition> positions, PositionLoad.Mode mode, Report report) {
             report.addValue("dry_run", isDryRun);
             CommandOrigin origin = createOrigin(report);
             PositionLoad load = new PositionLoad(session.createRequests(origin));
             List<PositionLoad.Change> changes = load.planChanges(positions, mode);
+            checkChanges(changes);
             GroupResults results =
                     new GroupResults(isDryRun ? load.validateChanges() : load.applyChanges(origin, commandId != null));
             int exitCode =
                     isDryRun ? results.reportOutcomes(report) : AllocationTables.awaitCut(session, results, report);
             if (results.getExitCode() == ExitCodes.DONE) {
                 reportChanges(changes, report);
-                if (mode != PositionLoad.Mode.SET
-                        && changes.stream().anyMatch(change -> change.filledQuantity() != 0)) {
-                    report.addValue(
-                            "note",
-                            "new_position is the file's opening position plus the day's fills; to correct a current position, use 'positions set'");
-                }
             }
             if (mode == PositionLoad.Mode.LOAD) {
                 Table table = report.addTable("omitted_positions", "account", "symbol", "old_position");
@@ -76,6 +76,28 @@ public final class PositionsCommand {
 
         @Option(names = "--partial", description = "Keep the positions that the file omits.")
         boolean isPartial;
+
+        @Option(
+                names = "--opening",
+                description =
+                        "Confirm that the file excludes the open day's fills. Required if a loaded position has any.")
+        boolean isOpening;
+
+        /** A file of current positions looks like one of opening positions, and would count the day's fills twice. */
+        @Override
+        void checkChanges(List<PositionLoad.Change> changes) {
+            for (PositionLoad.Change change : changes) {
+                boolean isAppliedRetry = commandId != null && change.newPosition() == change.oldPosition();
+                if (change.filledQuantity() != 0 && !isOpening && !isAppliedRetry) {
+                    throw new AdminException(
+                            Outcome.REFUSED,
+                            file + ": account " + change.account() + " has net fills of " + change.filledQuantity()
+                                    + " in " + change.symbol() + " today, so its position would be "
+                                    + change.newPosition()
+                                    + "; use 'positions set' if the file includes the day's fills, or add --opening if not; nothing was changed");
+                }
+            }
+        }
 
         @Override
         protected int runRequests(AdminSession session, Report report) {

@@ -12,11 +12,13 @@ import com.rakestone.cli.Table;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.venue.ledger.LedgerReader;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -46,7 +48,10 @@ public final class ReconcileCommand extends ReplayCommand {
 
     @Override
     int runReplay(ReplayOptions options, Report report) {
-        List<LedgerFile> ledgers = listLedgerPaths().stream()
+        List<Path> requiredPaths = listLedgerPaths();
+        List<LedgerFile> ledgers = Stream.concat(
+                        requiredPaths.stream(),
+                        streamOptionalLedgerPaths().filter(path -> !requiredPaths.contains(path)))
                 .map(LedgerFile::open)
                 .filter(ledger -> isVenueSelected(ledger.venue()))
                 .toList();
@@ -63,6 +68,14 @@ public final class ReconcileCommand extends ReplayCommand {
         boolean hasAllGroups = data.dataDirectory == null
                 && journals.size() == data.configuration.get().groups().size();
         Reconciliation result = Reconciliation.run(journals, ledgers, options, this::isVenueSelected, hasAllGroups);
+        for (LedgerFile ledger : ledgers) {
+            if (requiredPaths.contains(ledger.path())
+                    && result.getSessions().stream()
+                            .noneMatch(session -> session.venue().equals(ledger.venue()))) {
+                throw new InvalidInputException(
+                        ledger.path() + ": the journal has no session at venue " + ledger.venue());
+            }
+        }
         report.addValue("break_count", result.getBreakCount());
         report.addValue("venues_not_compared", result.getUncomparedVenues());
         report.addValue("all_groups_read", hasAllGroups);
@@ -87,6 +100,15 @@ public final class ReconcileCommand extends ReplayCommand {
                         configuration.getVenue(session.venue()).dataDirectory()))
                 .distinct()
                 .toList();
+    }
+
+    /** A journal can have a session that the configuration no longer has. */
+    private Stream<Path> streamOptionalLedgerPaths() {
+        return ledgerPaths.isEmpty()
+                ? data.configuration.get().venues().stream()
+                        .map(venue -> LedgerReader.getLedgerPath(venue.dataDirectory()))
+                        .filter(Files::exists)
+                : Stream.empty();
     }
 
     private static void addResultTables(Report report, Reconciliation result) {

@@ -18,6 +18,7 @@ import com.rakestone.venue.ledger.LedgerRowType;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -111,19 +112,34 @@ public final class HaltCheck implements Invariant {
     }
 
     private void checkAck(StrategyLog log, TraceRow request, EventRow ack) {
-        if (request.action == Action.REPLACE) {
-            log.findRequest(request.origClientOrderId).ifPresent(target -> checkAck(log, target, ack));
-            return;
-        }
         for (Halt halt : halts) {
-            if (request.action == Action.NEW
-                    && halt.start().precedesEvent(ack)
+            if (halt.start().precedesEvent(ack)
                     && halt.end().followsEvent(ack)
-                    && coversOrder(halt, request)) {
+                    && findOrder(log, request)
+                            .filter(order -> coversOrder(halt, order))
+                            .isPresent()
+                    && !isReduction(log, request, ack)) {
                 throw new AssertionError("HALT_IGNORED: group " + ack.groupId + " sent " + ack.event + " at index "
                         + ack.event.journalIndex + " during " + halt);
             }
         }
+    }
+
+    /** Returns the new order that {@code request} is or replaces. */
+    private static Optional<TraceRow> findOrder(StrategyLog log, TraceRow request) {
+        return request.action == Action.REPLACE
+                ? log.findRequest(request.origClientOrderId).flatMap(target -> findOrder(log, target))
+                : Optional.of(request).filter(order -> order.action == Action.NEW);
+    }
+
+    /** Returns whether {@code request} only lowers the quantity of a version that was acked before {@code ack}. */
+    private static boolean isReduction(StrategyLog log, TraceRow request, EventRow ack) {
+        return log.getSequencedEvents(ack.groupId).stream()
+                .filter(event -> event.type == EventType.ACKED && event.sequence < ack.event.sequence)
+                .flatMap(event -> log.findRequest(event.clientOrderId).stream())
+                .anyMatch(version -> version.price == request.price
+                        && version.quantity > request.quantity
+                        && findOrder(log, version).equals(findOrder(log, request)));
     }
 
     private void checkOpenOrders(StrategyLog log, int groupId) {

@@ -1,5 +1,6 @@
 package com.rakestone.simulation.operator;
 
+import com.rakestone.admin.AdminException;
 import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.change.DayRoll;
 import com.rakestone.engine.api.Command;
@@ -86,11 +87,20 @@ final class DayOperations {
     private void repeatRoll(int nextDay) {
         closeDay();
         awaitClosedDay();
-        int selectedDay = createRoll().selectNextDay(TradingDays.toDate(commonDay));
-        if (selectedDay != nextDay && !hasActivityToday()) {
-            throw new AssertionError("ADMIN_COMMAND: a repeated roll opens " + selectedDay + "; expected " + nextDay);
+        DayRoll roll = createRoll();
+        try {
+            int selectedDay = roll.selectNextDay(TradingDays.toDate(commonDay));
+            if (selectedDay != nextDay) {
+                throw new AssertionError(
+                        "ADMIN_COMMAND: a repeated roll opens " + selectedDay + "; expected " + nextDay);
+            }
+            counter.accept("DAY_ROLL_REPEATED");
+        } catch (AdminException refusal) {
+            if (!hasActivityToday()) {
+                throw new AssertionError("ADMIN_COMMAND: a repeated roll was refused", refusal);
+            }
+            counter.accept("DAY_USED_BEFORE_REPETITION");
         }
-        counter.accept(selectedDay == nextDay ? "DAY_ROLL_REPEATED" : "DAY_USED_BEFORE_REPETITION");
         openDay(nextDay).forEach(result -> closedGroupIds.remove(result.groupId()));
     }
 

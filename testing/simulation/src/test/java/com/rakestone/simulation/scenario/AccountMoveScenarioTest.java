@@ -3,6 +3,7 @@ package com.rakestone.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.rakestone.admin.CommandOrigin;
 import com.rakestone.admin.GroupRequests;
 import com.rakestone.admin.Outcome;
 import com.rakestone.admin.change.ConfigurationChange;
@@ -11,6 +12,7 @@ import com.rakestone.admin.change.LimitLoad;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.Layout;
 import com.rakestone.config.SessionConfiguration;
+import com.rakestone.engine.api.Attribution;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.LimitValues;
@@ -138,6 +140,23 @@ class AccountMoveScenarioTest extends GroupChangeScenario {
                         .getData(ResultData.LimitRows.class)
                         .rows())
                 .contains(OVERRIDE);
+    }
+
+    @Test
+    void movedHaltNamesItsOriginalAuthorAndKeyAndPlainOpenStartsTheNextDay() {
+        startCluster();
+        createRequests().executeStep(1, new Command.Halt(ACCOUNT), new CommandOrigin(77, "desk", "\u20ac".repeat(85)));
+        String originalAuthor = queryState(1).halts().get(0).attribution().describeAuthor();
+        closeDay();
+
+        moveAccount(2);
+
+        Attribution copy = queryState(2).halts().get(0).attribution();
+        assertThat(copy.author()).isNotEqualTo("desk");
+        assertThat(copy.reason())
+                .startsWith("copy of the halt by " + originalAuthor)
+                .endsWith("\u20ac");
+        assertThat(openDefaultDay().tradingDay()).isEqualTo(NEXT_DAY);
     }
 
     @Test

@@ -7,6 +7,7 @@ import com.rakestone.admin.change.DayRoll;
 import com.rakestone.checker.history.TraceRow;
 import com.rakestone.client.TerminationReason;
 import com.rakestone.config.Layout;
+import com.rakestone.protocol.TradingDays;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.simulation.cluster.ClusterOptions;
 import com.rakestone.simulation.cluster.GatewayNode;
@@ -93,16 +94,51 @@ class DayRollScenarioTest extends GroupChangeScenario {
     void repeatedRollReopensFutureDayUntilAnyGroupHasUsedIt() {
         options.builder.layout(Layout.PER_ACCOUNT);
         startCluster();
-        for (int rollCount = 0; rollCount < 2; rollCount++) {
-            closeDay();
-            assertThat(openNextDay().tradingDay()).isEqualTo(NEXT_DAY);
-        }
+        closeDay();
+        openNextDay();
+        closeDay();
+        assertThat(openDefaultDay().tradingDay()).isEqualTo(NEXT_DAY);
         cluster.announceTradingDay(NEXT_DAY);
         cluster.runUntil(() -> strategy.getLog().getTradingDay() == NEXT_DAY);
         fillOrder(venue);
         closeDay();
 
-        assertThat(openNextDay().tradingDay()).isEqualTo(NEXT_DAY + 1);
+        assertThatThrownBy(this::openDefaultDay).hasMessageContaining("is not past");
+    }
+
+    @Test
+    void openWithoutDateDoesNotEndToday() {
+        startCluster();
+        fillOrder(venue);
+        closeDay();
+
+        assertThatThrownBy(this::openDefaultDay)
+                .hasMessageContainingAll("'day reopen'", "--date " + TradingDays.toDate(NEXT_DAY));
+
+        new DayRoll(createRequests()).reopenDay(createOrigin());
+        fillOrder(venue);
+    }
+
+    @Test
+    void repeatedRollAfterMidnightReopensToday() {
+        startCluster();
+        closeDay();
+
+        assertThat(openDefaultDay().tradingDay()).isEqualTo(ClusterOptions.FIRST_TRADING_DAY);
+
+        fillOrder(venue);
+    }
+
+    /** An evening job would otherwise stay one date behind after an idle day. */
+    @Test
+    void idleDayThatWasOpenedInAdvanceIsNotReopenedOnItsDate() {
+        startCluster();
+        closeDay();
+        openNextDay();
+        closeDay();
+
+        assertThatThrownBy(() -> new DayRoll(createRequests()).selectNextDay(TradingDays.toDate(NEXT_DAY)))
+                .hasMessageContaining("is not past");
     }
 
     @Test

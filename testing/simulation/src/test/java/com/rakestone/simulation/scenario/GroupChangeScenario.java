@@ -56,6 +56,10 @@ abstract class GroupChangeScenario extends ClusterScenario {
     }
 
     DayRoll.Result openNextDay() {
+        return new DayRoll(createRequests()).openDay(NEXT_DAY, false, createOrigin());
+    }
+
+    DayRoll.Result openDefaultDay() {
         return new DayRoll(createRequests())
                 .openNextDay(TradingDays.toDate(ClusterOptions.FIRST_TRADING_DAY), createOrigin());
     }

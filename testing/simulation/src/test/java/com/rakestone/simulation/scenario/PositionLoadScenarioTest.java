@@ -102,7 +102,7 @@ class PositionLoadScenarioTest extends GroupChangeScenario {
         assertThat(queryFirmPosition()).isEqualTo(20);
         assertThatThrownBy(() -> loadAndQueryPosition(20)).hasMessageContaining("same trading day");
 
-        assertThat(openNextDay().tradingDay()).isEqualTo(NEXT_DAY);
+        assertThat(openDefaultDay().tradingDay()).isEqualTo(NEXT_DAY);
         assertThat(loadAndQueryPosition(20)).isEqualTo(20);
     }
 

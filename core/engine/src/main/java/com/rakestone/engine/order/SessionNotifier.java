@@ -1,7 +1,5 @@
-package com.rakestone.engine.venue;
+package com.rakestone.engine.order;
 
-import com.rakestone.engine.order.EngineServices;
-import com.rakestone.engine.order.EventPublisher;
 import com.rakestone.engine.state.PermissionTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
@@ -11,20 +9,20 @@ import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 
 /** Sends SESSION_DOWN and SESSION_UP to each strategy that has an account routed through the session. */
-final class SessionNotifier {
+public final class SessionNotifier {
     private final State state;
     private final EventPublisher events;
 
-    SessionNotifier(EngineServices services) {
-        state = services.state();
-        events = services.events();
+    public SessionNotifier(State state, EventPublisher events) {
+        this.state = state;
+        this.events = events;
     }
 
-    void notifyDisconnection(int sessionId) {
+    public void notifyDisconnection(int sessionId) {
         publishEvents(sessionId, EventType.SESSION_DOWN);
     }
 
-    void notifyReconnection(int sessionId) {
+    public void notifyReconnection(int sessionId) {
         if (!state.sessions.isSet(sessionId, SessionTable.HAS_BREAK)
                 || !state.group.isActive(Rule.SESSION_UP_AFTER_BREAK)) {
             publishEvents(sessionId, EventType.SESSION_UP);
@@ -32,10 +30,17 @@ final class SessionNotifier {
     }
 
     /** A session that is still down is announced at its reconnection. */
-    void notifyBreakEnd(int sessionId) {
+    public void notifyBreakEnd(int sessionId) {
         if (!state.sessions.isSet(sessionId, SessionTable.IS_DOWN)
                 && state.group.isActive(Rule.SESSION_UP_AFTER_BREAK)) {
             publishEvents(sessionId, EventType.SESSION_UP);
+        }
+    }
+
+    void notifyBreak(int sessionId) {
+        if (!state.sessions.isSet(sessionId, SessionTable.IS_DOWN)
+                && state.group.isActive(Rule.SESSION_DOWN_AT_BREAK)) {
+            publishEvents(sessionId, EventType.SESSION_DOWN);
         }
     }
 
