@@ -194,17 +194,18 @@ public final class Bench {
                 + cluster.getVenues().size() + " venues: " + cluster.getConfigurationFile());
         cleanup.runUnlessClosed(cluster::startNodes);
         cluster.awaitTrading();
+        output.accept("Live page: "
+                + cluster.getConfiguration().groups().get(0).getReplica(0).getPageUrl());
+        output.accept("Starting " + files.getTrace().strategies().size() + " strategies");
+        LoadRun load = cleanup.acquire(this::startLoad);
+        load.awaitReady();
+        // Only now, so that the strategies do not inherit the reduced affinity.
         nodeAffinity.ifPresent(affinity -> {
             affinity.applyAffinity(
                     cluster.getVenues().stream().map(LocalNode::getPid).toList());
             output.accept(
                     "The order path has CPUs " + affinity.orderPathCpus() + ", and the venues " + affinity.venueCpus());
         });
-        output.accept("Live page: "
-                + cluster.getConfiguration().groups().get(0).getReplica(0).getPageUrl());
-        output.accept("Starting " + files.getTrace().strategies().size() + " strategies");
-        LoadRun load = cleanup.acquire(this::startLoad);
-        load.awaitReady();
         injector.copyDisks();
         // A collection of the workload's garbage during the run would stall the proxies.
         System.gc();
