@@ -41,6 +41,8 @@
     <sbe.version>1.38.1</sbe.version>
     <!-- Most test JVMs exit before the optimizing compiler pays off. A module sets 4 to use it. -->
     <test.compilation.level>1</test.compilation.level>
+    <!-- Shuffles the methods of each test class. -->
+    <test.order.seed>1</test.order.seed>
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.*</errorprone.options>
   </properties>
 
@@ -204,6 +206,12 @@
           <configuration>
             <argLine>--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED --add-opens=java.base/sun.nio.ch=ALL-UNNAMED -XX:+UseSerialGC -Xmn128m -XX:TieredStopAtLevel=${test.compilation.level}</argLine>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+            <properties>
+              <configurationParameters>
+                junit.jupiter.testmethod.order.default = org.junit.jupiter.api.MethodOrderer$Random
+                junit.jupiter.execution.order.random.seed = ${test.order.seed}
+              </configurationParameters>
+            </properties>
           </configuration>
         </plugin>
         <plugin>

@@ -15,13 +15,10 @@ import com.rakestone.supervisor.LocalNode;
 import com.rakestone.supervisor.LoopbackPorts;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.MethodOrderer;
-import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestMethodOrder;
 
 /** The procedures of docs/operating/maintenance.md. */
-@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class MaintenanceTest extends ClusterTestBase {
     private static final int ORDERS_PER_STEP = 100;
     private static final List<String> SCOPES =
@@ -39,9 +36,13 @@ class MaintenanceTest extends ClusterTestBase {
         return builder.addOverrides(List.of("gateway.segment_size_mib=8"));
     }
 
+    @BeforeEach
+    void awaitTrading() {
+        cluster.awaitTrading(TIMEOUT);
+    }
+
     /** Replica 0 is the one that moves, because both of its peers connect to it. */
     @Test
-    @Order(1)
     void rollingRestartAndMoveUnderLoadLoseNothing() {
         run("limits set --account ACCOUNT1 --max-orders-per-second 1000").expectDone();
         try (RunawayStrategy strategy = new RunawayStrategy(cluster.getConfiguration(), 1)) {
@@ -75,7 +76,6 @@ class MaintenanceTest extends ClusterTestBase {
     }
 
     @Test
-    @Order(2)
     void killOfEachScopeSurvivesFailoverSnapshotAndRestart() {
         ORDERS.forEach(order -> submitOrder(order).expectDone());
         for (int index = SCOPES.size() - 1; index >= 0; index--) {
@@ -103,7 +103,6 @@ class MaintenanceTest extends ClusterTestBase {
     }
 
     @Test
-    @Order(3)
     void lowDiskSpaceDeniesNewOrdersButNotCancels() {
         submitRestingOrder(7, 1).expectDone();
         cluster.getConfiguration()
@@ -115,6 +114,10 @@ class MaintenanceTest extends ClusterTestBase {
         run("status --timeout 30").expectRefusal("NOT_TRADING");
         submitRestingOrder(7, 2).expectRefusal("CAPACITY");
         run("order cancel --strategy 7 --orig-id 1 --wait 30").expectDone().expectOutput("CANCELED");
+
+        cluster.getConfiguration().write(cluster.getConfigurationFile());
+        restartGateways();
+        cluster.awaitTrading(TIMEOUT);
     }
 
     private CommandRun submitOrder(String orderOptions) {

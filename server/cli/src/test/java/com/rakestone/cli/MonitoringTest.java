@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.rakestone.config.ClusterBuilder;
 import com.rakestone.config.Layout;
 import com.rakestone.config.TextFiles;
+import com.rakestone.supervisor.LocalNode;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.List;
@@ -13,14 +14,11 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.MethodOrderer;
-import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestMethodOrder;
 import tools.jackson.databind.JsonNode;
 
 /** The HTTP endpoints and the live page of two groups. Odd strategies are in group 1. */
-@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class MonitoringTest extends ClusterTestBase {
     private static final String MARKUP = "<img src=x onerror=document.body.remove()>";
 
@@ -49,6 +47,17 @@ class MonitoringTest extends ClusterTestBase {
                                 && body.contains("limit_use_max_ratio")
                                 && !findMatches("rakestone_session_trading\\S+ 1", body)
                                         .isEmpty());
+    }
+
+    @BeforeEach
+    void restartKilledGateways() {
+        cluster.getGateways().stream().filter(gateway -> !gateway.isRunning()).forEach(LocalNode::start);
+        await().atMost(TIMEOUT).untilAsserted(() -> {
+            CommandRun status = run("status --json");
+            assertThat(status.getJson("/groups/0/problems"))
+                    .allMatch(problem -> problem.toString().contains("ACCOUNT"));
+            assertThat(status.getJson("/groups/1/problems")).isEmpty();
+        });
     }
 
     @Test
@@ -130,7 +139,6 @@ class MonitoringTest extends ClusterTestBase {
     }
 
     @Test
-    @Order(Order.DEFAULT + 1)
     void pageOutlivesThePrimaryThatServedIt() {
         try (Browser browser = new Browser()) {
             int primaryId = awaitPrimaryId();
@@ -165,7 +173,6 @@ class MonitoringTest extends ClusterTestBase {
     }
 
     @Test
-    @Order(Order.DEFAULT + 2)
     void replicaWithoutQuorumIsLiveButNotReadyAndShowsNoState() {
         int primaryId = awaitPrimaryId();
         cluster.getGateway(1, (primaryId + 1) % 3).getChild().kill();
