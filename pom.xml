@@ -20,6 +20,7 @@
     <module>server/config</module>
     <module>server/audit</module>
     <module>server/warmup</module>
+    <module>server/node</module>
     <module>server/cli</module>
     <module>adapters/simulated</module>
     <module>clients/java</module>

@@ -11,20 +11,10 @@
   <artifactId>rakestone-cli</artifactId>
   <description>The rakestone command</description>
 
-  <!-- buildnumber-maven-plugin reads the commit through this. -->
-  <scm>
-    <connection>scm:git:file://${project.basedir}</connection>
-  </scm>
-
   <dependencies>
     <dependency>
       <groupId>com.rakestone</groupId>
-      <artifactId>rakestone-gateway</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>com.rakestone</groupId>
-      <artifactId>rakestone-warmup</artifactId>
+      <artifactId>rakestone-node</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -80,32 +70,7 @@
   </dependencies>
 
   <build>
-    <resources>
-      <resource>
-        <directory>src/main/resources</directory>
-      </resource>
-      <resource>
-        <directory>src/main/filtered-resources</directory>
-        <filtering>true</filtering>
-      </resource>
-    </resources>
     <plugins>
-      <plugin>
-        <groupId>org.codehaus.mojo</groupId>
-        <artifactId>buildnumber-maven-plugin</artifactId>
-        <version>3.3.1</version>
-        <executions>
-          <execution>
-            <goals>
-              <goal>create</goal>
-            </goals>
-          </execution>
-        </executions>
-        <configuration>
-          <revisionOnScmFailure>unknown</revisionOnScmFailure>
-          <shortRevisionLength>7</shortRevisionLength>
-        </configuration>
-      </plugin>
       <!-- bin/rakestone runs target/lib, and takes the time of this module's jar as the time of the build. -->
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>

@@ -1,6 +1,5 @@
 package com.rakestone.cli;
 
-import com.rakestone.admin.status.BuildInfo;
 import com.rakestone.cli.admin.AcceptJournalCommand;
 import com.rakestone.cli.admin.ActivateVersionCommand;
 import com.rakestone.cli.admin.BackupCommand;
@@ -35,7 +34,6 @@ import com.rakestone.cli.inspect.SnapshotCommand;
 import com.rakestone.cli.node.ClusterCommand;
 import com.rakestone.cli.node.FormatCommand;
 import com.rakestone.cli.node.GatewayCommand;
-import com.rakestone.cli.node.NodeLibraries;
 import com.rakestone.cli.node.RestoreCommand;
 import com.rakestone.cli.node.VenueCommand;
 import com.rakestone.cli.simulation.SimulateCommand;
@@ -44,20 +42,10 @@ import com.rakestone.cli.strategy.EventsCommand;
 import com.rakestone.cli.strategy.OrderCommand;
 import com.rakestone.transport.AddressCachePolicy;
 import java.io.PrintWriter;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
-import picocli.CommandLine;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
 
-/** The root command and the entry point of every process. */
-@Command(
-        name = "rakestone",
-        description = "A replicated order gateway.",
-        scope = CommandLine.ScopeType.INHERIT,
-        sortOptions = false,
-        abbreviateSynopsis = true,
-        usageHelpWidth = 100)
+/** The entry point of every process except a gateway, which has {@link GatewayMain}. */
 public final class Rakestone {
     private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
@@ -101,42 +89,16 @@ public final class Rakestone {
             ExportLedgerCommand.class,
             SimulateCommand.class);
 
-    @Option(
-            names = {"-h", "--help"},
-            usageHelp = true,
-            scope = CommandLine.ScopeType.INHERIT,
-            description = "Print this help.")
-    boolean isHelpRequested;
-
-    @Option(names = "--version", versionHelp = true, description = "Print the version.")
-    boolean isVersionRequested;
+    private Rakestone() {}
 
     public static void main(String[] arguments) {
         AddressCachePolicy.shortenCacheTtl();
-        if (selectSubcommands(arguments).equals(List.of(GatewayCommand.class))) {
-            // Overlaps with parsing the command line, which takes as long.
-            var unused = NodeLibraries.loadAsync();
-        }
-        // Unlike picocli's default, this writer reports a closed pipe through checkError.
-        PrintWriter output = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
-        System.exit(execute(arguments, output, new PrintWriter(System.err, true, StandardCharsets.UTF_8)));
+        System.exit(RootCommand.execute(selectSubcommands(arguments), arguments));
     }
 
     /** Runs one command and returns its exit code. */
     public static int execute(String[] arguments, PrintWriter output, PrintWriter errors) {
-        CommandLine commandLine = new CommandLine(new Rakestone());
-        selectSubcommands(arguments).forEach(commandLine::addSubcommand);
-        commandLine
-                .setOut(output)
-                .setErr(errors)
-                .setCaseInsensitiveEnumValuesAllowed(true)
-                .setExpandAtFiles(false)
-                .setParameterExceptionHandler((error, parsedArguments) -> ErrorReporter.reportUsageError(error))
-                .setExecutionExceptionHandler(
-                        (failure, command, parseResult) -> ErrorReporter.reportFailure(failure, command.getErr()));
-        commandLine.getCommandSpec().version("rakestone " + BuildInfo.DESCRIPTION);
-        Converters.registerAll(commandLine);
-        return commandLine.execute(arguments);
+        return RootCommand.execute(selectSubcommands(arguments), arguments, output, errors);
     }
 
     /** Returns only the named subcommand if there is one, because building all of their models slows every start. */

@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Loads the classes that short commands and a restarting gateway need. The launcher runs it once per build to create a class data archive; see
+ * Loads the classes that short commands and a restarting venue need. The launcher runs it once per build to create a class data archive; see
  * journal/command-line.md.
  */
 public final class StartupTraining {

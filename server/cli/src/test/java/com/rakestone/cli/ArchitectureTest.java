@@ -2,12 +2,17 @@ package com.rakestone.cli;
 
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rakestone.config.TextFiles;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.syntax.ArchRuleDefinition;
 import com.tngtech.archunit.library.dependencies.SlicesRuleDefinition;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -76,6 +81,22 @@ class ArchitectureTest {
                 .should()
                 .beFreeOfCycles()
                 .check(CLASSES);
+    }
+
+    /** The venue simulator is the counterparty of the JIT warm-up. */
+    @Test
+    void gatewayClassPathHasNoTooling() {
+        List<String> artifactIds = Pattern.compile(":([^:]+):jar:")
+                .matcher(TextFiles.read(Path.of("../node/target/runtime-dependencies.txt")))
+                .results()
+                .map(match -> match.group(1))
+                .toList();
+
+        assertThat(artifactIds).contains("rakestone-gateway").doesNotContain("fastutil-core", "sbe-tool");
+        assertThat(artifactIds)
+                .filteredOn(artifactId -> artifactId.startsWith("rakestone-"))
+                .allMatch(artifactId -> artifactId.matches("rakestone-(protocol|transport|storage|replication|engine"
+                        + "|eventstore|client|config|admin|gateway|node|warmup|venue|\\w+-adapter)"));
     }
 
     private static String toPackage(String module) {

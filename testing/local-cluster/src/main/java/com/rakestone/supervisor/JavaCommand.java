@@ -9,26 +9,35 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
-/** Builds the command line of a child JVM with this JVM's Java installation and class path. */
+/** Builds the command line of a child JVM with this JVM's Java installation and, by default, its class path. */
 public final class JavaCommand {
     private JavaCommand() {}
 
     /** Returns a command with the options of conf/node.jvm.options, followed by {@code jvmOptions}. */
     public static List<String> build(List<String> jvmOptions, String mainClass, List<String> arguments) {
+        return build("rakestone.toolClassOptions", jvmOptions, mainClass, arguments);
+    }
+
+    /** bin/rakestone sets {@code classOptionsProperty} to the options that select a class path and its archive. */
+    private static List<String> build(
+            String classOptionsProperty, List<String> jvmOptions, String mainClass, List<String> arguments) {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(readOptions("node.jvm.options"));
-        // bin/rakestone sets this property.
-        System.getProperty("rakestone.classArchiveOptions", "").lines().forEach(command::add);
         command.addAll(jvmOptions);
-        command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass));
+        System.getProperty(classOptionsProperty, "-cp\n" + System.getProperty("java.class.path"))
+                .lines()
+                .forEach(command::add);
+        command.add(mainClass);
         command.addAll(arguments);
         return command;
     }
 
     /** Returns a command that runs {@code rakestone} with {@code arguments}. The cli module must be on the class path. */
     public static List<String> buildRakestone(List<String> jvmOptions, List<String> arguments) {
-        return build(jvmOptions, "com.rakestone.cli.Rakestone", arguments);
+        return arguments.get(0).equals("gateway")
+                ? build("rakestone.gatewayClassOptions", jvmOptions, "com.rakestone.cli.GatewayMain", arguments)
+                : build(jvmOptions, "com.rakestone.cli.Rakestone", arguments);
     }
 
     public static List<String> readOptions(String resourceName) {

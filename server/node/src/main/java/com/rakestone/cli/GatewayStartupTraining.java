@@ -1,0 +1,17 @@
+package com.rakestone.cli;
+
+import com.rakestone.cli.node.NodeLibraries;
+import com.rakestone.config.Layout;
+import com.rakestone.warmup.WarmUp;
+import java.time.Duration;
+
+/** Loads the classes that a restarting gateway needs. The launcher runs it to create a class data archive. */
+public final class GatewayStartupTraining {
+    private GatewayStartupTraining() {}
+
+    public static void main(String[] arguments) {
+        NodeLibraries.loadAsync().join();
+        WarmUp.start(Duration.ofSeconds(1), Layout.SHARED, () -> false).join();
+        GatewayMain.main(new String[] {"gateway", "--help"});
+    }
+}
