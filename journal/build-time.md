@@ -32,3 +32,16 @@ With C1 only, the code cache is 48 MiB. Maven filled it, which disabled the JIT 
 - The slow audit test looked like a slow replay. Thread dumps showed that it was in the assertion.
 
 Parallel `cli` test classes were not tried, because their clusters would compete for the cores while checking the one-second limit.
+
+## Release 0.3.0
+
+One run with `-T1` on two vCPUs of a busy machine took 12:29, and 998 s of CPU time. The CPU times include child processes.
+
+| Test class | CPU time |
+|---|---|
+| `BenchEndToEndTest` | 193 s |
+| `MaintenanceTest` | 63 s |
+| `SimulatorTest` | 57 s |
+| `ClusterCommandTest` | 50 s |
+| `GoldenClusterTest` | 48 s |
+| `MonitoringTest` | 45 s |
