@@ -120,6 +120,13 @@
           <type>test-jar</type>
           <scope>test</scope>
         </dependency>
+        <dependency>
+          <groupId>com.rakestone</groupId>
+          <artifactId>rakestone-checker</artifactId>
+          <version>${project.version}</version>
+          <type>test-jar</type>
+          <scope>test</scope>
+        </dependency>
       </dependencies>
     </profile>
     <!-- Activated by the run script. Other builds compile the benchmarks without generating JMH's classes. -->

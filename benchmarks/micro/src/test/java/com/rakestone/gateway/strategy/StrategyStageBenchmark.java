@@ -31,9 +31,7 @@ import com.rakestone.storage.memory.MemoryDisk;
 import com.rakestone.transport.BufferSizes;
 import com.rakestone.transport.Principal;
 import com.rakestone.transport.TransportContext;
-import com.sun.management.ThreadMXBean;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
@@ -43,17 +41,31 @@ import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.agrona.CloseHelper;
 import org.agrona.DirectBuffer;
+import org.openjdk.jmh.annotations.AuxCounters;
+import org.openjdk.jmh.annotations.Benchmark;
+import org.openjdk.jmh.annotations.BenchmarkMode;
+import org.openjdk.jmh.annotations.Mode;
+import org.openjdk.jmh.annotations.OperationsPerInvocation;
+import org.openjdk.jmh.annotations.OutputTimeUnit;
+import org.openjdk.jmh.annotations.Scope;
+import org.openjdk.jmh.annotations.Setup;
+import org.openjdk.jmh.annotations.State;
+import org.openjdk.jmh.annotations.TearDown;
 
 /**
- * The time and allocation per order of a client and of a strategy stage, joined by loopback TCP on one thread. A stub
+ * The time per order of a client and of a strategy stage, joined by loopback TCP on one thread. A stub
  * answers each order with two events. The floor is one socket write and one read of the same bytes.
  */
-public final class StrategyStageBenchmark {
-    private static final int BATCH_SIZE = 128;
-    private static final int BATCH_COUNT = 20_000;
-    private static final double ORDER_COUNT = (double) BATCH_SIZE * BATCH_COUNT;
+@OperationsPerInvocation(StrategyStageBenchmark.BATCH_SIZE)
+@State(Scope.Thread)
+@BenchmarkMode(Mode.AverageTime)
+@OutputTimeUnit(TimeUnit.NANOSECONDS)
+public class StrategyStageBenchmark {
+    static final int BATCH_SIZE = 128;
     private static final int TRADING_DAY = 2027_01_08;
     private static final List<String> SYMBOLS =
             IntStream.range(0, 3000).mapToObj(index -> "SYM" + index).toList();
@@ -67,13 +79,32 @@ public final class StrategyStageBenchmark {
     private final Event event = new Event();
     private final NewOrder order =
             new NewOrder().setVenue("ALPHA").setAccount("ACCOUNT1").setSide(Side.BUY);
-    private final GatewayClient client;
+    private final ByteBuffer floorBuffer =
+            ByteBuffer.allocateDirect(BATCH_SIZE * (Frame.HEADER_LENGTH + NewOrderEncoder.BLOCK_LENGTH));
+    private SocketChannel floorSender;
+    private SocketChannel floorReceiver;
+    private GatewayClient client;
     private long lastSequence;
     private long lastOrderId;
-    private long clientDurationNs;
-    private long stageDurationNs;
 
-    private StrategyStageBenchmark(InetSocketAddress address) {
+    /** Unlike the score, these times exclude the stub. */
+    @State(Scope.Thread)
+    @AuxCounters(AuxCounters.Type.EVENTS)
+    public static class Totals {
+        public long clientTimeNs;
+        public long stageTimeNs;
+        public long orderCount;
+    }
+
+    @Setup
+    public void connectSockets() throws IOException {
+        InetSocketAddress address;
+        try (ServerSocketChannel listener =
+                ServerSocketChannel.open().bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))) {
+            address = (InetSocketAddress) listener.getLocalAddress();
+            floorSender = SocketChannel.open(address).setOption(StandardSocketOptions.TCP_NODELAY, true);
+            floorReceiver = listener.accept();
+        }
         EventStore store = EventStore.openEmpty(new EventStoreContext(
                 new MemoryDisk(), fileName -> {}, System::nanoTime, EventStoreOptions.defaults()));
         store.startDay(TRADING_DAY);
@@ -92,57 +123,31 @@ public final class StrategyStageBenchmark {
                 new StrategyAcceptor(transport, address, SECRET, new BufferSizes(1 << 15, 1 << 17), pipeline)) {
             while (!client.isReady()) {
                 acceptor.doWork();
-                runCycle(0);
+                runCycle(0, new Totals());
             }
         }
     }
 
-    public static void main(String[] arguments) throws IOException {
-        InetSocketAddress address;
-        try (ServerSocketChannel listener =
-                ServerSocketChannel.open().bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))) {
-            address = (InetSocketAddress) listener.getLocalAddress();
-            System.out.printf("floor %.0f ns per order%n", measureFloorNs(listener) / ORDER_COUNT);
-        }
-        StrategyStageBenchmark benchmark = new StrategyStageBenchmark(address);
-        for (int round = 0; round < 6; round++) {
-            benchmark.measureRound();
+    @TearDown
+    public void closeSockets() {
+        CloseHelper.closeAll(client, floorSender, floorReceiver);
+    }
+
+    @Benchmark
+    public void measureFloor() throws IOException {
+        floorSender.write(floorBuffer.clear());
+        floorBuffer.clear();
+        while (floorBuffer.hasRemaining()) {
+            floorReceiver.read(floorBuffer);
         }
     }
 
-    private static long measureFloorNs(ServerSocketChannel listener) throws IOException {
-        try (SocketChannel sender = SocketChannel.open(listener.getLocalAddress())
-                        .setOption(StandardSocketOptions.TCP_NODELAY, true);
-                SocketChannel receiver = listener.accept()) {
-            ByteBuffer buffer =
-                    ByteBuffer.allocateDirect(BATCH_SIZE * (Frame.HEADER_LENGTH + NewOrderEncoder.BLOCK_LENGTH));
-            long startTimeNs = System.nanoTime();
-            for (int batch = 0; batch < BATCH_COUNT; batch++) {
-                sender.write(buffer.clear());
-                buffer.clear();
-                while (buffer.hasRemaining()) {
-                    receiver.read(buffer);
-                }
-            }
-            return System.nanoTime() - startTimeNs;
-        }
+    @Benchmark
+    public void submitOrders(Totals totals) {
+        runCycle(BATCH_SIZE, totals);
     }
 
-    private void measureRound() {
-        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-        clientDurationNs = 0;
-        stageDurationNs = 0;
-        long initialBytes = threads.getCurrentThreadAllocatedBytes();
-        for (int batch = 0; batch < BATCH_COUNT; batch++) {
-            runCycle(BATCH_SIZE);
-        }
-        long allocatedBytes = threads.getCurrentThreadAllocatedBytes() - initialBytes;
-        System.out.printf(
-                "client %.0f ns, stage %.0f ns, %.3f bytes allocated per order%n",
-                clientDurationNs / ORDER_COUNT, stageDurationNs / ORDER_COUNT, allocatedBytes / ORDER_COUNT);
-    }
-
-    private void runCycle(int orderCount) {
+    private void runCycle(int orderCount, Totals totals) {
         long startTimeNs = System.nanoTime();
         for (int index = 0; index < orderCount; index++) {
             order.setClientOrderId(++lastOrderId).setSymbol(SYMBOLS.get((int) (lastOrderId * 7919 % SYMBOLS.size())));
@@ -154,8 +159,9 @@ public final class StrategyStageBenchmark {
         long clientEndTimeNs = System.nanoTime();
         transport.poller().poll();
         stage.doWork();
-        stageDurationNs += System.nanoTime() - clientEndTimeNs;
-        clientDurationNs += clientEndTimeNs - startTimeNs;
+        totals.stageTimeNs += System.nanoTime() - clientEndTimeNs;
+        totals.orderCount += orderCount;
+        totals.clientTimeNs += clientEndTimeNs - startTimeNs;
         channel.entries.poll(stateMachine, Integer.MAX_VALUE);
         channel.notifications.publish();
     }

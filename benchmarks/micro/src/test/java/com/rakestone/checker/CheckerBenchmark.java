@@ -24,14 +24,25 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.TimeUnit;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
+import org.openjdk.jmh.annotations.Benchmark;
+import org.openjdk.jmh.annotations.BenchmarkMode;
+import org.openjdk.jmh.annotations.Mode;
+import org.openjdk.jmh.annotations.OutputTimeUnit;
+import org.openjdk.jmh.annotations.Param;
+import org.openjdk.jmh.annotations.Scope;
+import org.openjdk.jmh.annotations.Setup;
+import org.openjdk.jmh.annotations.State;
 
 /**
  * Times the checker on a correct history: one skewed block of requests, repeated with new IDs and times.
- * Arguments: {@code REQUEST_COUNT increasing|random RUN_COUNT [CSV_DIRECTORY]}.
  */
-final class CheckerBenchmark {
+@State(Scope.Thread)
+@BenchmarkMode(Mode.AverageTime)
+@OutputTimeUnit(TimeUnit.MILLISECONDS)
+public class CheckerBenchmark {
     private static final int MAX_BLOCK_REQUESTS = 20_000;
     private static final int STRATEGY_COUNT = 60;
     private static final int ACCOUNT_COUNT = 40;
@@ -41,26 +52,35 @@ final class CheckerBenchmark {
     private final Random random = new Random(1);
     private final List<TraceRow> openOrders = new ArrayList<>();
 
-    private CheckerBenchmark() {}
+    @Param({"500", "1000000"})
+    public int requestCount;
 
-    public static void main(String[] arguments) {
-        int requestCount = Integer.parseInt(arguments[0]);
-        History history = new CheckerBenchmark().createHistory(requestCount, arguments[1].equals("random"));
-        Executor executor = requestCount > MAX_BLOCK_REQUESTS ? ForkJoinPool.commonPool() : Runnable::run;
-        if (arguments.length > 3) {
-            HistoryDirectory.writeHistory(Path.of(arguments[3]), history, executor);
-            history = HistoryDirectory.readHistory(Path.of(arguments[3]));
-        }
-        for (int run = 0; run < Integer.parseInt(arguments[2]); run++) {
-            long startTimeNs = System.nanoTime();
-            CheckResult result = new HistoryChecker(executor, strategyId -> TimingListener.NONE).checkHistory(history);
-            long elapsedNs = System.nanoTime() - startTimeNs;
-            System.out.println(elapsedNs / 1e6 + " ms, " + result.counts().requests() + " requests, violations: "
-                    + result.violationCounts());
+    @Param({"false", "true"})
+    public boolean hasRandomIds;
+
+    /** If not empty, the history is written to this directory and checked from its CSV files. */
+    @Param("")
+    public String csvDirectory;
+
+    private History history;
+    private Executor executor;
+
+    @Setup
+    public void prepareHistory() {
+        history = createHistory();
+        executor = requestCount > MAX_BLOCK_REQUESTS ? ForkJoinPool.commonPool() : Runnable::run;
+        if (!csvDirectory.isEmpty()) {
+            HistoryDirectory.writeHistory(Path.of(csvDirectory), history, executor);
+            history = HistoryDirectory.readHistory(Path.of(csvDirectory));
         }
     }
 
-    private History createHistory(int requestCount, boolean hasRandomIds) {
+    @Benchmark
+    public CheckResult checkHistory() {
+        return new HistoryChecker(executor, strategyId -> TimingListener.NONE).checkHistory(history);
+    }
+
+    private History createHistory() {
         int blockRequestCount = Math.min(requestCount, MAX_BLOCK_REQUESTS);
         block.symbols = IntStream.range(0, Math.min(3000, requestCount))
                 .mapToObj(index -> createSymbol("S" + index))
