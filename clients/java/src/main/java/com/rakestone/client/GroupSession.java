@@ -372,7 +372,7 @@ final class GroupSession implements AutoCloseable {
     private void deliverShedAnswers() {
         while (state != State.CLOSED && shedder.pollAnswer(frame.event)) {
             if (shedder.hasRunAnswer()) {
-                listener.onEvent(route.groupId(), frame.event);
+                notifyListener(frame.event);
             } else {
                 deliverEvent(frame.event);
             }
