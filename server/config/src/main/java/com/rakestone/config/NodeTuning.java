@@ -88,13 +88,6 @@ public record NodeTuning(GatewaySettings settings, int coreCount, int hostCoreCo
                 : GatewaySettings.ThreadLayout.SINGLE;
     }
 
-    /** Returns whether pipelined stages share one thread while the load is low. */
-    public boolean hasThreadMerging() {
-        return settings.threads() == GatewaySettings.ThreadLayout.AUTO
-                && getThreadLayout() == GatewaySettings.ThreadLayout.PIPELINED
-                && !getSpinDuration().isZero();
-    }
-
     public int getStrategyThreadCount() {
         if (settings.strategyThreads() > 0) {
             return settings.strategyThreads();

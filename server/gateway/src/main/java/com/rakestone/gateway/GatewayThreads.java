@@ -69,7 +69,7 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
     /** On a shared thread, agents run in the order of their stages, so an order crosses them in one duty cycle. */
     void start(List<StageAgent> agents, Pipeline pipeline, ErrorHandler errorHandler) {
         List<StageAgent> allAgents = new ArrayList<>(agents);
-        if (tuning.hasThreadMerging()) {
+        if (!tuning.getSpinDuration().isZero()) {
             allAgents.add(enableMerging(pipeline));
         }
         Map<String, Agent> pinningAgents = createPinningAgents(pipeline);
