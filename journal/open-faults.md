@@ -13,7 +13,7 @@ Each was seen once. None lost or repeated an order.
 - A client of 0.1.0 that replays the previous day from several groups stops at the first group's logout. In `per-venue` with two groups,
   its Java client received only one group's events, and its Python client none. With one group, and with clients of 0.2.0, all arrived.
 - With a client of 0.1.0 or 0.2.0, an order from before a suspension of its host looks fresh after a reconnect. Only the client can see that time.
-- Send deadlines use wall clocks, so an offset between two primaries shifts the deadlines of the requests in doubt by as much.
+- A step of the primary's own wall clock shifts the send deadlines of the requests that are queued at that moment.
 
 ## Found on separate machines
 

@@ -44,8 +44,15 @@ and only an omission entry or a venue's logon reply ends a request. No entry typ
 | How long? | 3 s: a failover, and 2 s of offset between two primaries' clocks | 1 s would end orders in a permitted failover. |
 | "None" in the journal? | The highest value that version 2 accepts | A negative value is refused by 0.2.0 during a rolling upgrade. |
 
-The cost of the wall clock: a new primary whose clock is over 2 s ahead can end orders in doubt unsent, and one that is behind sends
-them later by as much. Neither loses or repeats an order.
+With wall clocks alone, a new primary whose clock was ahead ended orders in doubt, and one that was behind sent them late.
+
+| Option | Result |
+|---|---|
+| Journal time | Rejected by reasoning: it omits the outage if the new primary has restarted, or read the last batch after a pause. A stale order would trade. |
+| **Each standby measures its offset from the primary's heartbeats, and journals it with `EpochStarted`** | One column shifts every deadline. Tested with 60 s in both directions, and with paused standbys. |
+
+A new primary that has not followed the last one for a second has no measurement, and uses its own clock. After a restart of the whole group nothing
+else can show the elapsed time. A step of a primary's own clock, or of a standby's within 2 s of its takeover, still shifts the queued requests.
 
 A reducing replace is exempt, but the admission compares it with the newest pending version. If 10 at 95 is replaced by 500 at 100.10
 and then by 400 at 100.10, and the first replace is withheld, the second is a stale increase. So the exemption is decided at the send:

@@ -274,6 +274,11 @@
     <field name="sessionId" id="6" type="uint16"/>
   </sbe:message>
 
+  <!-- Version 3. Follows EpochStarted in its batch, and converts the send deadlines to the new primary's wall clock. -->
+  <sbe:message name="ClockOffsetEntry" id="61">
+    <field name="offsetNs" id="1" type="int64" description="This primary's wall clock minus the previous one's"/>
+  </sbe:message>
+
   <!-- Denies new orders for the session until its next SessionReconciledEntry. -->
   <sbe:message name="SessionDownEntry" id="13">
     <field name="sessionId" id="1" type="uint16"/>

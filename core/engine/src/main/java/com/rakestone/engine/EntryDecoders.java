@@ -1,5 +1,6 @@
 package com.rakestone.engine;
 
+import com.rakestone.protocol.sbe.ClockOffsetEntryDecoder;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import com.rakestone.engine.state.StagedLimitsLayout;
@@ -86,7 +87,8 @@ final class EntryDecoders {
     final UsedIdEntryDecoder usedId = registerDecoder(new UsedIdEntryDecoder());
     final PeerGenerationEntryDecoder peerGeneration = registerDecoder(new PeerGenerationEntryDecoder());
     final DiskSpaceEntryDecoder diskSpace = registerDecoder(new DiskSpaceEntryDecoder());
-    final VersionEntryDecoder version = registerDecoder(new VersionEntryDecoder());
+    final ClockOffsetEntryDecoder clockOffset = registerDecoder(new ClockOffsetEntryDecoder());
+final VersionEntryDecoder version = registerDecoder(new VersionEntryDecoder());
 
     final StageBeginEntryDecoder stageBegin = registerDecoder(new StageBeginEntryDecoder());
 

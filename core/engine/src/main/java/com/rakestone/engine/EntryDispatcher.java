@@ -1,5 +1,6 @@
 package com.rakestone.engine;
 
+import com.rakestone.protocol.sbe.ClockOffsetEntryDecoder;
 import com.rakestone.engine.admin.CommandHandler;
 import com.rakestone.engine.admin.Staging;
 import com.rakestone.engine.admin.VersionActivation;
@@ -241,7 +242,8 @@ final class EntryDispatcher implements RequestProcessor {
                 waitingRequests.shortenWaits();
                 staging.discardRows();
             }
-            case LogonEntryDecoder.TEMPLATE_ID -> logons.applyLogon(decoders.logon);
+            case ClockOffsetEntryDecoder.TEMPLATE_ID -> group.addClockOffset(decoders.clockOffset.offsetNs());
+case LogonEntryDecoder.TEMPLATE_ID -> logons.applyLogon(decoders.logon);
             case DisconnectEntryDecoder.TEMPLATE_ID -> logons.applyDisconnect(decoders.disconnect);
             case UnknownNameOrderEntryDecoder.TEMPLATE_ID ->
                 requests.applyNewOrder(request.decodeUnknownNameOrder(body), false);

@@ -1,5 +1,6 @@
 package com.rakestone.engine;
 
+import com.rakestone.protocol.sbe.ClockOffsetEntryEncoder;
 import static com.rakestone.engine.EngineFixture.SECOND_NS;
 import static com.rakestone.engine.EventAssertions.assertAcked;
 import static com.rakestone.engine.EventAssertions.assertDenied;
@@ -54,6 +55,28 @@ class StaleRequestTest {
 
         assertThat(reconcileSession(1)).isEmpty();
         assertThat(fixture.getVenue(1).queue.getUnansweredCount()).isEqualTo(60_000);
+    }
+
+    @Test
+    void clockOffsetShiftsOnlyEarlierDeadlines() {
+        queueOrderAndReplace();
+        applyClockOffset(60 * SECOND_NS);
+        assertAcked(fixture.submitOrder(buy(4, 10, 11)));
+        fixture.advanceTime(3 * SECOND_NS);
+        assertThat(reconcileSession(1)).isEmpty();
+
+        fixture.advanceTime(1);
+
+        assertThat(reconcileSession(1)).hasSize(3);
+    }
+
+    @Test
+    void version2IgnoresAClockOffset() {
+        assertThat(LongStream.of(0, SECOND_NS).map(offsetNs -> {
+            fixture = createFixture(Versions.V2);
+            applyClockOffset(offsetNs);
+            return fixture.engine.getDigest();
+        }).distinct()).hasSize(1);
     }
 
     @Test
@@ -172,5 +195,10 @@ class StaleRequestTest {
         return fixture.getVenue(1).reconcileSession(lastReceivedNumber).stream()
                 .map(event -> event.type + " " + event.clientOrderId + " " + event.reason)
                 .toList();
+    }
+
+    private void applyClockOffset(long offsetNs) {
+        fixture.wallClockNs += offsetNs;
+        fixture.applyEntry(new ClockOffsetEntryEncoder().wrap(fixture.body, 0).offsetNs(offsetNs));
     }
 }

@@ -111,6 +111,8 @@ public final class GroupTable extends ScalarTable {
     public static final Column IS_NEXT_DAY_RESTORED = LAYOUT.addFlag("is_next_day_restored");
     /** The trading day was opened on its own date in UTC, not in advance. */
     public static final Column IS_DAY_OPENED_ON_ITS_DATE = LAYOUT.addFlag("is_day_opened_on_its_date");
+    /** The sum of the journaled offsets between successive primaries' wall clocks. Stored send deadlines exclude it. */
+    private static final Column CLOCK_OFFSET_NS = LAYOUT.addLong("clock_offset_ns");
 
     GroupTable() {
         super(LAYOUT);
@@ -164,5 +166,25 @@ public final class GroupTable extends ScalarTable {
                 getInt(MAX_ORDERS_PER_SECOND),
                 getInt(MAX_UNANSWERED_REQUESTS),
                 getInt(MAX_THROTTLE_WAIT_MS));
+    }
+
+    public void addClockOffset(long offsetNs) {
+        if (isActive(Rule.CLOCK_OFFSET_CORRECTION)) {
+            set(CLOCK_OFFSET_NS, get(CLOCK_OFFSET_NS) + offsetNs);
+        }
+    }
+
+    /** Converts a send deadline from the current primary's wall clock to a value that a takeover does not affect. */
+    public long toStoredDeadline(long wallClockDeadlineNs) {
+        return shiftDeadline(wallClockDeadlineNs, -get(CLOCK_OFFSET_NS));
+    }
+
+    public long toWallClockDeadline(long storedDeadlineNs) {
+        return shiftDeadline(storedDeadlineNs, get(CLOCK_OFFSET_NS));
+    }
+
+    /** A deadline of 0 means none, and so does one that is high enough to overflow. */
+    private static long shiftDeadline(long deadlineNs, long offsetNs) {
+        return deadlineNs == 0 || deadlineNs > Long.MAX_VALUE / 2 ? deadlineNs : deadlineNs + offsetNs;
     }
 }

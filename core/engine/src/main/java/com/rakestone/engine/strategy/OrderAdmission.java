@@ -26,7 +26,7 @@ import com.rakestone.protocol.sbe.Reason;
 
 /** Checks a new order or replace and, unless the outcome is a denial, reserves its exposure and queues it. */
 final class OrderAdmission {
-    /** Three times the limit of a failover, which leaves two seconds for the offset between two primaries' clocks. */
+    /** Three times the limit of a failover, which leaves two seconds for an unmeasured offset between two primaries' clocks. */
     private static final long DEFAULT_SEND_TIMEOUT_NS = MILLISECONDS.toNanos(3000);
 
     private final State state;
@@ -55,7 +55,7 @@ final class OrderAdmission {
             if (candidate.position == NO_ROW) {
                 candidate.position = addPosition();
             }
-            lifecycle.openOrder(entry.clientOrderId, candidate, sendDeadlineNs);
+            lifecycle.openOrder(entry.clientOrderId, candidate, state.group.toStoredDeadline(sendDeadlineNs));
         }
     }
 
@@ -97,7 +97,7 @@ final class OrderAdmission {
                         || aliases.isSet(previous, ReplaceChainTable.IS_REDUCING));
         long aliasDeadlineNs = entry.isExpired && previous != NO_ROW
                 ? aliases.get(previous, ReplaceChainTable.SEND_DEADLINE_NS)
-                : sendDeadlineNs;
+                : state.group.toStoredDeadline(sendDeadlineNs);
         int alias = lifecycle.queueReplace(order, entry.clientOrderId, entry.quantity, entry.price);
         if (state.group.isActive(Rule.DEFAULT_SEND_DEADLINE)) {
             aliases.setSendCondition(alias, aliasDeadlineNs, reducesEveryVersion);

@@ -41,10 +41,10 @@ final class UnsentRequests {
     /** Returns the send deadline of a request with these columns of the {@link RequestTable}, or 0. */
     long getDeadline(int kind, int order, long argument) {
         if (kind == RequestTable.NEW) {
-            return argument;
+            return state.group.toWallClockDeadline(argument);
         }
         return isPerishable(kind, order, argument)
-                ? aliases.get((int) argument, ReplaceChainTable.SEND_DEADLINE_NS)
+                ? state.group.toWallClockDeadline(aliases.get((int) argument, ReplaceChainTable.SEND_DEADLINE_NS))
                 : 0;
     }
 

@@ -1,5 +1,7 @@
 package com.rakestone.replication.election;
 
+import com.rakestone.protocol.Rule;
+import com.rakestone.protocol.sbe.ClockOffsetEntryEncoder;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.ReplicaRole;
 import com.rakestone.replication.Application;
@@ -16,7 +18,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Seals entries into batches, streams them to the standbys, and commits what two replicas hold. */
 public final class PrimaryRole extends VotingRole {
-    public final Handover handover;
+    private static final int MAX_FIRST_BATCH_LENGTH = Batch.HEADER_LENGTH + 2 * Frame.HEADER_LENGTH + ClockOffsetEntryEncoder.BLOCK_LENGTH;
+
+public final Handover handover;
     private final Application application;
     private final EpochNanoClock wallClock;
     private final BatchBuilder batchBuilder;
@@ -112,8 +116,8 @@ public final class PrimaryRole extends VotingRole {
 
     @Override
     public void doWork() {
-        if (!hasStartedEpoch() && log.journal.hasCapacity(Batch.HEADER_LENGTH + Frame.HEADER_LENGTH)) {
-            batchBuilder.append(Replica.EPOCH_STARTED_TYPE, new UnsafeBuffer(), 0, 0);
+        if (!hasStartedEpoch() && log.journal.hasCapacity(MAX_FIRST_BATCH_LENGTH)) {
+            batchBuilder.append(Replica.EPOCH_STARTED_TYPE, new UnsafeBuffer(), 0, 0); appendClockOffset();
             sealBatch();
         }
         advanceCommitIndex();
@@ -129,6 +133,15 @@ public final class PrimaryRole extends VotingRole {
         } else if (!stepDownIfSuperseded()) {
             startServingIfConfirmed();
             handover.doWork();
+        }
+    }
+
+    private void appendClockOffset() {
+        long offsetNs = roles.clockOffset.getOffsetNs();
+        if (offsetNs != 0 && application.isRuleActive(Rule.CLOCK_OFFSET_CORRECTION)) {
+            UnsafeBuffer body = new UnsafeBuffer(new byte[ClockOffsetEntryEncoder.BLOCK_LENGTH]);
+            new ClockOffsetEntryEncoder().wrap(body, 0).offsetNs(offsetNs);
+            batchBuilder.append(ClockOffsetEntryEncoder.TEMPLATE_ID, body, 0, body.capacity());
         }
     }
 

@@ -38,7 +38,9 @@ import org.slf4j.LoggerFactory;
 public final class RoleTransitions {
     private static final Logger LOG = LoggerFactory.getLogger(RoleTransitions.class);
 
-    private final ElectionContext context;
+    final ClockOffsetMeter clockOffset;
+
+private final ElectionContext context;
     private final Peers peers;
     private final ReplicatedLog log;
     private final Application application;
@@ -58,7 +60,7 @@ public final class RoleTransitions {
         this.wallClock = wallClock;
         this.recoveryFactory = recoveryFactory;
         peers = context.peers();
-        log = context.log();
+        log = context.log(); clockOffset = new ClockOffsetMeter(log.journalEditor, wallClock);
         shutdownDeadline = new Deadline(context.clock(), context.options().quorumTimeoutNs());
         current = new StoppedRole(log.journal, log.durableState);
     }

@@ -17,7 +17,7 @@ public final class JournalEditor {
     private final Applier applier;
     private final Runnable removalListener;
     private boolean hasReceiveTime;
-    private long receiveTimeNs;
+    private long receiveTimeNs; private long appendedEpoch; private long wallClockBaseNs;
 
     JournalEditor(
             int replicaId, Journal journal, DurableState durableState, Applier applier, Runnable removalListener) {
@@ -33,13 +33,23 @@ public final class JournalEditor {
         return journal.getLastJournalTimeNs() + (hasReceiveTime ? monotonicNs - receiveTimeNs : 0);
     }
 
+    /** Returns the epoch of the journal's last batch if this process has appended it; otherwise 0. */
+    public long getAppendedEpoch() {
+        return hasReceiveTime ? appendedEpoch : 0;
+    }
+
+    /** Returns the wall-clock time minus the journal time of the last appended batch. */
+    public long getWallClockBaseNs() {
+        return wallClockBaseNs;
+    }
+
     /** Returns false if the journal's buffer is full. */
     public boolean append(Batch batch, long monotonicNs) {
         if (!journal.append(batch)) {
             return false;
         }
         hasReceiveTime = true;
-        receiveTimeNs = monotonicNs;
+        receiveTimeNs = monotonicNs; appendedEpoch = batch.getEpoch(); wallClockBaseNs = batch.getWallClockTimeNs() - batch.getJournalTimeNs();
         durableState.promiseEpoch(batch.getEpoch());
         return true;
     }

@@ -1,5 +1,7 @@
 package com.rakestone.gateway.sequencer;
 
+import java.util.function.IntSupplier;
+import com.rakestone.protocol.Rule;
 import com.rakestone.gateway.pipeline.AppliedPosition;
 import com.rakestone.gateway.pipeline.CommitQueue;
 import com.rakestone.gateway.pipeline.ReplicaMessage;
@@ -12,9 +14,9 @@ import com.rakestone.storage.snapshot.Snapshot;
 public final class CommitPublisher implements Application {
     private final CommitQueue commits;
     private final AppliedPosition appliedPosition;
-    private boolean isPrimary;
+    private final IntSupplier activeVersion; private boolean isPrimary;
 
-    public CommitPublisher(CommitQueue commits, AppliedPosition appliedPosition) {
+    public CommitPublisher(CommitQueue commits, AppliedPosition appliedPosition, IntSupplier activeVersion) { this.activeVersion = activeVersion;
         this.commits = commits;
         this.appliedPosition = appliedPosition;
     }
@@ -27,6 +29,11 @@ public final class CommitPublisher implements Application {
             commits.wakeConsumer();
         }
         return isQueued;
+    }
+
+    @Override
+    public boolean isRuleActive(Rule rule) {
+        return activeVersion.getAsInt() >= rule.getVersion();
     }
 
     @Override

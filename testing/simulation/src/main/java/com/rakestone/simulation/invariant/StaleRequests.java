@@ -1,5 +1,6 @@
 package com.rakestone.simulation.invariant;
 
+import com.rakestone.protocol.sbe.ClockOffsetEntryDecoder;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.rakestone.config.StrategyConfiguration;
@@ -59,7 +60,8 @@ final class StaleRequests implements Invariant {
     private final Map<EpochId, NavigableMap<Long, Long>> clockOffsetsByEpoch = new HashMap<>();
 
     private final Map<RequestId, Set<Version>> sentVersionsByOrderId = new HashMap<>();
-    private final Batch sentBatch = new Batch();
+    private final Map<EpochId, Long> journaledOffsetsByEpoch = new HashMap<>();
+private final Batch sentBatch = new Batch();
 
     StaleRequests(SimulatedCluster cluster, HaltCheck halts) {
         this.cluster = cluster;
@@ -129,7 +131,9 @@ final class StaleRequests implements Invariant {
                 offset < batch.getEndOffset();
                 offset += Frame.getFrameLength(buffer, offset)) {
             int type = Frame.getType(buffer, offset);
-            if (type == NewOrderEntryDecoder.TEMPLATE_ID
+            if (type == ClockOffsetEntryDecoder.TEMPLATE_ID) {
+journaledOffsetsByEpoch.put(epoch, new ClockOffsetEntryDecoder().wrap(buffer, offset + Frame.HEADER_LENGTH, 0, 0).offsetNs());
+} else if (type == NewOrderEntryDecoder.TEMPLATE_ID
                     || type == DeadlineOrderEntryDecoder.TEMPLATE_ID
                     || type == ReplaceEntryDecoder.TEMPLATE_ID
                     || type == ExpiredReplaceEntryDecoder.TEMPLATE_ID) {
@@ -142,10 +146,10 @@ final class StaleRequests implements Invariant {
                         .computeIfAbsent(
                                 new RequestId(gateway.getGroupId(), strategyId, entry.clientOrderId()),
                                 key -> new ArrayList<>())
-                        .add(() -> ownDeadlineNs != 0
+                        .add(() -> sumLaterOffsets(epoch) + Math.min(Long.MAX_VALUE / 2, ownDeadlineNs != 0
                                 ? ownDeadlineNs
                                 : computeDeadline(
-                                        strategyId, journalTimeNs + findMaxClockOffset(clockOffsets, journalTimeNs)));
+                                        strategyId, journalTimeNs + findMaxClockOffset(clockOffsets, journalTimeNs))));
             }
         }
     }
@@ -164,5 +168,13 @@ final class StaleRequests implements Invariant {
                 .flatMap(StrategyConfiguration::sendDeadlineMs)
                 .orElse(DEFAULT_DEADLINE_MS);
         return deadlineMs == 0 ? Long.MAX_VALUE : entryTimeNs + MILLISECONDS.toNanos(deadlineMs);
+    }
+
+    /** Returns an upper bound, because an epoch with a negative offset may not have committed. */
+    private long sumLaterOffsets(EpochId epoch) {
+        return journaledOffsetsByEpoch.entrySet().stream()
+                .filter(entry -> entry.getKey().groupId() == epoch.groupId() && entry.getKey().epoch() > epoch.epoch())
+                .mapToLong(entry -> Math.max(0, entry.getValue()))
+                .sum();
     }
 }

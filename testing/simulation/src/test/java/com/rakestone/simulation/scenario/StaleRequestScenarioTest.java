@@ -1,5 +1,6 @@
 package com.rakestone.simulation.scenario;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.checker.history.Action;
@@ -111,6 +112,44 @@ class StaleRequestScenarioTest extends ClusterScenario {
         invariants.settleAndCheck();
 
         assertThat(listEventTypes(order)).contains(EventType.FILLED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"60, 500, FILLED", "-60, 500, FILLED", "60, 3500, CANCELED", "-60, 3500, CANCELED"})
+    void clockOffsetOfTheNextPrimaryDoesNotChangeADeadline(int offsetSeconds, int outageMs, EventType expectedType) {
+        startCluster();
+        group.listPeers(primary).forEach(standby -> standby.setWallClockOffset(Duration.ofSeconds(offsetSeconds)));
+        cluster.runFor(Duration.ofMillis(2500));
+        long startTimeNs = cluster.getTimeNs();
+        venue.kill();
+        TraceRow order = sendOrder(strategy, venue, CROSSING_PRICE);
+        awaitEvent(order, EventType.ACKED);
+
+        primary.kill();
+        cluster.runFor(Duration.ofMillis(outageMs));
+        venue.start();
+
+        settleAfterOutage(startTimeNs);
+        assertThat(listEventTypes(order)).contains(expectedType);
+    }
+
+    @Test
+    void pauseOfTheStandbysIsNoClockOffset() {
+        startCluster();
+        cluster.runFor(Duration.ofMillis(2500));
+        long startTimeNs = cluster.getTimeNs();
+        venue.kill();
+        TraceRow order = sendOrder(strategy, venue, CROSSING_PRICE);
+        awaitEvent(order, EventType.ACKED);
+        group.listPeers(primary).forEach(standby -> standby.setPaused(true));
+        cluster.runFor(LONG_OUTAGE);
+
+        primary.kill();
+        venue.start();
+        group.listPeers(primary).forEach(standby -> standby.setPaused(false));
+
+        settleAfterOutage(startTimeNs);
+        assertThat(listLedgerIds(LedgerRowType.NEW)).isEmpty();
     }
 
     private void disableDeadline() {
