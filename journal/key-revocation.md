@@ -26,3 +26,5 @@ before the stage knew the logon, and never again. The same held for the removal 
 ## Limit
 
 A replica learns a revocation from the journal. One that is cut off or rebuilding still answers that key's status requests until it catches up.
+`RevocationScenarioTest` shows that the key then gets no journaled command and no later state. The requests that need no primary stay open to an
+`operate` key there: `move-replica`, `force-join` and the announcements. They exist for a replica without a quorum, which cannot know of the revocation.

@@ -1,6 +1,5 @@
 package com.rakestone.engine;
 
-import com.rakestone.protocol.sbe.ClockOffsetEntryDecoder;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import com.rakestone.engine.state.StagedLimitsLayout;
@@ -10,6 +9,7 @@ import com.rakestone.protocol.sbe.AllocationEntryDecoder;
 import com.rakestone.protocol.sbe.AuthenticatedCommandEntryDecoder;
 import com.rakestone.protocol.sbe.CancelAllEntryDecoder;
 import com.rakestone.protocol.sbe.CancelEntryDecoder;
+import com.rakestone.protocol.sbe.ClockOffsetEntryDecoder;
 import com.rakestone.protocol.sbe.ColdStartEntryDecoder;
 import com.rakestone.protocol.sbe.CommandEntryDecoder;
 import com.rakestone.protocol.sbe.DeadlineOrderEntryDecoder;
@@ -88,7 +88,7 @@ final class EntryDecoders {
     final PeerGenerationEntryDecoder peerGeneration = registerDecoder(new PeerGenerationEntryDecoder());
     final DiskSpaceEntryDecoder diskSpace = registerDecoder(new DiskSpaceEntryDecoder());
     final ClockOffsetEntryDecoder clockOffset = registerDecoder(new ClockOffsetEntryDecoder());
-final VersionEntryDecoder version = registerDecoder(new VersionEntryDecoder());
+    final VersionEntryDecoder version = registerDecoder(new VersionEntryDecoder());
 
     final StageBeginEntryDecoder stageBegin = registerDecoder(new StageBeginEntryDecoder());
 

@@ -1,6 +1,5 @@
 package com.rakestone.engine;
 
-import com.rakestone.protocol.sbe.ClockOffsetEntryDecoder;
 import com.rakestone.engine.admin.CommandHandler;
 import com.rakestone.engine.admin.Staging;
 import com.rakestone.engine.admin.VersionActivation;
@@ -29,6 +28,7 @@ import com.rakestone.protocol.sbe.AllocationEntryDecoder;
 import com.rakestone.protocol.sbe.AuthenticatedCommandEntryDecoder;
 import com.rakestone.protocol.sbe.CancelAllEntryDecoder;
 import com.rakestone.protocol.sbe.CancelEntryDecoder;
+import com.rakestone.protocol.sbe.ClockOffsetEntryDecoder;
 import com.rakestone.protocol.sbe.ColdStartEntryDecoder;
 import com.rakestone.protocol.sbe.CommandEntryDecoder;
 import com.rakestone.protocol.sbe.DeadlineOrderEntryDecoder;
@@ -243,7 +243,7 @@ final class EntryDispatcher implements RequestProcessor {
                 staging.discardRows();
             }
             case ClockOffsetEntryDecoder.TEMPLATE_ID -> group.addClockOffset(decoders.clockOffset.offsetNs());
-case LogonEntryDecoder.TEMPLATE_ID -> logons.applyLogon(decoders.logon);
+            case LogonEntryDecoder.TEMPLATE_ID -> logons.applyLogon(decoders.logon);
             case DisconnectEntryDecoder.TEMPLATE_ID -> logons.applyDisconnect(decoders.disconnect);
             case UnknownNameOrderEntryDecoder.TEMPLATE_ID ->
                 requests.applyNewOrder(request.decodeUnknownNameOrder(body), false);

@@ -1,6 +1,5 @@
 package com.rakestone.engine;
 
-import com.rakestone.protocol.sbe.ClockOffsetEntryEncoder;
 import static com.rakestone.engine.EngineFixture.SECOND_NS;
 import static com.rakestone.engine.EventAssertions.assertAcked;
 import static com.rakestone.engine.EventAssertions.assertDenied;
@@ -13,6 +12,7 @@ import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.LimitType;
+import com.rakestone.protocol.sbe.ClockOffsetEntryEncoder;
 import com.rakestone.protocol.sbe.ExpiredReplaceEntryEncoder;
 import com.rakestone.protocol.sbe.OrderWithheldEntryEncoder;
 import com.rakestone.protocol.sbe.Reason;
@@ -72,11 +72,14 @@ class StaleRequestTest {
 
     @Test
     void version2IgnoresAClockOffset() {
-        assertThat(LongStream.of(0, SECOND_NS).map(offsetNs -> {
-            fixture = createFixture(Versions.V2);
-            applyClockOffset(offsetNs);
-            return fixture.engine.getDigest();
-        }).distinct()).hasSize(1);
+        assertThat(LongStream.of(0, SECOND_NS)
+                        .map(offsetNs -> {
+                            fixture = createFixture(Versions.V2);
+                            applyClockOffset(offsetNs);
+                            return fixture.engine.getDigest();
+                        })
+                        .distinct())
+                .hasSize(1);
     }
 
     @Test

@@ -237,7 +237,8 @@ public final class Gateway implements AutoCloseable {
                 context,
                 identity.toMembership(),
                 options.replica(),
-                new CommitPublisher(pipeline.commits, pipeline.appliedPosition, () -> pipeline.referenceData.activeVersion()),
+                new CommitPublisher(
+                        pipeline.commits, pipeline.appliedPosition, () -> pipeline.referenceData.activeVersion()),
                 engine.getAppliedIndex()));
         addAgent(Stage.SEQUENCER, new SequencerAgent(created, options.replica(), pipeline, storage, clock));
         return created;

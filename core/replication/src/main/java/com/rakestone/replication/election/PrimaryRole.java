@@ -1,8 +1,8 @@
 package com.rakestone.replication.election;
 
+import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.ClockOffsetEntryEncoder;
-import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.ReplicaRole;
 import com.rakestone.replication.Application;
 import com.rakestone.replication.Replica;
@@ -18,9 +18,10 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Seals entries into batches, streams them to the standbys, and commits what two replicas hold. */
 public final class PrimaryRole extends VotingRole {
-    private static final int MAX_FIRST_BATCH_LENGTH = Batch.HEADER_LENGTH + 2 * Frame.HEADER_LENGTH + ClockOffsetEntryEncoder.BLOCK_LENGTH;
+    private static final int MAX_FIRST_BATCH_LENGTH =
+            Batch.HEADER_LENGTH + 2 * Frame.HEADER_LENGTH + ClockOffsetEntryEncoder.BLOCK_LENGTH;
 
-public final Handover handover;
+    public final Handover handover;
     private final Application application;
     private final EpochNanoClock wallClock;
     private final BatchBuilder batchBuilder;
@@ -117,7 +118,8 @@ public final Handover handover;
     @Override
     public void doWork() {
         if (!hasStartedEpoch() && log.journal.hasCapacity(MAX_FIRST_BATCH_LENGTH)) {
-            batchBuilder.append(Replica.EPOCH_STARTED_TYPE, new UnsafeBuffer(), 0, 0); appendClockOffset();
+            batchBuilder.append(Replica.EPOCH_STARTED_TYPE, new UnsafeBuffer(), 0, 0);
+            appendClockOffset();
             sealBatch();
         }
         advanceCommitIndex();

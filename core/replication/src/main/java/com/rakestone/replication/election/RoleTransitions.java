@@ -40,7 +40,7 @@ public final class RoleTransitions {
 
     final ClockOffsetMeter clockOffset;
 
-private final ElectionContext context;
+    private final ElectionContext context;
     private final Peers peers;
     private final ReplicatedLog log;
     private final Application application;
@@ -60,7 +60,8 @@ private final ElectionContext context;
         this.wallClock = wallClock;
         this.recoveryFactory = recoveryFactory;
         peers = context.peers();
-        log = context.log(); clockOffset = new ClockOffsetMeter(log.journalEditor, wallClock);
+        log = context.log();
+        clockOffset = new ClockOffsetMeter(log.journalEditor, wallClock);
         shutdownDeadline = new Deadline(context.clock(), context.options().quorumTimeoutNs());
         current = new StoppedRole(log.journal, log.durableState);
     }

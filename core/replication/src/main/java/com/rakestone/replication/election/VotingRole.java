@@ -32,8 +32,10 @@ abstract class VotingRole extends RoleState {
     @Override
     public void onHeartbeat(Peer peer) {
         long peerEpoch = peer.heartbeat.activeEpoch();
-if (peer.heartbeat.role() == ReplicaRole.PRIMARY) {
-roles.clockOffset.samplePrimaryHeartbeat(peerEpoch, peer.heartbeat.journalTimeNs(), context.clock().readMonotonicNs()); }
+        if (peer.heartbeat.role() == ReplicaRole.PRIMARY) {
+            roles.clockOffset.samplePrimaryHeartbeat(
+                    peerEpoch, peer.heartbeat.journalTimeNs(), context.clock().readMonotonicNs());
+        }
         if (peer.heartbeat.role() == ReplicaRole.PRIMARY
                 && peerEpoch != epoch
                 && peerEpoch >= log.durableState.getPromisedEpoch()) {

@@ -17,7 +17,9 @@ public final class JournalEditor {
     private final Applier applier;
     private final Runnable removalListener;
     private boolean hasReceiveTime;
-    private long receiveTimeNs; private long appendedEpoch; private long wallClockBaseNs;
+    private long receiveTimeNs;
+    private long appendedEpoch;
+    private long wallClockBaseNs;
 
     JournalEditor(
             int replicaId, Journal journal, DurableState durableState, Applier applier, Runnable removalListener) {
@@ -49,7 +51,9 @@ public final class JournalEditor {
             return false;
         }
         hasReceiveTime = true;
-        receiveTimeNs = monotonicNs; appendedEpoch = batch.getEpoch(); wallClockBaseNs = batch.getWallClockTimeNs() - batch.getJournalTimeNs();
+        receiveTimeNs = monotonicNs;
+        appendedEpoch = batch.getEpoch();
+        wallClockBaseNs = batch.getWallClockTimeNs() - batch.getJournalTimeNs();
         durableState.promiseEpoch(batch.getEpoch());
         return true;
     }

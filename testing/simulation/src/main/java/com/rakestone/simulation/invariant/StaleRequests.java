@@ -1,11 +1,11 @@
 package com.rakestone.simulation.invariant;
 
-import com.rakestone.protocol.sbe.ClockOffsetEntryDecoder;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.rakestone.config.StrategyConfiguration;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.Versions;
+import com.rakestone.protocol.sbe.ClockOffsetEntryDecoder;
 import com.rakestone.protocol.sbe.DeadlineOrderEntryDecoder;
 import com.rakestone.protocol.sbe.ExpiredReplaceEntryDecoder;
 import com.rakestone.protocol.sbe.NewOrderEntryDecoder;
@@ -61,7 +61,7 @@ final class StaleRequests implements Invariant {
 
     private final Map<RequestId, Set<Version>> sentVersionsByOrderId = new HashMap<>();
     private final Map<EpochId, Long> journaledOffsetsByEpoch = new HashMap<>();
-private final Batch sentBatch = new Batch();
+    private final Batch sentBatch = new Batch();
 
     StaleRequests(SimulatedCluster cluster, HaltCheck halts) {
         this.cluster = cluster;
@@ -132,8 +132,12 @@ private final Batch sentBatch = new Batch();
                 offset += Frame.getFrameLength(buffer, offset)) {
             int type = Frame.getType(buffer, offset);
             if (type == ClockOffsetEntryDecoder.TEMPLATE_ID) {
-journaledOffsetsByEpoch.put(epoch, new ClockOffsetEntryDecoder().wrap(buffer, offset + Frame.HEADER_LENGTH, 0, 0).offsetNs());
-} else if (type == NewOrderEntryDecoder.TEMPLATE_ID
+                journaledOffsetsByEpoch.put(
+                        epoch,
+                        new ClockOffsetEntryDecoder()
+                                .wrap(buffer, offset + Frame.HEADER_LENGTH, 0, 0)
+                                .offsetNs());
+            } else if (type == NewOrderEntryDecoder.TEMPLATE_ID
                     || type == DeadlineOrderEntryDecoder.TEMPLATE_ID
                     || type == ReplaceEntryDecoder.TEMPLATE_ID
                     || type == ExpiredReplaceEntryDecoder.TEMPLATE_ID) {
@@ -146,10 +150,15 @@ journaledOffsetsByEpoch.put(epoch, new ClockOffsetEntryDecoder().wrap(buffer, of
                         .computeIfAbsent(
                                 new RequestId(gateway.getGroupId(), strategyId, entry.clientOrderId()),
                                 key -> new ArrayList<>())
-                        .add(() -> sumLaterOffsets(epoch) + Math.min(Long.MAX_VALUE / 2, ownDeadlineNs != 0
-                                ? ownDeadlineNs
-                                : computeDeadline(
-                                        strategyId, journalTimeNs + findMaxClockOffset(clockOffsets, journalTimeNs))));
+                        .add(() -> sumLaterOffsets(epoch)
+                                + Math.min(
+                                        Long.MAX_VALUE / 2,
+                                        ownDeadlineNs != 0
+                                                ? ownDeadlineNs
+                                                : computeDeadline(
+                                                        strategyId,
+                                                        journalTimeNs
+                                                                + findMaxClockOffset(clockOffsets, journalTimeNs))));
             }
         }
     }
@@ -173,7 +182,8 @@ journaledOffsetsByEpoch.put(epoch, new ClockOffsetEntryDecoder().wrap(buffer, of
     /** Returns an upper bound, because an epoch with a negative offset may not have committed. */
     private long sumLaterOffsets(EpochId epoch) {
         return journaledOffsetsByEpoch.entrySet().stream()
-                .filter(entry -> entry.getKey().groupId() == epoch.groupId() && entry.getKey().epoch() > epoch.epoch())
+                .filter(entry -> entry.getKey().groupId() == epoch.groupId()
+                        && entry.getKey().epoch() > epoch.epoch())
                 .mapToLong(entry -> Math.max(0, entry.getValue()))
                 .sum();
     }

@@ -3,11 +3,14 @@ package com.rakestone.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.admin.AdminChannel;
+import com.rakestone.admin.AdminClient;
 import com.rakestone.admin.AdminRequest;
 import com.rakestone.admin.GroupCommands;
+import com.rakestone.admin.Outcome;
 import com.rakestone.config.Address;
 import com.rakestone.config.ReplicaConfiguration;
 import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.KeyIdentity;
 import com.rakestone.protocol.sbe.Role;
 import com.rakestone.transport.Connection;
@@ -69,6 +72,38 @@ class RevocationScenarioTest extends ClusterScenario {
                 .isFalse();
         assertThat(canHoldConnection(address, new Principal(Role.ADMIN_RISK, 2, 2)))
                 .isTrue();
+    }
+
+    @Test
+    void revokedKeyGetsNoCommandAndNoLaterStateFromAPartitionedPrimary() {
+        startCluster();
+        cluster.setPartitioned(primary, group.listPeers(primary), true);
+        cluster.runFor(Duration.ofSeconds(2));
+        executeCommand(new Command.ReplaceKey(new KeyIdentity(Role.ADMIN_RISK, 2, 1, "risk")));
+        executeCommand(new Command.Halt(HaltTarget.FIRM));
+        int replicaId = primary.getIdentity().replicaId();
+        Duration timeout = Duration.ofSeconds(1);
+
+        try (AdminClient client =
+                cluster.getOperator().openClient(cluster.getConfiguration().getAdminKey("risk"))) {
+            for (Command command : List.of(new Command.Resume(HaltTarget.FIRM), new Command.QueryGroupState())) {
+                AdminRequest request =
+                        new AdminRequest.Execute(cluster.getOperator().createOrigin(), command);
+                assertThat(client.sendToReplica(1, replicaId, request, timeout).outcome())
+                        .isNotEqualTo(Outcome.DONE);
+            }
+            assertThat(client.getReplicaStatus(1, replicaId, timeout)
+                            .engine()
+                            .orElseThrow()
+                            .halts())
+                    .isEmpty();
+
+            cluster.getNetwork().unblockAllLinks();
+            cluster.runUntilSettled();
+
+            assertThat(client.getReplicaStatus(1, replicaId, timeout).engine()).isEmpty();
+        }
+        assertThat(primary.getEngine().getSummary().halts()).hasSize(1);
     }
 
     private boolean canHoldConnection(Address address, Principal principal) {
