@@ -28,6 +28,7 @@ Each was seen once. None lost or repeated an order.
 See [operator-recovery.md](operator-recovery.md) and [exclusion.md](exclusion.md).
 
 - A replica that neither its peers nor the revoking command can reach accepts a revoked admin key until it catches up.
+  An `operate` key can then still send it `move-replica` and `force-join`.
 
 ## Slow lookups and shedding
 
