@@ -112,3 +112,22 @@ The next primary would admit the resent order after its cancel had been denied. 
 without any failover. Both were found by reading. Now a request that names a deferred one, or replaces the same target, is deferred behind it, and a
 cancel-all waits for all of them, with the requests behind it. The cost, not measured: those requests wait for the disk without a limit. Only a replace
 with another target keeps the timeout, because otherwise every replace would wait for every retry.
+
+## Wakeups of the disk workers
+
+Each lookup that missed the heap woke a disk worker, although its pages were usually in the kernel's cache. Those wakeups took 54% of the lookup threads'
+time. One wakeup now covers up to eight queued lookups. A worker wakes the next before it reads, so a blocked read delays no other lookup.
+
+Alternating runs on an idle 32-vCPU machine of `bench --rate 1000000 --duration 8 --random-ids --old-retry-rate 150000 --working-orders 900000`:
+
+| | A wakeup per lookup | Shared wakeups |
+|---|---|---|
+| Cores of all lookup threads | 3.56, 3.82, 3.73 | 2.96, 2.83, 2.79 |
+| Duty of the busiest memory lookup thread, % | 46, 55, 53 | 30, 30, 28 |
+| p99 to the venue, ms | 1,386, 696, 634 | 253, 558, 736 |
+| `ORDER_TOO_OLD` denials, thousands | 1,347, 302, 299 | 40, 289, 567 |
+| Verdict `PASSED` | None | The first |
+| Steal, ms/s | 1,355, 55, 161 | 62, 32, 72 |
+
+It saves 0.9 cores, and shows no gain in latency. **This rate is not held.** The engine thread is 89 to 95% busy and the strategy threads 65 to 86%.
+The second second had a p99 of 5 to 13 ms, and the third over 280 ms in every run. The first snapshot is the suspect; that was not tested.

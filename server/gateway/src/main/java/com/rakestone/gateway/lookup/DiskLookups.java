@@ -9,9 +9,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The lookups that need a disk read, shared by a pool of workers. No thread of the order path takes its lock. */
 public final class DiskLookups {
+    /** Most reads hit the kernel's page cache, so workers share wakeups. See journal/retries.md. */
+    static final int LOOKUPS_PER_WAKEUP = 8;
+
     private final Supplier<@Nullable EventStore> currentStore;
     private final FairLookupQueue queue = new FairLookupQueue();
     private final Deque<Worker> idleWorkers = new ArrayDeque<>();
+    private int pendingWakeupCount;
 
     public DiskLookups(Supplier<@Nullable EventStore> currentStore) {
         this.currentStore = currentStore;
@@ -23,28 +27,50 @@ public final class DiskLookups {
     }
 
     void submitLookup(Lookup lookup) {
-        Worker worker;
+        Runnable wakeup;
         synchronized (this) {
             queue.add(lookup);
-            worker = idleWorkers.pollFirst();
+            wakeup = claimWakeup();
         }
-        if (worker != null) {
-            worker.wakeup.run();
-        }
+        wakeup.run();
     }
 
-    private synchronized @Nullable Lookup startLookup(Worker worker) {
-        idleWorkers.remove(worker);
-        Lookup lookup = queue.poll();
-        if (lookup == null) {
-            idleWorkers.addFirst(worker);
+    /** The lookup may block {@code worker}, so it first wakes another one for the remaining lookups. */
+    private @Nullable Lookup startLookup(Worker worker) {
+        Lookup lookup;
+        Runnable wakeup;
+        synchronized (this) {
+            idleWorkers.remove(worker);
+            if (worker.hasPendingWakeup) {
+                worker.hasPendingWakeup = false;
+                pendingWakeupCount--;
+            }
+            lookup = queue.poll();
+            if (lookup == null) {
+                idleWorkers.addFirst(worker);
+                return null;
+            }
+            wakeup = claimWakeup();
         }
+        wakeup.run();
         return lookup;
+    }
+
+    /** Returns the wakeup of an idle worker, or a no-op if the pending wakeups cover the queue. */
+    private Runnable claimWakeup() {
+        Worker worker = queue.size() > pendingWakeupCount * LOOKUPS_PER_WAKEUP ? idleWorkers.pollFirst() : null;
+        if (worker == null) {
+            return () -> {};
+        }
+        worker.hasPendingWakeup = true;
+        pendingWakeupCount++;
+        return worker.wakeup;
     }
 
     private final class Worker implements Agent {
         private final LookupExecutor executor = new LookupExecutor(currentStore, true);
         private final Runnable wakeup;
+        private boolean hasPendingWakeup;
 
         Worker(Runnable wakeup) {
             this.wakeup = wakeup;

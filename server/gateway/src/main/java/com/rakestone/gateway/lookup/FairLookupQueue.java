@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 final class FairLookupQueue {
     private final Int2ObjectHashMap<Queue<Lookup>> queuesByStrategy = new Int2ObjectHashMap<>();
     private final Queue<Queue<Lookup>> nonEmptyQueues = new ArrayDeque<>();
+    private int size;
 
     /** Also drops the strategy's canceled lookups, so that repeated logons cannot grow the queue of a stalled disk. */
     void add(Lookup lookup) {
@@ -18,8 +19,10 @@ final class FairLookupQueue {
         }
         while (!queue.isEmpty() && queue.element().isCanceled()) {
             queue.remove();
+            size--;
         }
         queue.add(lookup);
+        size++;
     }
 
     @Nullable
@@ -31,7 +34,12 @@ final class FairLookupQueue {
         if (queue.size() > 1) {
             nonEmptyQueues.add(queue);
         }
+        size--;
         return queue.remove();
+    }
+
+    int size() {
+        return size;
     }
 
     boolean isEmpty() {
