@@ -3,8 +3,11 @@ package com.rakestone.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.rakestone.admin.GroupCommands;
 import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.change.ConfigurationChange;
+import com.rakestone.checker.history.Action;
+import com.rakestone.checker.history.TraceRow;
 import com.rakestone.client.ClientListener;
 import com.rakestone.client.ClientOptions;
 import com.rakestone.client.ClientTerminatedException;
@@ -17,9 +20,12 @@ import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.Layout;
 import com.rakestone.config.StrategyClients;
 import com.rakestone.engine.Engine;
+import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
+import com.rakestone.engine.api.Topology;
 import com.rakestone.gateway.Backup;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.VersionRange;
@@ -249,6 +255,63 @@ class RestoreScenarioTest extends ClusterScenario {
 
         assertThat(next.submitOrder(6, lostVenue, RESTING_PRICE).type).isEqualTo(EventType.ACKED);
         assertThat(next.submitOrder(7, lostVenue, RESTING_PRICE).reason).isEqualTo(Reason.NOTIONAL_LIMIT);
+    }
+
+    @Test
+    void lostFillOfAnAccountThatTheBackupLacksIsBooked() {
+        startWithoutStrategies();
+        Backup backup = cluster.getOperator().takeBackup(standbyA);
+        ClusterConfiguration edited =
+                ConfigurationEdit.ADD_STRATEGY.applyTo(cluster.getConfiguration(), cluster.getRandom());
+        applyConfiguration(edited);
+        cluster.setConfiguration(edited);
+        StrategyNode addedStrategy = cluster.getStrategies().get(2);
+        String account = edited.strategies().get(2).accounts().get(0);
+        executeCommand(new Command.SetLimits(LimitValues.ofAccount(options.limits.apply(account))));
+        cluster.runFor(Duration.ofMillis(500));
+        TraceRow order = createRequest(Action.NEW, venue.getName());
+        order.account = account;
+        order.symbol = ClusterOptions.SYMBOLS.get(0).symbol();
+        order.side = Side.BUY;
+        order.quantity = QUANTITY;
+        order.price = CROSSING_PRICE;
+        order.timeInForce = TimeInForce.DAY;
+        addedStrategy.sendRequest(order);
+        awaitEvent(order, EventType.FILLED);
+        addedStrategy.kill();
+        cluster.runUntilSettled();
+        long filledNotional = getEngine().getExposure(account).filledNotional();
+
+        restoreGroup(backup);
+        cluster.runUntilSettled();
+
+        assertThat(getEngine().getExposure(account).filledNotional())
+                .isPositive()
+                .isEqualTo(filledNotional);
+    }
+
+    @Test
+    void deadVenueOfARetiredSessionDoesNotBlockTheConfirmation() {
+        startWithoutStrategies();
+        executeCommand(new Command.CloseDay());
+        cluster.runUntil(group::isDayClosed);
+        Topology base = new GroupCommands(cluster.getConfiguration(), group.id()).buildTopology();
+        executeCommand(new Command.ApplyTopology(new Topology(
+                base.rulesVersion(),
+                base.capacities(),
+                base.sessions().subList(0, 1),
+                base.routes().stream().filter(route -> route.sessionId() == 1).toList(),
+                base.strategies(),
+                base.sharing())));
+        Backup backup = cluster.getOperator().takeBackup(primary);
+        otherVenue.kill();
+
+        restoreGroup(backup);
+        cluster.runFor(Duration.ofSeconds(3));
+        cluster.getOperator().confirmRestore(group.id());
+
+        assertThat(getEngine().getSummary().retiredSessionIds()).containsExactly(2);
+        assertThat(getEngine().getSummary().alarms()).map(Alarm::kind).containsExactly(Alarm.Kind.SESSION_DOWN);
     }
 
     private void startWithoutStrategies() {
