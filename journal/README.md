@@ -85,6 +85,8 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [Revoking keys](key-revocation.md)
 - [Bounds of the admin port](admin-port-bounds.md)
 - [Closing, signals, forks and host names in the clients](client-lifecycle.md)
+- [The clients' order and position cache](order-cache.md)
+- [Denial causes, the price feed and the drop copy](risk-desk.md)
 - [Versions, snapshot layouts and golden files](versions.md)
 - [Stage timestamps](stage-timestamps.md)
 - [The sequencer and the journal writer](commit-path.md)

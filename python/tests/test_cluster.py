@@ -19,6 +19,7 @@ from rakestone import (
     Event,
     EventType,
     GatewayClient,
+    Key,
     OpenOrder,
     Position,
     Reason,
@@ -57,6 +58,17 @@ class ClusterTest(unittest.TestCase):
         submit_buy(client, price="125")
         cause = wait_for_event(client, EventType.DENIED).describe_cause()
         self.assertEqual(cause, "price 125 is above the band's top 110")
+
+    def test_observer_key_only_observes(self) -> None:
+        trader = self.connect_client(1)
+        key = Key.read(self.cluster.directory / "keys/observer-1.key")
+        configuration = dataclasses.replace(trader.configuration, key=key)
+        with GatewayClient(configuration) as client, self.assertRaisesRegex(ClientTerminatedError, "only observe"):
+            poll_until(client, len)
+        trader.cancel_all()
+        wait_for_event(trader, EventType.ACKED)
+        with GatewayClient(configuration, ClientOptions(is_observer=True, resume_points={})) as observer:
+            wait_for_event(observer, EventType.ACKED)
 
     def test_failover_after_crash_loses_and_repeats_nothing(self) -> None:
         self.addCleanup(self.cluster.start_nodes)

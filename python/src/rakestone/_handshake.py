@@ -8,9 +8,8 @@ from .key import Key
 
 class Handshake:
     def __init__(self, key: Key, nonce: bytes, protocol_version: int = _wire.PROTOCOL_VERSION) -> None:
-        self.hello = _wire.HELLO.pack(
-            protocol_version, key.cluster_id, _wire.ROLE_STRATEGY, key.strategy_id, key.generation, nonce
-        )
+        role = _wire.ROLE_OBSERVER if key.is_read_only else _wire.ROLE_STRATEGY
+        self.hello = _wire.HELLO.pack(protocol_version, key.cluster_id, role, key.strategy_id, key.generation, nonce)
         self._secret = key.secret
         self._challenge = b""
 

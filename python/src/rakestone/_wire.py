@@ -9,6 +9,7 @@ from .messages import AccountLimits, Event, EventType, OpenOrder, Position, Reas
 
 PROTOCOL_VERSION = 3
 ROLE_STRATEGY = 2
+ROLE_OBSERVER = 9
 LOGOUT_NOT_PRIMARY = 1
 BODY_LENGTH_MASK = 0xFFFFFF
 TYPE_SHIFT = 24

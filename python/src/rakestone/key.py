@@ -8,7 +8,9 @@ from typing import Self
 
 from .errors import ConfigurationError
 
-_KEY_PATTERN = re.compile(r"rakestone-key-v1:([0-9a-fA-F]{16}):STRATEGY:([0-9]{1,5}):([0-9]{1,9}):([0-9a-fA-F]{64})")
+_KEY_PATTERN = re.compile(
+    r"rakestone-key-v1:([0-9a-fA-F]{16}):(STRATEGY|OBSERVER):([0-9]{1,5}):([0-9]{1,9}):([0-9a-fA-F]{64})"
+)
 
 
 @dataclass(frozen=True)
@@ -17,6 +19,7 @@ class Key:
     strategy_id: int
     generation: int
     secret: bytes = field(repr=False)
+    is_read_only: bool = False
 
     @classmethod
     def parse(cls, text: str) -> Self:
@@ -24,7 +27,7 @@ class Key:
         if match is None:
             # The message omits the text, which may contain a secret.
             raise ConfigurationError("expected rakestone-key-v1:CLUSTER_ID:STRATEGY:STRATEGY_ID:GENERATION:SECRET")
-        return cls(int(match[1], 16), int(match[2]), int(match[3]), bytes.fromhex(match[4]))
+        return cls(int(match[1], 16), int(match[3]), int(match[4]), bytes.fromhex(match[5]), match[2] == "OBSERVER")
 
     @classmethod
     def read(cls, path: str | PathLike[str]) -> Self:

@@ -76,6 +76,7 @@ final class StrategyFixture {
     boolean isSequencerStalled;
     boolean isClientReading = true;
     boolean isObserver;
+    boolean requestsExecutionHistory;
 
     /** A frozen client neither reads nor writes. */
     boolean isClientFrozen;
@@ -140,6 +141,7 @@ final class StrategyFixture {
                 .flags()
                 .clear()
                 .observer(isObserver)
+                .executionHistory(requestsExecutionHistory)
                 .stateImage(requestsImage);
         runCycles(5);
     }
