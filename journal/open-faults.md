@@ -50,3 +50,11 @@ cause is a full client window or socket, in which no cancel overtakes. With one 
 
 At commit a90b6923, seed 575 of `shared` fails with `VENUE_BREAK: journal index 482: session 2 (BRAVO): VENUE_STATE_LOST at number 1`.
 The cause is unknown. The seed passes at eeaf6a71, which may only mean that its run has changed.
+
+## The order cache, the price feed and the drop copy
+
+See [order-cache.md](order-cache.md) and [risk-desk.md](risk-desk.md).
+
+- A checkpoint that was saved during a day without any trading is refused once that day has ended, although it misses nothing.
+- A price update that raises a band revalues the open orders in steps, as `symbols apply` does. The effect of a continuous feed on latency is not measured.
+- A drop copy's acks and cancels lack the order's terms.

@@ -87,7 +87,9 @@ class ConfigurationTest(unittest.TestCase):
         self.assertEqual(configuration.addresses, {1: [("127.0.0.1", 7001), ("::1", 7002)], 2: [("localhost", 7003)]})
 
     def test_representation_omits_the_secret(self) -> None:
-        self.assertEqual(repr(Key.parse(KEY_TEXT)), "Key(cluster_id=7, strategy_id=3, generation=1)")
+        self.assertEqual(
+            repr(Key.parse(KEY_TEXT)), "Key(cluster_id=7, strategy_id=3, generation=1, is_read_only=False)"
+        )
 
     def test_error_names_the_file_key_and_value(self) -> None:
         for old_text, new_text, expected_message in (

@@ -28,6 +28,19 @@ class EventStreamTest {
     }
 
     @Test
+    void executionHistoryOmitsOtherEventsExceptTheLast() {
+        fixture.publishOutcomes(5_000);
+        fixture.runCycles(500);
+
+        fixture.requestsExecutionHistory = true;
+        fixture.logOn(0);
+        fixture.publishOutcomes(2);
+        fixture.runCycles(100);
+
+        assertReceivedRange(5_000, 5_002);
+    }
+
+    @Test
     void frozenClientDoesNotBlockTheEngineStageAndThenCatchesUp() {
         fixture.logOn(0);
         fixture.isClientFrozen = true;
