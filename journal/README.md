@@ -45,6 +45,7 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [Finding a request's outcome by client order ID](order-id-index.md)
 - [Answering retries without the state machine](retries.md)
 - [Restarting under load](restart-time.md)
+- [Catching up without copying the day](catch-up.md)
 - [Keeping a gateway inside its heap](memory-bounds.md)
 
 ## Speed

@@ -58,3 +58,10 @@ See [order-cache.md](order-cache.md) and [risk-desk.md](risk-desk.md).
 - A checkpoint that was saved during a day without any trading is refused once that day has ended, although it misses nothing.
 - A price update that raises a band revalues the open orders in steps, as `symbols apply` does. The effect of a continuous feed on latency is not measured.
 - A drop copy's acks and cancels lack the order's terms.
+
+## Catching up after an outage
+
+[catch-up.md](catch-up.md#every-run) has the runs, all on a shared machine.
+
+- A standby that was down for 20 s rejoined in 3.5 to 6.1 s; the target is 3 s. With random IDs, a large index merge during the outage is copied whole.
+- In one such restart, at a load average of about 36 on 32 vCPUs, orders waited **1,265 ms**. The cause is not established.

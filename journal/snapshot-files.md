@@ -18,3 +18,5 @@ of a write and of an installation.
 A transfer is one byte stream, so replication knows nothing about files. The manifest holds the state's checksum but
 only the lengths of derived files: checksumming them would make a snapshot's cost follow the day's history. The event
 store checks their contents when it reads them and while they are sent to a peer.
+
+[catch-up.md](catch-up.md) later added incremental digests, and the reuse of equal files.

@@ -1,0 +1,63 @@
+# Catching up without copying the day
+
+## Problem
+
+The journal holds about 10 s at the peak, so a standby that was down for 20 s needed a snapshot, and copied every event file with it: 1.4 s after
+30 s of load, and up to 8.7 s after 120 s. The target is to be caught up within 3 s of the start on one host, at 5 and at 200 million entries.
+**The target is not met, and 200 million entries were not measured.**
+
+## Options
+
+Only the chosen ones were built.
+
+| Question | Option | Assessment |
+|---|---|---|
+| What to send | More journal | Constant, but at 2 million entries a second its replay alone takes most of the 3 s |
+| | **Whole files that the receiver lacks** | Repeats up to 256 MiB of one event file |
+| | Also the missing end of a file | The old event store may still append to that file, so it would have to stop for a transfer that can fail |
+| Equal files | Equal name and length | Trusts a diverged or restored history |
+| | Hash them at the transfer | Reads the whole day |
+| | **A digest in the manifest, extended by each snapshot** | Each new byte is read once more, at most 256 MiB per snapshot. No work on the order path, and old files get digests too. |
+| Reuse | Copy or rename | A copy grows with the day. Renames need an intent record. |
+| | **Hard links** | The manifest's rename stays the only commit point |
+| Corruption | Read everything before the installation | Grows with the day |
+| | **The last sector before, everything afterwards** | Until then each read checks its page, as after any restart |
+
+Three things had to change with it:
+
+- **Event files differed in unused bytes**, which depended on a replica's last start. They are now zeroed. A file that 0.2.0 wrote may be copied once more.
+- **Index runs ended at each replica's own snapshots**, so no two were equal. They are now merged at aligned entry counts.
+- **Paced deletion truncates a file**, which would destroy its other link. It now checks the link count. 0.2.0 does not, so digests are computed only
+  with version 3 active, when a rollback is no longer possible.
+
+The window grew from 1 to 4 MiB, by calculation only, and the rate limit from 250 to 500 MiB/s.
+
+## Every run
+
+No run had an idle machine. These two had 200,000 requests/s for 96 s and two outages of 20 s, on 32 shared vCPUs with a load average of 21 to 38.
+
+| Build | Entries | Sent | Transfer, s | Rejoin, s | Longest wait of the run, ms | Steal, ms/s |
+|---|---|---|---|---|---|---|
+| 0.2.0 | 5 million | Everything | 0.60 | 3.0 | 111 | 128 |
+| | 19 million | Everything | 1.65 | 6.3 | | |
+| New | 5 million | Everything | 0.39 | 3.5 | **1,265: failed** | 95 |
+| | 19 million | 101 of 370 MB | 0.47 | 6.1 | | |
+
+At 5 million entries only the rate limit and the window differ. The outage at 19 million began just after an event file was complete, which is the best case.
+The failed wait began 3.3 s after that restart, by estimate after its transfer. Its time was in `ingress` and `apply_queue`, not in the disk stages.
+That suggests a lack of CPU, but the cause is not established.
+
+| Other run | Result |
+|---|---|
+| Random IDs, 200,000 requests/s, 19 million entries, 250 MiB/s | Sent 375 of 778 MB in 1.74 s. Rejoin 4.3 s, longest wait after the fault 15 ms. The warm-up failed, because its disk chunks were shorter than an event page; fixed. |
+| Random IDs, 700,000 requests/s, an outage of 7 s | Timed out before its report. Synced writes took up to 110 ms, primaries changed before the outage, and the standby needed no snapshot. |
+| Three pairs on an idle machine, two attempts | No result: a build failed, and then all six runs exceeded a timeout that was set too low. |
+| An empty 0.3.0 replica with 0.2.0 peers, and the reverse | Both installed a snapshot and caught up. |
+| Simulator, 500 seeds | None failed; 33 offered files. `digest-ignores-contents` was detected at seed 17, `linked-file-truncated` at 395. |
+
+## What still grows
+
+- With random IDs, a merge that the receiver has not completed and digested is copied: about 400 MB every 25 million IDs, and 2.4 GB every 151 million.
+- A start opens each file, and a transfer reads one sector of each and links it.
+
+The start, with the load of a snapshot that is then replaced, and the replay after the installation each take over a second. Neither depends on the day's length.
