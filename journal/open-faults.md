@@ -46,11 +46,6 @@ Until its client sheds, which takes 1 to 3 s, a flooding strategy's cancel of a 
 cause is a full client window or socket, in which no cancel overtakes. With one order-path thread, a quiet strategy waited up to 278 ms.
 [overload.md](overload.md#every-run-with-shedding) has the runs.
 
-## An unexplained venue break in the simulator
-
-At commit a90b6923, seed 575 of `shared` fails with `VENUE_BREAK: journal index 482: session 2 (BRAVO): VENUE_STATE_LOST at number 1`.
-The cause is unknown. The seed passes at eeaf6a71, which may only mean that its run has changed.
-
 ## The order cache, the price feed and the drop copy
 
 See [order-cache.md](order-cache.md) and [risk-desk.md](risk-desk.md).

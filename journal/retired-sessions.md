@@ -16,3 +16,6 @@ no busts, so `TopologyRemovalTest` and `TopologyRemovalScenarioTest` cover the b
 
 At first the session expired after the next trading day, so a later bust was silent. The expiry is gone: only `clear-breaks` ends the session, after
 its alarm. A bust after that, or after the whole group has been stopped, has no connection to arrive on, and appears only in `reconcile`.
+
+Seed 575 of `shared` at commit a90b6923 ended with a break that no command could end. A ledger loss had reset a retired session's report sequence to 0.
+The next `config apply` took it for a session without reports, and removed it with its alarm still active. A retired session now stays retired.

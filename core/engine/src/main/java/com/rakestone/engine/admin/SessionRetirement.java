@@ -20,14 +20,20 @@ final class SessionRetirement {
         sessions = state.sessions;
     }
 
-    /** Retires or removes a session that the new topology omits. One that never had a report has no fill to bust. */
+    /**
+     * Retires or removes a session that the new topology omits. One that never had a report has no fill to bust. A
+     * retired session stays retired, even if a ledger loss has since reset its report sequence.
+     */
     void omitSession(int sessionId) {
-        if (!state.group.isActive(Rule.RETIRED_SESSIONS)
-                || !sessions.isSet(sessionId, SessionTable.LAST_REPORT_SEQUENCE)) {
-            sessions.removeId(sessionId);
-        } else if (!sessions.isRetired(sessionId)) {
+        if (sessions.isRetired(sessionId)) {
+            return;
+        }
+        if (state.group.isActive(Rule.RETIRED_SESSIONS)
+                && sessions.isSet(sessionId, SessionTable.LAST_REPORT_SEQUENCE)) {
             sessions.set(sessionId, SessionTable.RETIREMENT_DAY, state.group.getTradingDay());
             sessions.set(sessionId, SessionTable.FIRST_UNKNOWN_NUMBER, 0);
+        } else {
+            sessions.removeId(sessionId);
         }
     }
 

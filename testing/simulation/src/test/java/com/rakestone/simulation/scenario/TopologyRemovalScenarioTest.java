@@ -73,6 +73,26 @@ class TopologyRemovalScenarioTest extends GroupChangeScenario {
         invariants.settleAndCheck();
     }
 
+    /** The ledger loss resets the session's report sequence to 0, as if it had never had a report. */
+    @Test
+    void breakOfRetiredSessionEndsAfterAnotherConfigurationChange() {
+        startCluster();
+        fillOrder(venue);
+        closeDay();
+        applyEdit(ConfigurationEdit.MOVE_VENUES);
+        cluster.runUntilSettled();
+        venue.restoreDisk(new MemoryDisk());
+        venue.start();
+        cluster.runUntil(() -> primary.getEngine().getSummary().alarms().stream()
+                .anyMatch(alarm -> alarm.detail().contains("session 1 (ALPHA): VENUE_STATE_LOST")));
+
+        applyEdit(ConfigurationEdit.ADD_STRATEGY);
+        executeCommand(new Command.ResyncSessions(venue.getId()));
+
+        cluster.runUntil(() -> primary.getEngine().getSummary().alarms().isEmpty());
+        invariants.settleAndCheck();
+    }
+
     @Test
     void sessionIsNotRemovedWhileAColdStartAwaitsIt() {
         startCluster();
