@@ -66,9 +66,10 @@ public final class SnapshotUpload {
         }
         maxChunkLength = Math.min(request.maxLength(), chunk.capacity());
         if (request.transferId() != transferId) {
+            Set<Long> hashes = offerTransferId == request.transferId() ? offeredHashes : Set.of();
             reset();
             transferId = request.transferId();
-            sender = openSender(request.minimumIndex());
+            sender = openSender(request.minimumIndex(), hashes);
             if (sender == null || sender.getSnapshot().position().index() < request.minimumIndex()) {
                 writer.sendSnapshotUnavailable(transferId);
                 closeSender();
@@ -107,16 +108,17 @@ public final class SnapshotUpload {
         return 1;
     }
 
+    /** Also discards the offer, because the peer's next process uses the same transfer IDs again. */
     public void reset() {
         closeSender();
+        offeredHashes = Set.of();
         transferId = 0;
         requestedChunkCount = 0;
         sentLength = 0;
     }
 
     /** A snapshot that predates a confirmation is correct, even if the state has diverged since. */
-    private @Nullable SnapshotSender openSender(long minimumIndex) {
-        Set<Long> hashes = offerTransferId == transferId ? offeredHashes : Set.of();
+    private @Nullable SnapshotSender openSender(long minimumIndex, Set<Long> hashes) {
         long confirmedIndex = digests.getConfirmedSnapshotIndex();
         SnapshotSender confirmed = confirmedIndex >= minimumIndex ? snapshots.openSender(confirmedIndex, hashes) : null;
         return confirmed == null && isStateTrusted() ? snapshots.openSender(Long.MAX_VALUE, hashes) : confirmed;

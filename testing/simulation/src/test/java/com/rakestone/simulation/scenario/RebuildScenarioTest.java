@@ -88,6 +88,24 @@ class RebuildScenarioTest extends ClusterScenario {
         assertThat(gatewayFailures).isEmpty();
     }
 
+    /** Both processes of the standby use the same transfer ID, and only the first one has files to offer. */
+    @Test
+    void fileOfferOfAnEarlierProcessDoesNotApplyToTheNextTransfer() {
+        startWithHistory(100);
+        stopStandbyUntilJournalIsPruned();
+        standbyA.losePower();
+        AtomicLong offerCount =
+                countFrames(frame -> frame.hasType(WireFrame.Schema.REPLICATION, SnapshotFileOfferDecoder.TEMPLATE_ID));
+        standbyA.start();
+        cluster.runUntilSettled();
+
+        wipeStandby();
+        standbyA.start();
+
+        invariants.settleAndCheck();
+        assertThat(offerCount).hasValue(1);
+    }
+
     /** No strategy reads the flipped bit, so only the verification after the installation can find it. */
     @Test
     void r9CorruptedReusedFileIsRebuilt() {
