@@ -64,11 +64,13 @@ public final class MonitoringServer implements AutoCloseable {
         ConnectionLimiter limiter = new ConnectionLimiter(MAX_CONNECTION_COUNT, MAX_UNSENT_BYTES);
         server = new Server(threads);
         server.addConnector(createConnector(server, limiter));
+        RequestRouter router = new RequestRouter(options, probes, threads, formatter);
         server.setHandler(new HttpHandler(
-                new RequestRouter(options, probes, threads, formatter),
+                router,
                 new BrowserPolicy(options.configurationSource()),
                 limiter));
         LifeCycle.start(server);
+        router.warmUpStages();
         probes.start();
     }
 

@@ -37,7 +37,10 @@ final class RequestRouter {
         Duration responseTimeout = options.sampleTimeout().multipliedBy(3);
         replicaResponses = new ResultCache<>(System::nanoTime, MAX_RESPONSE_AGE, responseTimeout);
         clusterResponses = new ResultCache<>(System::nanoTime, MAX_RESPONSE_AGE, responseTimeout);
-        // The stages load the classes of a sample and a scan before they carry orders.
+    }
+
+    /** Makes the stages load the classes of a sample and a scan before they carry orders. The executor must be running. */
+    void warmUpStages() {
         var unused = sampler.requestSample()
                 .thenCompose(sample -> options.exposureCollector().get());
     }

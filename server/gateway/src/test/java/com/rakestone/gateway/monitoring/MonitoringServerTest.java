@@ -97,6 +97,14 @@ class MonitoringServerTest {
     }
 
     @Test
+    void probeSucceedsIfTheStagesAnswerDuringTheServerStart(@TempDir Path directory) throws IOException {
+        completeSample("");
+        startServer(directory);
+
+        assertThat(sendGet("/livez")).startsWith("HTTP/1.1 200");
+    }
+
+    @Test
     void textIsRedactedWithoutViewKey() throws IOException {
         completeSample("ACCOUNT1");
 
