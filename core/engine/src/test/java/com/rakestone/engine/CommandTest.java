@@ -75,7 +75,7 @@ class CommandTest {
         assertThat(fixture.engine.getSummary().halts())
                 .containsExactly(new ResultData.ActiveHalt(
                         HaltTarget.FIRM, false, new Attribution(index, fixture.wallClockNs, "ana", "test", "")));
-        assertDenied(fixture.replaceOrder(buy(2, 5, 20), 1), Reason.HALTED);
+        assertDenied(fixture.replaceOrder(buy(2, 15, 20), 1), Reason.HALTED);
         assertAcked(fixture.cancelOrder(3, 1));
     }
 

@@ -65,10 +65,7 @@ public final class MonitoringServer implements AutoCloseable {
         server = new Server(threads);
         server.addConnector(createConnector(server, limiter));
         RequestRouter router = new RequestRouter(options, probes, threads, formatter);
-        server.setHandler(new HttpHandler(
-                router,
-                new BrowserPolicy(options.configurationSource()),
-                limiter));
+        server.setHandler(new HttpHandler(router, new BrowserPolicy(options.configurationSource()), limiter));
         LifeCycle.start(server);
         router.warmUpStages();
         probes.start();
