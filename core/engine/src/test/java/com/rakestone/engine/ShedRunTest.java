@@ -5,6 +5,7 @@ import static com.rakestone.engine.EventAssertions.assertDenied;
 import static com.rakestone.engine.TestOrder.buy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rakestone.engine.state.ShedRangeTable;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.ShedRunEntryEncoder;
@@ -19,13 +20,7 @@ class ShedRunTest {
     @BeforeEach
     void shedIds() {
         fixture.openOrder(buy(1, 10, 20));
-        fixture.applyRequest(new ShedRunEntryEncoder()
-                .wrap(new ExpandableArrayBuffer(), 0)
-                .clientOrderId(5)
-                .strategyId(1)
-                .logonNumber(fixture.getLogonNumber(1))
-                .firstClientOrderId(2)
-                .endsWithOrder((short) 1));
+        shedRun(2, 5);
     }
 
     @Test
@@ -41,5 +36,47 @@ class ShedRunTest {
         assertThat(fixture.replaceOrder(buy(2, 20, 20), 1).type).isEqualTo(EventType.ID_CONFLICT);
         assertDenied(fixture.replaceOrder(buy(3, 30, 20), 2), Reason.UNKNOWN_ORDER);
         assertThat(fixture.getExposure().workingNotional()).isEqualTo(200);
+    }
+
+    @Test
+    void cancelsOfAWorkingOrderAreRefusedUnderAShedId() {
+        assertThat(fixture.cancelOrder(2, 1).type).isEqualTo(EventType.ID_CONFLICT);
+        assertThat(fixture.cancelAll(1, 3).type).isEqualTo(EventType.ID_CONFLICT);
+
+        assertAcked(fixture.cancelOrder(6, 1));
+    }
+
+    @Test
+    void unusedIdsBetweenTheRangesOfTwoInstancesTrade() {
+        shedRun(10, 12);
+        shedRun(10, 15);
+
+        assertAcked(fixture.submitOrder(buy(6, 10, 20)));
+        assertAcked(fixture.cancelOrder(9, 1));
+        for (long shedId : new long[] {2, 4, 10, 14}) {
+            assertDenied(fixture.submitOrder(buy(shedId, 10, 20)), Reason.ORDER_TOO_OLD);
+        }
+    }
+
+    @Test
+    void rangeBeyondTheLimitIsMergedWithTheNewestOne() {
+        long lastFirstId = 10L * ShedRangeTable.MAX_RANGES_PER_STRATEGY;
+        for (long firstId = 10; firstId <= lastFirstId; firstId += 10) {
+            shedRun(firstId, firstId + 1);
+        }
+
+        assertAcked(fixture.submitOrder(buy(lastFirstId - 15, 10, 20)));
+        assertDenied(fixture.submitOrder(buy(lastFirstId - 5, 10, 20)), Reason.ORDER_TOO_OLD);
+        assertDenied(fixture.submitOrder(buy(lastFirstId, 10, 20)), Reason.ORDER_TOO_OLD);
+    }
+
+    private void shedRun(long firstId, long lastId) {
+        fixture.applyRequest(new ShedRunEntryEncoder()
+                .wrap(new ExpandableArrayBuffer(), 0)
+                .clientOrderId(lastId)
+                .strategyId(1)
+                .logonNumber(fixture.getLogonNumber(1))
+                .firstClientOrderId(firstId)
+                .endsWithOrder((short) 1));
     }
 }

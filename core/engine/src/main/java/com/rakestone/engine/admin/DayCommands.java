@@ -87,6 +87,7 @@ final class DayCommands {
                     strategyId, LogoutReason.WRONG_TRADING_DAY, "trading day " + tradingDay + " has opened");
             state.strategies.resetDailyState(strategyId);
         }
+        state.shedRanges.deleteAllRows();
         // What was traded under a mistyped date belongs to the corrected day.
         if (!isCorrection) {
             carryExposureOver();

@@ -44,6 +44,7 @@ public final class State {
     public final ReplaceChainIndex replaceChainIndex;
     public final RequestTable requests;
     public final HeldRequestTable heldRequests;
+    public final ShedRangeTable shedRanges;
     public final RateWindowTable rateWindow;
     public final Limits limits;
     public final OrderScopeIndex orderScopes;
@@ -61,6 +62,7 @@ public final class State {
         replaceChainIndex = new ReplaceChainIndex(replaceChains, orders, strategies, group);
         requests = new RequestTable(HeapEstimate.countRequestRows(preallocation, PREALLOCATED_SESSION_COUNT), sessions);
         heldRequests = new HeldRequestTable(strategies);
+        shedRanges = new ShedRangeTable(strategies);
         rateWindow = new RateWindowTable(preallocation.maxOrdersPerSecond(), group, accounts);
         limits = new Limits(this, HeapEstimate.countFileRows(preallocation));
         orderScopes = new OrderScopeIndex(this, preallocation.maxOpenOrders());
@@ -96,6 +98,7 @@ public final class State {
                 .addTable("requests", requests)
                 .addTable("request_pages", requests.pages)
                 .addTable("held_requests", heldRequests)
+                .addTable("shed_ranges", shedRanges)
                 .addTable("rate_window", rateWindow);
         shared.addTables(tables);
     }

@@ -81,10 +81,10 @@ public final class StrategyTable extends TopologyTable {
     /** As in {@code Topology.Strategy}. */
     public static final Column SEND_DEADLINE_MS = LAYOUT.addBits("send_deadline_ms", Integer.SIZE);
 
-    /** Each ID of the day in this range that has no outcome belongs to a request that the client has shed. */
-    public static final Column FIRST_SHED_ID = LAYOUT.addLong("first_shed_id");
+    /** The strategy's rows in the {@link ShedRangeTable}, and their highest ID. */
+    static final Column SHED_RANGE_COUNT = LAYOUT.addRowNumber("shed_range_count");
 
-    public static final Column LAST_SHED_ID = LAYOUT.addLong("last_shed_id");
+    static final Column LAST_SHED_ID = LAYOUT.addLong("last_shed_id");
 
     StrategyTable(int initialCapacity) {
         super(LAYOUT, initialCapacity + 1);
@@ -94,16 +94,6 @@ public final class StrategyTable extends TopologyTable {
         return isConfigured(strategyId)
                 && isSet(strategyId, IS_LOGGED_ON)
                 && get(strategyId, LOGON_NUMBER) == logonNumber;
-    }
-
-    public void addShedIds(int strategyId, long firstId, long lastId) {
-        boolean isFirstRun = !isSet(strategyId, LAST_SHED_ID);
-        set(strategyId, FIRST_SHED_ID, isFirstRun ? firstId : Math.min(firstId, get(strategyId, FIRST_SHED_ID)));
-        set(strategyId, LAST_SHED_ID, Math.max(lastId, get(strategyId, LAST_SHED_ID)));
-    }
-
-    public boolean isInShedRange(int strategyId, long clientOrderId) {
-        return clientOrderId <= get(strategyId, LAST_SHED_ID) && clientOrderId >= get(strategyId, FIRST_SHED_ID);
     }
 
     public boolean hasBulkCancel(int strategyId) {
@@ -126,7 +116,7 @@ public final class StrategyTable extends TopologyTable {
         set(strategyId, ADDED_POSITION_COUNT, 0);
         set(strategyId, HIGHEST_CLIENT_ORDER_ID, 0);
         set(strategyId, HIGHEST_LOST_ID, 0);
-        set(strategyId, FIRST_SHED_ID, 0);
+        set(strategyId, SHED_RANGE_COUNT, 0);
         set(strategyId, LAST_SHED_ID, 0);
         setFlag(strategyId, HAS_UNINDEXED_ALIAS, false);
     }

@@ -63,7 +63,7 @@ public final class RequestHandler {
 
     public void applyCancel(RequestEntry entry) {
         if (beginRequest(entry, Fingerprints.hashCancel(entry.origClientOrderId), false)
-                && !answerShedAmendment(entry, false)) {
+                && !answerShedAmendment(entry)) {
             amendment.cancelOrder(entry);
             publishOutcome(entry);
         }
@@ -71,14 +71,14 @@ public final class RequestHandler {
 
     public void applyReplace(RequestEntry entry, boolean isIdKnownUnused) {
         long hash = Fingerprints.hashReplace(entry.origClientOrderId, entry.quantity, entry.price);
-        if (beginRequest(entry, hash, isIdKnownUnused) && !answerShedAmendment(entry, true)) {
+        if (beginRequest(entry, hash, isIdKnownUnused) && !answerShedAmendment(entry)) {
             amendment.replaceOrder(entry);
             publishOutcome(entry);
         }
     }
 
     public void applyCancelAll(RequestEntry entry) {
-        if (beginRequest(entry, Fingerprints.CANCEL_ALL, false)) {
+        if (beginRequest(entry, Fingerprints.CANCEL_ALL, false) && !refuseShedId(entry)) {
             bulkCancels.startCancel(entry.strategyId, Reason.CANCEL_ALL);
             publishOutcome(entry);
         }
@@ -87,7 +87,7 @@ public final class RequestHandler {
     /** The run's first ID is in {@code entry.origClientOrderId}. */
     public void applyShedRun(RequestEntry entry, boolean endsWithOrder) {
         if (beginRequest(entry, Fingerprints.SHED_REQUEST, false)) {
-            strategies.addShedIds(
+            state.shedRanges.addRange(
                     entry.strategyId,
                     Math.max(1, Math.min(entry.origClientOrderId, entry.clientOrderId)),
                     entry.clientOrderId);
@@ -158,28 +158,26 @@ public final class RequestHandler {
 
     /** Answers the retry of an order that the client has shed, and returns whether {@code entry} is one. */
     private boolean answerShedOrder(RequestEntry entry) {
-        return isBelowHighestId && isInShedRange(entry) && repeatShedDenial(entry, Reason.ORDER_TOO_OLD);
+        return isInShedRange(entry) && repeatShedDenial(entry, Reason.ORDER_TOO_OLD);
     }
 
-    /**
-     * A shed cancel or replace named a shed order, so one that names an existing order is no retry. Such a replace would
-     * trade under an ID that was denied. Such a cancel is applied, because the range can also have unused IDs.
-     */
-    private boolean answerShedAmendment(RequestEntry entry, boolean isReplace) {
-        if (!isBelowHighestId || !isInShedRange(entry)) {
-            return false;
-        }
-        if (!amendment.hasTarget(entry)) {
-            return repeatShedDenial(entry, Reason.UNKNOWN_ORDER);
-        }
-        if (isReplace) {
+    /** A shed cancel or replace named a shed order, so one that names an existing order is no retry. */
+    private boolean answerShedAmendment(RequestEntry entry) {
+        return isInShedRange(entry)
+                && (amendment.hasTarget(entry) ? refuseShedId(entry) : repeatShedDenial(entry, Reason.UNKNOWN_ORDER));
+    }
+
+    /** Answers with ID_CONFLICT and returns true if {@code entry} has the ID of a shed request. */
+    private boolean refuseShedId(RequestEntry entry) {
+        boolean isShedId = isInShedRange(entry);
+        if (isShedId) {
             publishConflict(entry.strategyId, entry.clientOrderId);
         }
-        return isReplace;
+        return isShedId;
     }
 
     private boolean isInShedRange(RequestEntry entry) {
-        return strategies.isInShedRange(entry.strategyId, entry.clientOrderId);
+        return isBelowHighestId && state.shedRanges.containsId(entry.strategyId, entry.clientOrderId);
     }
 
     private boolean repeatShedDenial(RequestEntry entry, Reason reason) {

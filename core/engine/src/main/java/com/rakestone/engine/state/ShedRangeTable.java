@@ -1,0 +1,56 @@
+package com.rakestone.engine.state;
+
+import com.rakestone.engine.table.Column;
+import com.rakestone.engine.table.KeyedTable;
+import com.rakestone.engine.table.RowLayout;
+
+/**
+ * The day's ranges of shed IDs, keyed by (strategy ID, index). Each ID in a range that has no outcome belongs to a request
+ * that the client has shed. All runs of one client instance have the same first ID, so an instance has one range.
+ */
+public final class ShedRangeTable extends KeyedTable {
+    /** Bounds a search. A further range is merged with the newest one, which denies the unused IDs between the two. */
+    public static final int MAX_RANGES_PER_STRATEGY = 1024;
+
+    private static final RowLayout LAYOUT = createKeyedLayout();
+    private static final Column FIRST_ID = LAYOUT.addLong("first_id");
+    private static final Column LAST_ID = LAYOUT.addLong("last_id");
+
+    private final StrategyTable strategies;
+
+    ShedRangeTable(StrategyTable strategies) {
+        super(LAYOUT, 0);
+        this.strategies = strategies;
+    }
+
+    public void addRange(int strategyId, long firstId, long lastId) {
+        int rangeCount = strategies.getInt(strategyId, StrategyTable.SHED_RANGE_COUNT);
+        int row = findRow(strategyId, rangeCount - 1);
+        if (row == NO_ROW || (get(row, FIRST_ID) != firstId && rangeCount < MAX_RANGES_PER_STRATEGY)) {
+            row = findOrInsertRow(strategyId, rangeCount);
+            strategies.add(strategyId, StrategyTable.SHED_RANGE_COUNT, 1);
+            set(row, FIRST_ID, firstId);
+            set(row, LAST_ID, lastId);
+        } else {
+            set(row, FIRST_ID, Math.min(firstId, get(row, FIRST_ID)));
+            set(row, LAST_ID, Math.max(lastId, get(row, LAST_ID)));
+        }
+        strategies.set(
+                strategyId,
+                StrategyTable.LAST_SHED_ID,
+                Math.max(lastId, strategies.get(strategyId, StrategyTable.LAST_SHED_ID)));
+    }
+
+    public boolean containsId(int strategyId, long clientOrderId) {
+        if (clientOrderId > strategies.get(strategyId, StrategyTable.LAST_SHED_ID)) {
+            return false;
+        }
+        for (int index = strategies.getInt(strategyId, StrategyTable.SHED_RANGE_COUNT) - 1; index >= 0; index--) {
+            int row = findRow(strategyId, index);
+            if (clientOrderId >= get(row, FIRST_ID) && clientOrderId <= get(row, LAST_ID)) {
+                return true;
+            }
+        }
+        return false;
+    }
+}
