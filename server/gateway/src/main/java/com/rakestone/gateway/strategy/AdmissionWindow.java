@@ -126,7 +126,6 @@ final class AdmissionWindow {
     private boolean isDenial(Request request) {
         return request.canExpire()
                 ? isTooOld(request)
-                        || request.isOvertaken
                         || (isOverloaded
                                 && stage.cycleTimeNs - request.readTimeNs > stage.maxOrderAgeNs / OVERLOAD_WAIT_DIVISOR)
                 : isDenying && request.isCancel();
@@ -137,9 +136,7 @@ final class AdmissionWindow {
     }
 
     private void appendExpiredRequest(Request request) {
-        long waitLimitNs =
-                stage.maxOrderAgeNs / (request.isOvertaken ? DeferredRequests.TIMEOUT_DIVISOR : OVERLOAD_WAIT_DIVISOR);
-        long maxAgeNs = isTooOld(request) ? stage.maxOrderAgeNs : waitLimitNs;
+        long maxAgeNs = isTooOld(request) ? stage.maxOrderAgeNs : stage.maxOrderAgeNs / OVERLOAD_WAIT_DIVISOR;
         long ageNs = stage.cycleTimeNs - Math.min(request.creationTimeNs, request.readTimeNs);
         stage.journal.appendExpiredRequest(scope, request, ageNs, maxAgeNs);
         isDenying = true;

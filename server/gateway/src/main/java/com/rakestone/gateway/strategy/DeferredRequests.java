@@ -5,34 +5,29 @@ import com.rakestone.protocol.sbe.ReplaceOrderDecoder;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
-import org.agrona.collections.Long2LongCounterMap;
-import org.agrona.collections.Long2ObjectHashMap;
-import org.jspecify.annotations.Nullable;
+import org.agrona.collections.LongHashSet;
 
 /**
  * The requests of one logon whose lookup is slow, and which later requests therefore overtake. Nearly all are retries.
- * Because one may be new, a request that acts on it is deferred behind it, without a timeout: if it overtook, the next
+ * Because one may be new, a request that may act on it is deferred behind it, without a timeout: if it overtook, the next
  * logon would not know that, and an order would survive its cancel. See journal/retries.md.
  */
 final class DeferredRequests {
     /** Requests keep their order behind a lookup for this long. */
     static final long DEFERRAL_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(2);
 
-    /** A replace waits for one with another target for this fraction of the maximum age: 100 ms by default. */
-    static final int TIMEOUT_DIVISOR = 10;
+    /** Bounds {@link #independentIds} at 1 MiB. */
+    private static final int MAX_INDEPENDENT_ID_COUNT = 65_536;
 
-    private final long timeoutNs;
     private final Deque<QueuedRequest> requests = new ArrayDeque<>();
-    private final Long2ObjectHashMap<QueuedRequest> requestsById = new Long2ObjectHashMap<>();
-    private final Long2LongCounterMap replaceCountsByTargetId = new Long2LongCounterMap(0);
-    private @Nullable QueuedRequest newestReplace;
+    private final LongHashSet deferredIds = new LongHashSet();
+    private int replaceCount;
 
-    /** The oldest requests that a replace has overtaken. Only the state machine knows which IDs name one order. */
-    private int countBeforeReplace;
-
-    DeferredRequests(long maxOrderAgeNs) {
-        timeoutNs = maxOrderAgeNs / TIMEOUT_DIVISOR;
-    }
+    /**
+     * Every ID of some orders that no deferred replace names: the orders that overtook, and their replaces. Of any other
+     * two IDs, only the state machine knows whether they name one order.
+     */
+    private LongHashSet independentIds = new LongHashSet();
 
     boolean isEmpty() {
         return requests.isEmpty();
@@ -42,58 +37,65 @@ final class DeferredRequests {
     boolean tryDeferRequest(QueuedRequest request, long nowNs) {
         boolean isDeferred = request.isLookupPending()
                 ? !isBarrier(request) && nowNs - request.enqueueTimeNs >= DEFERRAL_DELAY_NS
-                : !request.isIdUsed() && actsOnDeferredRequest(request);
+                : !request.isIdUsed() && mayActOnDeferredRequest(request);
         if (isDeferred) {
             requests.addLast(request);
-            requestsById.put(request.getClientOrderId(), request);
+            deferredIds.add(request.getClientOrderId());
             if (isReplace(request)) {
-                newestReplace = request;
-                replaceCountsByTargetId.incrementAndGet(request.getTargetId());
+                replaceCount++;
+                if (independentIds.contains(request.getTargetId())) {
+                    clearIndependentIds();
+                }
             }
         }
         return isDeferred;
     }
 
-    /** Returns whether the new {@code request} may be journaled now, and if so marks the replaces that it overtakes. */
-    boolean tryOvertake(Request request, long nowNs) {
+    /** Returns whether the new {@code request} may be journaled now. If so, the caller must journal it. */
+    boolean tryOvertake(Request request) {
         if (requests.isEmpty()) {
             return true;
         }
-        if (isBarrier(request) || actsOnDeferredRequest(request) || (isReplace(request) && awaitsReplace(nowNs))) {
+        if (isBarrier(request) || mayActOnDeferredRequest(request)) {
             return false;
         }
-        countBeforeReplace = isReplace(request) ? requests.size() : countBeforeReplace;
+        if (independentIds.size() == MAX_INDEPENDENT_ID_COUNT) {
+            clearIndependentIds();
+        }
+        if (!request.hasTarget() || (isReplace(request) && independentIds.contains(request.getTargetId()))) {
+            independentIds.add(request.getClientOrderId());
+        }
         return true;
     }
 
     /** Returns the oldest request, which must exist. */
     QueuedRequest getOldest() {
-        QueuedRequest oldest = requests.getFirst();
-        oldest.isOvertaken |= countBeforeReplace > 0 && isReplace(oldest);
-        return oldest;
+        return requests.getFirst();
     }
 
     void removeOldest() {
         QueuedRequest oldest = requests.removeFirst();
-        requestsById.remove(oldest.getClientOrderId());
-        if (isReplace(oldest)) {
-            replaceCountsByTargetId.decrementAndGet(oldest.getTargetId());
+        deferredIds.remove(oldest.getClientOrderId());
+        replaceCount -= isReplace(oldest) ? 1 : 0;
+        if (requests.isEmpty()) {
+            clearIndependentIds();
         }
-        newestReplace = oldest.equals(newestReplace) ? null : newestReplace;
-        countBeforeReplace = Math.max(0, countBeforeReplace - 1);
     }
 
     void cancelLookups() {
         requests.forEach(request -> request.lookup.cancel());
     }
 
-    private boolean actsOnDeferredRequest(Request request) {
-        return (request.hasTarget() && requestsById.containsKey(request.getTargetId()))
-                || (isReplace(request) && replaceCountsByTargetId.containsKey(request.getTargetId()));
+    private boolean mayActOnDeferredRequest(Request request) {
+        return (request.hasTarget() && deferredIds.contains(request.getTargetId()))
+                || (isReplace(request) && replaceCount > 0 && !independentIds.contains(request.getTargetId()));
     }
 
-    private boolean awaitsReplace(long nowNs) {
-        return newestReplace != null && nowNs - newestReplace.enqueueTimeNs < timeoutNs;
+    /** A cleared set would keep its capacity, and each later call would take time in proportion to that. */
+    private void clearIndependentIds() {
+        if (!independentIds.isEmpty()) {
+            independentIds = new LongHashSet();
+        }
     }
 
     /** Either may act on any earlier request. */

@@ -26,9 +26,6 @@ class Request {
     /** Whether its ID was above every earlier one of the strategy when it was read. Such an ID is unused. */
     boolean hasHighestId;
 
-    /** See {@link DeferredRequests}. */
-    boolean isOvertaken;
-
     /** Returns whether a frame is a request with all of its required fields. */
     static boolean isRequest(int type, int bodyLength) {
         return switch (type) {
@@ -50,7 +47,6 @@ class Request {
         type = source.type;
         creationTimeNs = source.creationTimeNs;
         readTimeNs = source.readTimeNs;
-        isOvertaken = false;
         System.arraycopy(source.bytes, 0, bytes, 0, NewOrderDecoder.BLOCK_LENGTH);
     }
 

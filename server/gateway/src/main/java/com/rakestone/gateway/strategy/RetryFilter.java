@@ -41,7 +41,7 @@ final class RetryFilter {
     /** Retries that wait until their original outcome is sent. They delay no new request. */
     private final Queue<QueuedRequest> unansweredRetries = new ArrayDeque<>();
 
-    private final DeferredRequests deferredRequests;
+    private final DeferredRequests deferredRequests = new DeferredRequests();
     private final Deque<QueuedRequest> freeRequests = new ArrayDeque<>();
     private int queuedCount;
     private int queueCapacity = RESERVED_QUEUE_CAPACITY;
@@ -49,7 +49,6 @@ final class RetryFilter {
     RetryFilter(StageState stage, LogonScope scope, Journal journal, RetryResponder responder) {
         this.stage = stage;
         this.scope = scope;
-        deferredRequests = new DeferredRequests(stage.maxOrderAgeNs);
         this.journal = journal;
         this.responder = responder;
         lookups = stage.channel.lookups;
@@ -83,7 +82,7 @@ final class RetryFilter {
             return true;
         }
         boolean needsLookup = !request.hasHighestId && outcomes.mayBeUsed(scope.strategyId(), clientOrderId);
-        if (!needsLookup && orderedRequests.isEmpty() && deferredRequests.tryOvertake(request, stage.cycleTimeNs)) {
+        if (!needsLookup && orderedRequests.isEmpty() && deferredRequests.tryOvertake(request)) {
             journal.appendRequest(request);
         } else {
             enqueueRequest(copyRequest(request), needsLookup);
@@ -132,7 +131,7 @@ final class RetryFilter {
             return true;
         }
         if (!isDispatchable(request)
-                || (!request.isIdUsed() && !deferredRequests.tryOvertake(request, stage.cycleTimeNs))) {
+                || (!request.isIdUsed() && !deferredRequests.tryOvertake(request))) {
             return false;
         }
         dispatchRequest(request);

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An earlier logon has used the IDs 1 to 3,000 for cancel-alls. The first outcomes are on the disk only. */
 class RetryFilterTest {
@@ -138,17 +139,31 @@ class RetryFilterTest {
 
     /** The two targets may be IDs of one order. */
     @ParameterizedTest
-    @CsvSource({"50, false", "150, true"})
-    void replaceWaitsForOneWithAnotherTargetOrCausesItsDenial(int lookupDurationMs, boolean isOvertaken) {
+    @ValueSource(ints = {50, 150, 500})
+    void replaceFollowsASlowOneWithAnotherTarget(int lookupDurationMs) {
         stallLookupsOfUnusedIds();
         fixture.sendReplace(3_500, 4_000);
         fixture.sendReplace(8_000, 4_001);
-
+        fixture.sendOrder(8_001);
         completeLookupsAfter(lookupDurationMs);
 
-        assertThat(fixture.listJournaledIds())
-                .isEqualTo(isOvertaken ? List.of(7_000L, 8_000L) : List.of(7_000L, 3_500L, 8_000L));
-        assertThat(fixture.listExpiredIds()).isEqualTo(isOvertaken ? List.of(3_500L) : List.of());
+        assertThat(fixture.listJournaledIds()).containsExactly(7_000L, 8_001L, 3_500L, 8_000L);
+        assertThat(fixture.listExpiredIds()).isEmpty();
+    }
+
+    @Test
+    void replacesOfALaterOrderOvertakeUntilASlowOneNamesThatOrder() {
+        stallLookupsOfUnusedIds();
+        fixture.sendReplace(3_500, 4_000);
+        fixture.sendOrder(8_000);
+        fixture.sendReplace(8_001, 8_000);
+        fixture.sendReplace(8_002, 8_001);
+        fixture.runCycles(10);
+        fixture.sendReplace(3_501, 8_000);
+        fixture.sendReplace(8_003, 8_002);
+        completeLookupsAfter(500);
+
+        assertThat(fixture.listJournaledIds()).containsExactly(7_000L, 8_000L, 8_001L, 8_002L, 3_500L, 3_501L, 8_003L);
     }
 
     @Test
