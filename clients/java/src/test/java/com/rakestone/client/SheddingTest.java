@@ -3,7 +3,9 @@ package com.rakestone.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.rakestone.protocol.OrderState;
 import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.ImageEndEncoder;
 import com.rakestone.protocol.sbe.SendWindowEncoder;
 import com.rakestone.protocol.sbe.Side;
 import java.time.Duration;
@@ -15,6 +17,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** The orders 43 to 45 were shed, and their run is unanswered. */
 class SheddingTest {
     private final ClientFixture fixture = new ClientFixture(1);
+    private final OrderCache cache = new OrderCache();
     private Runnable onFirstDenial = () -> {};
     private GatewayClient client;
     private FakeReplica primary;
@@ -27,8 +30,9 @@ class SheddingTest {
                 onFirstDenial.run();
             }
         };
-        client = fixture.startClient(ClientOptions.Builder::replayFromStartOfDay);
+        client = fixture.startClient(builder -> builder.cache(cache));
         primary = fixture.electPrimary(0, 3, 0);
+        primary.connection.claimMessage(new ImageEndEncoder());
         primary.connection.claimMessage(new SendWindowEncoder()).requestCount(1);
         fixture.exchangeFrames();
         NewOrder order = new NewOrder()
@@ -86,6 +90,16 @@ class SheddingTest {
         assertThat(client.getUndeliveredDenials())
                 .extracting(event -> event.clientOrderId)
                 .containsExactly(44L, 45L);
+    }
+
+    @Test
+    void cacheEndsEveryOrderOfTheRun() {
+        assertThat(cache.listOpenOrders()).extracting(OrderState::orderId).containsExactly(41L, 43L, 44L, 45L);
+
+        primary.sendEvent(3, EventType.DENIED, 45);
+        fixture.exchangeFrames();
+
+        assertThat(cache.listOpenOrders()).extracting(OrderState::orderId).containsExactly(41L);
     }
 
     private void assertAnswers(EventType type) {
