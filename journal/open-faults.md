@@ -34,10 +34,8 @@ See [operator-recovery.md](operator-recovery.md) and [exclusion.md](exclusion.md
 
 See [retries.md](retries.md#slow-lookups) and [overload.md](overload.md).
 
-- If two replaces name one order by different IDs, and the first one's lookup takes over 100 ms, the second overtakes it. The first is then still
-  applied if it only lowers the quantity, or if a new logon resends it within the maximum age.
-- A strategy has one range of shed IDs a day. If two instances shed, an order with an unused ID between their ranges is denied.
-- A shed ID has no fingerprint. An order that reuses it with other fields gets the denial, not `ID_CONFLICT`, and a cancel that reuses it is applied.
+- While the lookup of a replace's ID waits for the disk, so do the strategy's replaces of older orders, without a limit.
+- A shed ID has no fingerprint. An order that reuses it with other fields gets the denial, not `ID_CONFLICT`.
 - For a client of 0.2.0, a sudden and constant network delay counts as age for only 0.1 s, because it looks like a suspension.
 
 ## The start of an overload

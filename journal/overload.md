@@ -102,11 +102,14 @@ A socket is a FIFO queue. When denials cannot keep up with arrivals, every reque
 | The client fails an unsent order by itself | Free, but a retry from the next instance would trade. |
 | One entry for a run, and a sequenced event for each ID | Keeps every denial in the event stream, at an estimated 190 ns each against 1,800 for an order: 76% at three times the capacity, and a collapse at nine. |
 | The client sends expired orders last | Its window of 131,072 fills within a second, and then it refuses fresh orders too. |
-| **One entry for a run, and one range of IDs for each strategy in the state** | Built. Only the run's last ID has a sequenced event. The client reports the others once that has arrived. |
+| **One entry for a run, and one range of IDs for each client instance in the state** | Built. Only the run's last ID has a sequenced event. The client reports the others once that has arrived. |
 
 The primary sends an overloaded client a window: 64 plus what it answered in 12.5 ms. Beyond it the client sheds new orders, and the cancels and
 replaces of shed orders. It never queues them, so a cancel of a working order is behind at most one window, and needs no priority lane.
 The range denies every unused ID in it, so a client sheds only while its IDs are consecutive. Other clients keep the gateway's denials.
+
+**Wrong guess: one range for each strategy is enough.** It covered the unused IDs between two instances' runs, so an order with such an ID was denied, and
+a cancel had to be applied even under a shed ID. `ShedRangeTable` has a range for each instance, and every request under a shed ID is refused.
 
 **Wrong guess: the overload lasts while the state machine is saturated.** On one shared thread that signal comes and goes, so the window was lifted
 after a second, and the backlog formed again. The overload now lasts while the client sheds in four consecutive ticks.

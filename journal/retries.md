@@ -98,7 +98,7 @@ because any completed lookup reset a stall counter.
 |---|---|
 | New IDs always overtake | A filter's false positive is a new order. Its cancel would overtake it and leave it working. |
 | Deny an overtaken request if it proves new | Safe, but with random IDs a disk stall of 2 ms would deny healthy orders. |
-| **Overtake after 2 ms; a request that may act on the earlier one waits 100 ms, and only then causes its denial** | Built, in `DeferredRequests`. |
+| **Overtake after 2 ms, unless a request may act on the earlier one** | Built, in `DeferredRequests`. |
 
 The stall counters are gone. A primary is impaired once a request has waited 250 ms for its lookup, as it is when an entry waits that long for its
 sync, or 500 ms for the state machine.
@@ -110,8 +110,13 @@ passing the role around.
 **Wrong guess: a cancel may overtake after 100 ms if its target is then denied.** Only that logon knew of the denial, and a slow lookup causes a handover.
 The next primary would admit the resent order after its cancel had been denied. A cancel that passed a replace named an unknown ID, so its order survived
 without any failover. Both were found by reading. Now a request that names a deferred one, or replaces the same target, is deferred behind it, and a
-cancel-all waits for all of them, with the requests behind it. The cost, not measured: those requests wait for the disk without a limit. Only a replace
-with another target keeps the timeout, because otherwise every replace would wait for every retry.
+cancel-all waits for all of them, with the requests behind it. The cost, not measured: those requests wait for the disk without a limit.
+
+**Wrong guess: a replace with another target may keep the timeout.** Two IDs can name one order. The overtaken replace was journaled as expired, but was
+still applied if it only lowered the quantity, or if a new logon resent it. The timeout is gone, and a replace is deferred behind every deferred replace.
+So that not every replace waits for every retry, the filter records the IDs of the orders that overtook, and of their replaces. Those chains are known whole,
+and their replaces pass until a deferred replace names one of them. Denying the later replace instead was rejected, because it would fail nearly every
+replace during slow lookups. The waits on a throttled disk were not measured again.
 
 ## Wakeups of the disk workers
 
