@@ -45,6 +45,15 @@ class SessionTest(SessionTestCase):
         self.wait_for_round_trip(new_primary)
         self.assertEqual(self.client.resume_points[1].journal_generation, 8)
 
+    def test_send_window_of_an_overloaded_primary_is_ignored(self) -> None:
+        primary = self.connect_client()
+        primary.send_frame(MessageType.SEND_WINDOW, (1).to_bytes(4, "little"))
+        self.wait_for_round_trip(primary)
+        for client_order_id in (5, 6):
+            submit_buy(self.client, client_order_id)
+        self.wait_for_round_trip(primary)
+        self.assertEqual(primary.request_ids, [5, 6])
+
     def test_deposed_primary_is_ignored(self) -> None:
         old_primary = self.connect_client()
         new_primary = self.promote_replica(1, epoch=4)

@@ -154,7 +154,7 @@ class GroupSession:
                 self.stream.record_generation(body)
         elif cache and message_type in NOTICE_TYPES:
             self._undelivered_events += cache.risk_status.apply_notice(message_type, body)
-        else:
+        elif message_type != MessageType.SEND_WINDOW:  # This client does not shed, so the gateway denies its excess.
             self.stream.apply_image_frame(message_type, body)
 
     def _handle_logout(self, connection: ReplicaConnection, body: bytes) -> None:
