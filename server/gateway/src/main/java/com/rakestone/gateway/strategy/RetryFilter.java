@@ -130,8 +130,7 @@ final class RetryFilter {
         if (deferredRequests.tryDeferRequest(request, stage.cycleTimeNs)) {
             return true;
         }
-        if (!isDispatchable(request)
-                || (!request.isIdUsed() && !deferredRequests.tryOvertake(request))) {
+        if (!isDispatchable(request) || (!request.isIdUsed() && !deferredRequests.tryOvertake(request))) {
             return false;
         }
         dispatchRequest(request);

@@ -18,6 +18,7 @@ import com.rakestone.protocol.reference.ExposureAmounts;
 import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.reference.SymbolLimits;
+import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.simulation.cluster.ClusterOptions;
 import com.rakestone.simulation.cluster.SimulatedCluster;
@@ -27,6 +28,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -109,9 +111,21 @@ record DayHistory(
     }
 
     private RowSource<TraceRow> selectRequests(StrategyLog log) {
-        return RowSource.of(log.getRequests().stream()
-                .filter(request -> isSelected(log, request))
-                .toList());
+        return RowSource.of(log.getRequests().stream().filter(createFilter(log)).toList());
+    }
+
+    /** Keeps every denial that may end a shed run, because the run can include requests for other venues. */
+    private Predicate<TraceRow> createFilter(StrategyLog log) {
+        Set<Long> runIds = log.getEvents().stream()
+                .map(row -> row.event)
+                .filter(event -> event.type == EventType.DENIED && event.sequence != 0)
+                .filter(event -> log.findRequest(event.clientOrderId)
+                        .filter(request -> event.reason
+                                == (request.action == Action.NEW ? Reason.ORDER_TOO_OLD : Reason.UNKNOWN_ORDER))
+                        .isPresent())
+                .map(event -> event.clientOrderId)
+                .collect(Collectors.toSet());
+        return request -> isSelected(log, request) || runIds.contains(request.clientOrderId);
     }
 
     /** The checker expects every group to answer a cancel-all, but the day can end before some of them receive it. */
@@ -124,11 +138,12 @@ record DayHistory(
     /** Each sequence falls by the number of omitted events before it, so a gap remains a gap. */
     private RowSource<EventRow> selectEvents(StrategyLog log) {
         Map<Integer, Integer> omittedCountsByGroupId = new HashMap<>();
+        Predicate<TraceRow> filter = createFilter(log);
         List<EventRow> rows = new ArrayList<>();
         for (EventRow row : log.getEvents()) {
             if (row.event.reason == Reason.PREVIOUS_DAY
                     || !log.findRequest(row.event.clientOrderId)
-                            .map(request -> isSelected(log, request))
+                            .map(filter::test)
                             .orElse(true)) {
                 omittedCountsByGroupId.merge(row.groupId, Long.signum(row.event.sequence), Integer::sum);
             } else {
