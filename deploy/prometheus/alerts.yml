@@ -206,12 +206,12 @@ groups:
       - alert: RakestoneNotionalNearLimit
         expr: |
           max by (job, group) (
-            rakestone_limit_use_max_ratio{limit="gross_notional"} and on (job, instance) rakestone:current
+            rakestone_limit_use_max_ratio{limit=~"(open|gross)_notional"} and on (job, instance) rakestone:current
           ) > 0.9
         for: 1m
         labels: { severity: warning }
         annotations:
-          summary: "An account of group {{ $labels.group }} uses over 90% of its gross notional limit."
+          summary: "An account of group {{ $labels.group }} uses over 90% of a notional limit."
           runbook: docs/operating/runbooks.md#rakestonenotionalnearlimit
 
       - alert: RakestoneFirmNotionalNearLimit

@@ -91,6 +91,8 @@ _LIMIT_NAMES = (
     "max_orders_per_second",
     "max_order_quantity",
     "max_order_notional",
+    "max_open_notional",
+    "reduce_only",
 )
 _REASONS = dict.fromkeys(range(256), Reason.UNKNOWN) | {reason.value: reason for reason in Reason}
 _EVENT_TYPES = {event_type.value: event_type for event_type in EventType}

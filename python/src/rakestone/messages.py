@@ -62,6 +62,8 @@ class Reason(IntEnum):
     LIMIT_MISSING = 16
     VENUE_BREAK = 17
     REPLACE_CAPACITY = 18
+    OPEN_NOTIONAL_LIMIT = 24
+    REDUCE_ONLY = 25
     ORDER_TOO_OLD = 36
     CANCEL_REQUESTED = 40
     CANCEL_ALL = 41
@@ -201,8 +203,13 @@ class Event(NamedTuple):
         return self.type in _ANSWER_TYPES
 
     def describe_cause(self) -> str:
-        """Return the cause of a denial with INVALID_ORDER in the user's units; otherwise an empty string."""
+        """Return the cause of a denial in the user's units, or an empty string if its reason has no description."""
         limit, used, requested = self.limit_amount, self.used_amount, self.requested_amount
+        if self.reason is Reason.OPEN_NOTIONAL_LIMIT:
+            amounts = f"{format_price(used)} plus {format_price(requested)}"
+            return f"open notional {amounts} exceeds max_open_notional {format_price(limit)}"
+        if self.reason is Reason.REDUCE_ONLY:
+            return f"the account is reduce-only, and quantity {requested} exceeds the {max(0, -used)} left to reduce"
         if self.reason is not Reason.INVALID_ORDER:
             return ""
         if not limit:

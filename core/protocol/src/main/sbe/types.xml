@@ -72,6 +72,8 @@
     <validValue name="LIMIT_MISSING">16</validValue>
     <validValue name="VENUE_BREAK">17</validValue>
     <validValue name="REPLACE_CAPACITY">18</validValue>
+    <validValue name="OPEN_NOTIONAL_LIMIT">24</validValue>
+    <validValue name="REDUCE_ONLY">25</validValue>
     <validValue name="ORDER_TOO_OLD">36</validValue>
     <validValue name="CANCEL_REQUESTED">40</validValue>
     <validValue name="CANCEL_ALL">41</validValue>

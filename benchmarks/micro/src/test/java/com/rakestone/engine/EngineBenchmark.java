@@ -2,6 +2,7 @@ package com.rakestone.engine;
 
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.table.SnapshotCursor;
+import com.rakestone.protocol.reference.LimitType;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
@@ -27,8 +28,13 @@ public class EngineBenchmark {
     @Param({"10", "100"})
     public int oldOrderPercent;
 
+    /** The optional limit that every account has, too high to deny an order; empty for none. */
+    @Param({"", "MAX_OPEN_NOTIONAL"})
+    public String optionalLimit = "";
+
     private final SyntheticLoad load = new SyntheticLoad(Capacities.DEFAULTS, 1_000_000);
     private final UnsafeBuffer snapshot = new UnsafeBuffer(new byte[100 << 20]);
+    private long priceUpdateCount;
 
     /** Unlike the score, {@code applyTimeNs} excludes generating the entries. */
     @State(Scope.Thread)
@@ -40,6 +46,9 @@ public class EngineBenchmark {
 
     @Setup
     public void prepareState() {
+        if (!optionalLimit.isEmpty()) {
+            load.setLimit(LimitType.valueOf(optionalLimit), LimitType.NONE - 1);
+        }
         writeSnapshot();
         // Write barriers cost more on old objects, and a gateway's objects are old.
         System.gc();
@@ -61,6 +70,12 @@ public class EngineBenchmark {
                 applyBatch(totals);
             }
         });
+    }
+
+    /** Lowers every band, which revalues the open notionals and no working sell. */
+    @Benchmark
+    public void lowerReferencePrices() {
+        load.setReferencePrices(SyntheticLoad.PRICE - ++priceUpdateCount);
     }
 
     @Benchmark

@@ -7,6 +7,7 @@ import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.KeyIdentity;
 import com.rakestone.engine.api.LimitValues;
+import com.rakestone.engine.state.StagedLimitsLayout;
 import com.rakestone.protocol.Names;
 import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.OpeningPosition;
@@ -59,8 +60,22 @@ public final class CommandEncoder {
         return command instanceof Command.QueryOrders
                 || command instanceof Command.QuerySymbols
                 || command instanceof Command.SetReferencePrices
+                || hasOptionalLimit(command)
                 || (command instanceof Command.PackedFile file && file.type() == CommandType.SET_REFERENCE_PRICES)
                 || (command instanceof Command.QueryPage page && needsVersion3(page.query()));
+    }
+
+    private static boolean hasOptionalLimit(Command command) {
+        if (command instanceof Command.PackedFile file) {
+            return (file.type() == CommandType.APPLY_LIMITS || file.type() == CommandType.QUERY_LIMIT_CHANGES)
+                    && PackedFrames.unpackFrames(file.frames()).anyMatch(StagedLimitsLayout::hasOptionalLimit);
+        } else if (command instanceof Command.ApplyLimits apply) {
+            return apply.limits().hasOptionalLimit();
+        } else if (command instanceof Command.EditLimits edit) {
+            return edit.limits().hasOptionalLimit();
+        }
+        return command instanceof Command.SetLimits set
+                && !set.limits().optionalLimits().isEmpty();
     }
 
     /** Converts a command with a file's rows to a {@link Command.PackedFile}. Returns any other command unchanged. */

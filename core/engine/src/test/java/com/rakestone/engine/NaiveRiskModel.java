@@ -103,8 +103,16 @@ final class NaiveRiskModel {
                 .sum();
     }
 
+    long getOpenNotional() {
+        return Stream.of("XYZ", "ABC")
+                .mapToLong(symbol -> getBandTop()
+                        * Math.max(getPositionUsage(symbol, Side.BUY), getPositionUsage(symbol, Side.SELL)))
+                .sum();
+    }
+
     boolean isOverLimit() {
         return getWorkingNotional() + getFilledNotional() > limits.get(LimitType.MAX_GROSS_NOTIONAL)
+                || getOpenNotional() > limits.get(LimitType.MAX_OPEN_NOTIONAL)
                 || Stream.of("XYZ", "ABC")
                         .anyMatch(symbol -> Stream.of(Side.BUY, Side.SELL)
                                 .anyMatch(side -> getPositionUsage(symbol, side) > getPositionLimit(side)));
@@ -126,10 +134,19 @@ final class NaiveRiskModel {
         long maxUsage = Math.max(getPositionUsage(version.symbol(), version.side()), getPositionLimit(version.side()));
         long maxWorking =
                 Math.max(getWorkingNotional(), limits.get(LimitType.MAX_GROSS_NOTIONAL) - getFilledNotional());
+        long maxReducingUsage = Math.max(getPositionUsage(version.symbol(), version.side()), 0);
         order.versions.add(version);
-        Reason reason = getPositionUsage(version.symbol(), version.side()) > maxUsage
-                ? Reason.POSITION_LIMIT
-                : getWorkingNotional() > maxWorking ? Reason.NOTIONAL_LIMIT : checkRate(timeNs);
+        long usage = getPositionUsage(version.symbol(), version.side());
+        Reason reason;
+        if (usage > maxReducingUsage && limits.get(LimitType.REDUCE_ONLY) == 1) {
+            reason = Reason.REDUCE_ONLY;
+        } else if (usage > maxReducingUsage && getOpenNotional() > limits.get(LimitType.MAX_OPEN_NOTIONAL)) {
+            reason = Reason.OPEN_NOTIONAL_LIMIT;
+        } else if (usage > maxUsage) {
+            reason = Reason.POSITION_LIMIT;
+        } else {
+            reason = getWorkingNotional() > maxWorking ? Reason.NOTIONAL_LIMIT : checkRate(timeNs);
+        }
         if (reason == Reason.NONE) {
             admissionTimesNs.add(timeNs);
         } else {

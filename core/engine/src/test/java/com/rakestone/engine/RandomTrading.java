@@ -39,6 +39,7 @@ final class RandomTrading {
             ResultData.AccountExposure exposure = fixture.engine.getExposures().get(0);
             assertThat(exposure.workingNotional()).isEqualTo(model.getWorkingNotional());
             assertThat(exposure.filledNotional()).isEqualTo(model.getFilledNotional());
+            exposure.openNotional().ifPresent(open -> assertThat(open.amount()).isEqualTo(model.getOpenNotional()));
             assertThat(exposure.isOverLimit()).isEqualTo(model.isOverLimit());
         }
         assertThat(fixture.getActiveAlarms()).isSubsetOf(Alarm.Kind.OVER_LIMIT);
@@ -185,6 +186,8 @@ final class RandomTrading {
             case MAX_ORDERS_PER_SECOND -> random.nextInt(5, 30);
             case MAX_ORDER_QUANTITY -> random.nextInt(80, 110);
             case MAX_ORDER_NOTIONAL -> random.nextInt(1800, 3000);
+            case MAX_OPEN_NOTIONAL -> random.nextBoolean() ? LimitType.NONE : random.nextInt(3000, 20_000);
+            case REDUCE_ONLY -> !model.executions.isEmpty() && random.nextBoolean() ? 1 : 0;
         };
         model.limits.put(type, value);
         fixture.setLimit(type, value);

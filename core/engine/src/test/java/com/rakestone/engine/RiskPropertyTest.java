@@ -27,6 +27,8 @@ class RiskPropertyTest {
         assertThat(reasons)
                 .contains(
                         Reason.NOTIONAL_LIMIT,
+                        Reason.OPEN_NOTIONAL_LIMIT,
+                        Reason.REDUCE_ONLY,
                         Reason.POSITION_LIMIT,
                         Reason.RATE_LIMIT,
                         Reason.ORDER_LIMIT,

@@ -9,6 +9,7 @@ import com.rakestone.protocol.Event;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.RequestRecord;
+import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.sbe.CancelEntryEncoder;
 import com.rakestone.protocol.sbe.EventType;
@@ -21,6 +22,7 @@ import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -257,6 +259,28 @@ final class SyntheticLoad extends DiscardingOutput {
     private int drawSkewed(int bound) {
         double uniform = random.nextDouble();
         return (int) (bound * uniform * uniform * uniform);
+    }
+
+    /** Gives every account of the load this limit. */
+    void setLimit(LimitType setType, long value) {
+        for (int strategyId = 1; strategyId <= STRATEGY_COUNT; strategyId++) {
+            applyCommand(new Command.SetLimits(LimitValues.of(
+                    "A" + strategyId, LimitValues.ALL_SYMBOLS, type -> type == setType ? value : LimitType.UNSET)));
+        }
+    }
+
+    void setReferencePrices(long price) {
+        applyCommand(new Command.SetReferencePrices(IntStream.range(0, SYMBOL_COUNT)
+                .boxed()
+                .collect(Collectors.toMap(index -> "S" + index, index -> price))));
+    }
+
+    private void applyCommand(Command command) {
+        for (byte[] frame : CommandEncoder.encodeFrames(engine.getSummary().appliedIndex(), "load", "", command)) {
+            batch.putBytes(batchLength, frame);
+            batchLength += frame.length;
+            applyBatch();
+        }
     }
 
     private static List<EngineFixture.JournalEntry> createBootstrapJournal() {

@@ -115,9 +115,9 @@ public final class Event {
         return type == EventType.ACKED || type == EventType.DENIED;
     }
 
-    /** Returns the cause of a denial with INVALID_ORDER in the user's units; otherwise an empty string. */
+    /** Returns the cause of a denial in the user's units, or an empty string if its reason has no description. */
     public String describeCause() {
-        return InvalidOrders.describeCause(this);
+        return DenialCauses.describeCause(this);
     }
 
     public Event copyFrom(Event source) {

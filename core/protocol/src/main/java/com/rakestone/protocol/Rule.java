@@ -119,6 +119,8 @@ public enum Rule {
     INVALID_ORDER_CAUSES(Versions.V3),
     /** A symbol keeps its reference price and band width, so that a command can move the price alone. */
     REFERENCE_PRICE_UPDATES(Versions.V3),
+    /** An account can have the limits that are optional columns of the limits file. */
+    OPTIONAL_LIMITS(Versions.V3),
     ;
 
     private final int version;

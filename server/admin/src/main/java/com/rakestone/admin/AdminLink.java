@@ -72,7 +72,7 @@ final class AdminLink implements AutoCloseable {
             channel = new AdminChannel(connection, AdminChannel.MAX_REPLY_LENGTH);
         }
         if (unsentRequest != null) {
-            byte[] json = AdminJson.MAPPER.writeValueAsBytes(unsentRequest);
+            byte[] json = VersionedJson.encodeRequest(unsentRequest, connection.getProtocolVersion());
             if (json.length > AdminChannel.MAX_REQUEST_LENGTH) {
                 return AdminReply.ofRefusal("the request has " + json.length + " bytes, but the limit is "
                         + AdminChannel.MAX_REQUEST_LENGTH);

@@ -24,7 +24,8 @@ public final class ExposureSums {
                 first.ordersInLastSecond() + second.ordersInLastSecond(),
                 first.maxOrdersPerSecond(),
                 first.isOverLimit() || second.isOverLimit(),
-                List.copyOf(positions.values()));
+                List.copyOf(positions.values()),
+                first.openNotional().or(second::openNotional));
     }
 
     private static ResultData.PositionExposure addPositions(

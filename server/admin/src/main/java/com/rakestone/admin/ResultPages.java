@@ -44,7 +44,8 @@ final class ResultPages {
                 first.ordersInLastSecond(),
                 first.maxOrdersPerSecond(),
                 first.isOverLimit(),
-                joinRows(parts, ResultData.AccountExposure::positions));
+                joinRows(parts, ResultData.AccountExposure::positions),
+                first.openNotional());
     }
 
     private static <P, R> List<R> joinRows(List<P> parts, Function<P, List<R>> getRows) {

@@ -1,6 +1,7 @@
 package com.rakestone.admin;
 
 import com.fasterxml.jackson.annotation.Nulls;
+import com.rakestone.engine.api.Command;
 import com.rakestone.protocol.WireProtocol;
 import java.io.IOException;
 import java.io.InputStream;
@@ -41,6 +42,14 @@ public final class VersionedJson extends ValueSerializerModifier {
     /** Returns a reader for the output of another release: it ignores unknown keys and reads missing ones as empty. */
     public static ObjectReader createTolerantReader(Class<?> type) {
         return createMapper(2).readerFor(type).without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+    }
+
+    /** A request keeps all its keys, so that a released peer refuses a new one. Only empty optional limits are dropped. */
+    static byte[] encodeRequest(AdminRequest request, int protocolVersion) {
+        boolean setsOnlyRequiredLimits = request instanceof AdminRequest.Execute execute
+                && execute.command() instanceof Command.SetLimits set
+                && set.limits().optionalLimits().isEmpty();
+        return (setsOnlyRequiredLimits ? getMapper(protocolVersion) : AdminJson.MAPPER).writeValueAsBytes(request);
     }
 
     static JsonMapper getMapper(int protocolVersion) {

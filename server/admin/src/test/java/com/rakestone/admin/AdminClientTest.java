@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -137,7 +138,7 @@ class AdminClientTest {
                 .map(symbol -> new ResultData.PositionExposure(symbol, 1, 2, 3, 4, 5))
                 .toList();
         return new ResultData.Exposures(
-                List.of(new ResultData.AccountExposure("MAIN", 1, 2, 3, 4, 5, false, positions)));
+                List.of(new ResultData.AccountExposure("MAIN", 1, 2, 3, 4, 5, false, positions, Optional.empty())));
     }
 
     private FakeReplica startReplica(int replicaId) {

@@ -4,10 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.admin.status.ReplicaStatus;
 import com.rakestone.admin.status.VersionStatus;
+import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.protocol.VersionRange;
+import com.rakestone.protocol.reference.LimitType;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import tools.jackson.databind.json.JsonMapper;
 
 class VersionedJsonTest {
     @Test
@@ -35,5 +43,29 @@ class VersionedJsonTest {
     void resultKeepsItsKind() {
         assertThat(VersionedJson.getMapper(1).writeValueAsString(new ResultData.OpenOrders(0, List.of())))
                 .isEqualTo("{\"kind\":\"OpenOrders\",\"order_count\":0,\"sample\":[]}");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"MAX_GROSS_NOTIONAL", "MAX_OPEN_NOTIONAL"})
+    void limitChangeHasTheKeyOfVersion3OnlyIfItNeedsIt(LimitType setType) {
+        AdminRequest request = new AdminRequest.Execute(
+                new CommandOrigin(1, "ana", ""),
+                new Command.SetLimits(LimitValues.of("MAIN", "*", type -> type == setType ? 5 : LimitType.UNSET)));
+
+        String json = new String(VersionedJson.encodeRequest(request, 2), StandardCharsets.UTF_8);
+
+        assertThat(json.contains("optional_limits")).isEqualTo(!setType.isRequired());
+        assertThat(VersionedJson.getMapper(2).readValue(json, AdminRequest.class))
+                .isEqualTo(request);
+    }
+
+    @Test
+    void exposureOfVersion2HasNoOpenNotional() {
+        JsonMapper mapper = VersionedJson.getMapper(2);
+        String json = mapper.writeValueAsString(new ResultData.AccountExposure(
+                "MAIN", 1, 2, 3, 4, 5, false, List.of(), Optional.of(new ResultData.OpenNotional(6, 7))));
+
+        assertThat(mapper.readValue(json, ResultData.AccountExposure.class).openNotional())
+                .isEmpty();
     }
 }

@@ -275,7 +275,7 @@ class MonitoringTest extends ClusterTestBase {
         browser.submitText("#key-input", readKey("operate"));
         browser.awaitText("#key-message", "Expected the contents of a view key file");
         browser.enterTextAndDoubleClick("#key-input", readKey("view"), "#key-button");
-        browser.awaitText(".group-1 .limits", "ACCOUNT1 OVER\\s+950\\s+0\\s+475\\s+200.0%\\s+100.0% SYM2");
+        browser.awaitText(".group-1 .limits", "ACCOUNT1 OVER\\s+950\\s+0\\s+475\\s+0.0%\\s+200.0%\\s+100.0% SYM2");
         browser.awaitText(".group-2 .limits", "ACCOUNT2");
         browser.awaitText(".group-1 .halts", "ACCOUNT3-desk\\s+" + Pattern.quote(MARKUP));
         assertThat(browser.evaluateScript("document.images.length")).isEqualTo("0");

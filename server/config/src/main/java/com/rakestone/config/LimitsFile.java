@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.ToLongFunction;
@@ -28,6 +29,12 @@ public final class LimitsFile {
                     .toList(),
             streamLimitColumns(false).toList(),
             false);
+
+    /** The columns of {@link #COLUMNS} in the order in which they are written. */
+    public static final CsvColumns WRITTEN_COLUMNS = CsvColumns.of(Stream.concat(
+                    Stream.of("account", "symbol"),
+                    LimitType.DISPLAY_ORDER.stream().map(LimitType::getColumnName))
+            .toArray(String[]::new));
 
     private LimitsFile() {}
 
@@ -63,12 +70,12 @@ public final class LimitsFile {
     }
 
     public static void write(Path file, LimitTable limits) {
-        try (CsvWriter writer = CsvWriter.create(file, COLUMNS)) {
+        try (CsvWriter writer = CsvWriter.create(file, WRITTEN_COLUMNS)) {
             writeRows(writer, limits);
         }
     }
 
-    /** Writes {@code limits} to a writer that was created with {@link #COLUMNS}. */
+    /** Writes {@code limits} to a writer that was created with {@link #WRITTEN_COLUMNS}. */
     public static void writeRows(CsvWriter writer, LimitTable limits) {
         limits.accounts().forEach(row -> writeRow(writer.addText(row.account()).addText(ALL_SYMBOLS), row::getLimit));
         limits.overrides().forEach(row -> writeRow(writer.addText(row.account()).addText(row.symbol()), row::getLimit));
@@ -81,14 +88,12 @@ public final class LimitsFile {
     }
 
     private static void writeRow(CsvWriter writer, ToLongFunction<LimitType> limits) {
-        for (LimitType type : LimitType.ALL) {
+        for (LimitType type : LimitType.DISPLAY_ORDER) {
             long value = limits.applyAsLong(type);
             if (value == LimitType.UNSET) {
                 writer.addEmpty();
-            } else if (type.isNotional()) {
-                writer.addPrice(value);
             } else {
-                writer.addLong(value);
+                writer.addText(type.formatValue(value));
             }
         }
         writer.endRow();
@@ -112,6 +117,17 @@ public final class LimitsFile {
         String column = type.getColumnName();
         if (!type.isRequired() && reader.isEmpty(column)) {
             return LimitType.UNSET;
+        }
+        String text = reader.getText(column).toLowerCase(Locale.ROOT);
+        if (type.isMode()) {
+            return switch (text) {
+                case "true", "yes", "1" -> 1;
+                case "false", "no", "0" -> 0;
+                default -> throw reader.createError(column, "must be true or false");
+            };
+        }
+        if (type.acceptsNone() && text.equals("none")) {
+            return LimitType.NONE;
         }
         return type.isNotional() ? reader.getPrice(column, 0) : reader.getLong(column, 0, Long.MAX_VALUE);
     }

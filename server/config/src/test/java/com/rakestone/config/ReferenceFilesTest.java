@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.LimitTable;
+import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.reference.SymbolLimits;
@@ -128,7 +129,7 @@ class ReferenceFilesTest {
 
     @Test
     void symbolRowRequiresAccountRow() {
-        Path file = writeFile(String.join(",", LimitsFile.COLUMNS.getNames()) + "\nA,XYZ,,1,2,,,\n");
+        Path file = writeFile(String.join(",", LimitsFile.COLUMNS.required()) + "\nA,XYZ,,1,2,,,\n");
 
         assertThatThrownBy(() -> LimitsFile.read(file))
                 .hasMessageEndingWith("line 2: account 'A' has no row with symbol '*'");
@@ -163,5 +164,20 @@ class ReferenceFilesTest {
         Path file = directory.resolve("input.csv");
         TextFiles.write(file, text);
         return file;
+    }
+
+    @Test
+    void optionalLimitsAndNoneSurviveARoundTrip() {
+        Path file = writeFile(String.join(",", LimitsFile.COLUMNS.required())
+                + ",max_open_notional,reduce_only\nA,*,None,1,2,3,4,5,7.5,TRUE\n");
+        LimitTable limits = LimitsFile.read(file);
+        assertThat(limits.accounts().get(0).values())
+                .containsEntry(LimitType.MAX_GROSS_NOTIONAL, LimitType.NONE)
+                .containsEntry(LimitType.MAX_OPEN_NOTIONAL, 75_000L)
+                .containsEntry(LimitType.REDUCE_ONLY, 1L);
+
+        LimitsFile.write(file, limits);
+        assertThat(file).content().contains("A,*,7.5,none,1,2,3,4,5,true");
+        assertThat(LimitsFile.read(file)).isEqualTo(limits);
     }
 }

@@ -2,6 +2,7 @@ package com.rakestone.checker;
 
 import com.rakestone.checker.result.Check;
 import com.rakestone.protocol.Prices;
+import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.sbe.Side;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,6 +18,7 @@ final class ExposureCheck {
     private final LimitSchedule limits;
     private final Scope scope;
     private final ExposureTotals totals;
+    private final SymbolSum openNotional = new SymbolSum();
 
     /**
      * How far reports raised the gross, long (in {@code workingBuys}) and short (in {@code workingSells}) amounts. Only
@@ -35,6 +37,7 @@ final class ExposureCheck {
         this.scope = scope;
         limits = run.getLimits(account);
         totals = ExposureTotals.createOpening(run, account);
+        totals.quantitiesBySymbolId.keySet().forEach(openNotional::markStale);
     }
 
     /** Checks {@code streams} and returns the final exposure. */
@@ -50,6 +53,7 @@ final class ExposureCheck {
         }
         currentKey = change.orderingKey;
         totals.addChange(change);
+        openNotional.markStale(change.symbolId);
         long grossIncrease = Math.max(0, change.workingNotional + change.filledNotional);
         long longIncrease = Math.max(0, change.position + change.workingBuys);
         long shortIncrease = Math.max(0, change.workingSells - change.position);
@@ -74,6 +78,7 @@ final class ExposureCheck {
                     checkGrossNotional(cause);
                 } else {
                     checkPosition(amount, cause);
+                    checkOpenNotional(amount, cause);
                 }
             });
             raisedAmounts.clear();
@@ -112,6 +117,38 @@ final class ExposureCheck {
                     symbol + " position " + quantities.position + " and working " + amount.side + " quantity " + working
                             + " exceed " + (isLong ? "max_long_position " : "max_short_position ") + limit);
         }
+    }
+
+    /** An admission that can only reduce its position is legal at any open notional. */
+    private void checkOpenNotional(Amount amount, Cause cause) {
+        long limit = limits.getLimit(cause.admission, version -> version.getOptionalLimit(LimitType.MAX_OPEN_NOTIONAL));
+        if (limit == LimitSchedule.UNDEFINED
+                || limit == LimitType.NONE
+                || getWorstPosition(amount.symbolId, amount.side) <= 0) {
+            return;
+        }
+        openNotional.updateSymbols(this::computeOpenNotional);
+        if (openNotional.getTotal() > limit) {
+            addViolation(
+                    cause,
+                    "open notional " + Prices.format(openNotional.getTotal()) + " exceeds max_open_notional "
+                            + Prices.format(limit));
+        }
+    }
+
+    private long computeOpenNotional(int symbolId) {
+        SymbolRules rules = run.findSymbol(run.names.getName(symbolId));
+        long quantity = Math.max(getWorstPosition(symbolId, Side.BUY), getWorstPosition(symbolId, Side.SELL));
+        return rules == null ? 0 : Math.max(0, quantity) * rules.bandTop();
+    }
+
+    /** Returns the long (BUY) or short (SELL) position if every order of that side fills, less the exempt part. */
+    private long getWorstPosition(int symbolId, Side side) {
+        ExposureTotals.Quantities held = totals.getQuantities(symbolId);
+        ExposureTotals.Quantities exempted = exempt.getQuantities(symbolId);
+        return side == Side.BUY
+                ? held.workingBuys + held.position - exempted.workingBuys
+                : held.workingSells - held.position - exempted.workingSells;
     }
 
     private void addViolation(Cause cause, String problem) {

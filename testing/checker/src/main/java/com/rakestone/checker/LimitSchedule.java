@@ -3,6 +3,7 @@ package com.rakestone.checker;
 import com.rakestone.checker.history.History;
 import com.rakestone.checker.history.LimitChange;
 import com.rakestone.protocol.reference.AccountLimits;
+import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.SymbolLimits;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -67,13 +68,28 @@ final class LimitSchedule {
 
     /** The limits of the account after {@code change}. */
     record Version(LimitChange change, AccountLimits limits, Map<String, SymbolLimits> overrides) {
+        /** Returns {@link LimitType#NONE} if the limit is not set. */
+        long getOptionalLimit(LimitType type) {
+            return limits.values().getOrDefault(type, LimitType.NONE);
+        }
+
+        private boolean isReduceOnly() {
+            return limits.getLimit(LimitType.REDUCE_ONLY) > 0;
+        }
+
         long getMaxLongPosition(String symbol) {
             SymbolLimits override = overrides.get(symbol);
+            if (isReduceOnly()) {
+                return 0;
+            }
             return override == null ? limits.maxLongPosition() : override.maxLongPosition();
         }
 
         long getMaxShortPosition(String symbol) {
             SymbolLimits override = overrides.get(symbol);
+            if (isReduceOnly()) {
+                return 0;
+            }
             return override == null ? limits.maxShortPosition() : override.maxShortPosition();
         }
     }

@@ -15,9 +15,11 @@ import com.rakestone.checker.history.VenueRowType;
 import com.rakestone.checker.result.Check;
 import com.rakestone.checker.result.CheckResult;
 import com.rakestone.checker.result.Violation;
+import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.ExposureAmounts;
 import com.rakestone.protocol.reference.ExposureAmounts.SymbolExposure;
 import com.rakestone.protocol.reference.LimitTable;
+import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.reference.SymbolLimits;
 import com.rakestone.protocol.sbe.Side;
@@ -54,6 +56,23 @@ class ExposureTest {
         assertThat(history.checkHistory().violations()).isEmpty();
 
         history.completeRequest(history.sendNew(3, "BRAVO", side, 1));
+        assertThat(history.getFailedChecks()).containsExactly(Check.LEDGER_EXPOSURE, Check.JOURNAL_EXPOSURE);
+    }
+
+    /** 100 at the band's top of 30 fill the limit. After a cut, only an order that reduces the position is legal. */
+    @ParameterizedTest
+    @CsvSource({"MAX_OPEN_NOTIONAL,0", "REDUCE_ONLY,1"})
+    void onlyAReducingOrderIsLegalOverAnOptionalLimit(LimitType type, long value) {
+        AccountLimits limits = history.limits.accounts().get(0);
+        history.limits =
+                new LimitTable(List.of(limits.withLimit(LimitType.MAX_OPEN_NOTIONAL, toPrice(3000))), List.of());
+        history.completeFill(history.completeRequest(history.sendNew(1)), 100);
+        LimitTable cut = new LimitTable(List.of(limits.withLimit(type, value)), List.of());
+        history.metadata.limitChanges(List.of(new LimitChange(history.timeNs - 1, history.timeNs, 0, cut)));
+        history.completeRequest(history.sendNew(2, "ALPHA", Side.SELL, 100));
+        assertThat(history.checkHistory().violations()).isEmpty();
+
+        history.completeRequest(history.sendNew(3, "ALPHA", Side.SELL, 1));
         assertThat(history.getFailedChecks()).containsExactly(Check.LEDGER_EXPOSURE, Check.JOURNAL_EXPOSURE);
     }
 

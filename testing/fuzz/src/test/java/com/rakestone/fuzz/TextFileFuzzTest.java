@@ -40,7 +40,7 @@ class TextFileFuzzTest {
     private static final Map<String, String> VALID_FILES = new TreeMap<>(Map.of(
             "symbols.csv", "symbol,reference_price,tick_size,lot_size,price_band_percent\nAAA,100,0.01,1,10\n",
             "limits.csv",
-                    String.join(",", LimitsFile.COLUMNS.getNames()) + "\nA,*,\"1,000.5\",9,9,9,9,999\nA,AAA,,5,5,,,\n",
+                    String.join(",", LimitsFile.COLUMNS.required()) + "\nA,*,\"1,000.5\",9,9,9,9,999\nA,AAA,,5,5,,,\n",
             "positions.csv", "\uFEFFTitle\r\n\r\nAccount;Symbol;Position\r\nA;AAA;-5\r\n",
             "faults.csv", "time_us,action,target,duration_us\n1,KILL,primary:ALPHA,2\n9,KILL_ALL,all,2\n",
             "history.json",

@@ -4,6 +4,7 @@ import com.rakestone.config.StrategyConfiguration;
 import com.rakestone.protocol.Prices;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.LimitTable;
+import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -40,5 +41,15 @@ public record ReferenceData(List<SymbolDefinition> symbols, LimitTable limits) {
                                 10_000_000 * Prices.SCALE))
                         .toList(),
                 List.of());
+    }
+
+    /** Returns {@code limits} with each gross notional limit turned into one on the open notional. */
+    public static LimitTable convertToOpenNotional(LimitTable limits) {
+        return new LimitTable(
+                limits.accounts().stream()
+                        .map(row -> row.withLimit(LimitType.MAX_OPEN_NOTIONAL, row.maxGrossNotional())
+                                .withLimit(LimitType.MAX_GROSS_NOTIONAL, LimitType.NONE))
+                        .toList(),
+                limits.overrides());
     }
 }

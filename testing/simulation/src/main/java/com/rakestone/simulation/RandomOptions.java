@@ -5,7 +5,9 @@ import com.rakestone.config.Durability;
 import com.rakestone.config.Layout;
 import com.rakestone.config.StrategyConfiguration;
 import com.rakestone.config.VenueSwitches;
+import com.rakestone.engine.risk.Amounts;
 import com.rakestone.protocol.reference.AccountLimits;
+import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.simulation.cluster.ClusterOptions;
 import com.rakestone.simulation.cluster.GatewayNode;
 import com.rakestone.simulation.cluster.Node;
@@ -34,7 +36,7 @@ final class RandomOptions {
             options.builder.durability(Durability.MEMORY);
         }
         long limitSeed = random.nextLong();
-        options.limits = account -> drawLimits(new SplittableRandom(limitSeed + account.hashCode()), account);
+        options.limits = account -> drawLimits(new SplittableRandom(limitSeed + account.hashCode()), account, layout);
         options.bufferScale = random.nextInt(8) == 0 ? 4 : 1;
         options.strategyStageCount = random.nextInt(1, 3);
         options.snapshotIntervalEntries = Choices.drawLogUniform(random, 30, 1000);
@@ -75,8 +77,8 @@ final class RandomOptions {
     }
 
     /** Each limit is drawn so that it denies orders in some runs and none in others. */
-    static AccountLimits drawLimits(RandomGenerator random, String account) {
-        return new AccountLimits(
+    static AccountLimits drawLimits(RandomGenerator random, String account, Layout layout) {
+        AccountLimits required = new AccountLimits(
                 account,
                 Choices.drawLogUniform(random, 1000, 30_000) * ClusterOptions.REFERENCE_PRICE,
                 Choices.drawLogUniform(random, 200, 8000),
@@ -84,6 +86,29 @@ final class RandomOptions {
                 Choices.drawLogUniform(random, 30, 2000),
                 random.nextInt(90, 120),
                 random.nextInt(90, 150) * ClusterOptions.REFERENCE_PRICE);
+        return addOptionalLimits(
+                new SplittableRandom(required.maxGrossNotional() + required.maxLongPosition()), required, layout);
+    }
+
+    /** Every type gets a value, because a limit change keeps the types that it does not set. */
+    private static AccountLimits addOptionalLimits(RandomGenerator random, AccountLimits required, Layout layout) {
+        AccountLimits limits = ClusterOptions.disableOptionalLimits(required);
+        if (layout != Layout.PER_VENUE && random.nextInt(3) == 0) {
+            limits = limits.withLimit(
+                    LimitType.MAX_OPEN_NOTIONAL,
+                    Choices.drawLogUniform(random, 200, 8000) * ClusterOptions.REFERENCE_PRICE);
+        }
+        if (random.nextInt(10) == 0) {
+            limits = limits.withLimit(LimitType.MAX_GROSS_NOTIONAL, LimitType.NONE);
+        }
+        return limits;
+    }
+
+    /** As {@link #drawLimits}, for an account that can have positions to reduce. */
+    static AccountLimits drawLimitChange(RandomGenerator random, String account, Layout layout) {
+        AccountLimits limits = drawLimits(random, account, layout);
+        return limits.withLimit(
+                LimitType.REDUCE_ONLY, new SplittableRandom(limits.maxShortPosition()).nextInt(4) == 0 ? 1 : 0);
     }
 
     /** Some runs have more groups, and in half of them every strategy presses on one account's small position limits. */
@@ -98,7 +123,7 @@ final class RandomOptions {
             long maxPosition = Choices.drawLogUniform(random, 60, 600);
             options.limits = account -> new AccountLimits(
                     account,
-                    4 * drawn.maxGrossNotional(),
+                    Amounts.multiplySaturated(4, drawn.maxGrossNotional()),
                     maxPosition,
                     maxPosition,
                     drawn.maxOrdersPerSecond(),

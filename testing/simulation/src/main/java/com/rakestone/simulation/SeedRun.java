@@ -62,7 +62,7 @@ public final class SeedRun implements ClusterListener {
                 cluster,
                 invariants,
                 faults,
-                account -> RandomOptions.drawLimits(random, account),
+                account -> RandomOptions.drawLimitChange(random, account, layout),
                 name -> paths.countPath("admin", name));
         Stream.of(paths, hash, faults, this).forEach(cluster::addListener);
         cluster.getStrategies().forEach(this::onStrategyAdded);

@@ -64,8 +64,10 @@ public final class CommandHandler {
         keys = new KeyCommands(services, logons);
         revaluation = new SellRevaluation(services);
         symbols = new SymbolCommands(services, revaluation);
-        limits = new LimitCommands(services.state(), reevaluation, notifier);
-        positions = new PositionCommands(services.state(), reevaluation);
+        limits = new LimitCommands(
+                services.state(), reevaluation, notifier, services.exposure().getOpenNotionals());
+        positions = new PositionCommands(
+                services.state(), reevaluation, services.exposure().getOpenNotionals());
         staging = new Staging(
                 services,
                 Map.of(

@@ -6,12 +6,14 @@ import com.rakestone.engine.api.Attribution;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.ResultData.LimitChange;
 import com.rakestone.engine.order.RiskNotifier;
+import com.rakestone.engine.risk.OpenNotionals;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.Limits;
 import com.rakestone.engine.state.StagingStatusTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.SlotTable;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.reference.LimitType;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,8 +27,10 @@ final class LimitCommands implements RowHandler {
     private final StagedLimitRow staged;
     private final LimitDiff diff;
     private final RiskNotifier notifier;
+    private final OpenNotionals openNotionals;
 
-    LimitCommands(State state, LimitReevaluation reevaluation, RiskNotifier notifier) {
+    LimitCommands(State state, LimitReevaluation reevaluation, RiskNotifier notifier, OpenNotionals openNotionals) {
+        this.openNotionals = openNotionals;
         this.notifier = notifier;
         this.state = state;
         this.reevaluation = reevaluation;
@@ -41,6 +45,7 @@ final class LimitCommands implements RowHandler {
     public void validateRow(int row) {
         staged.loadRow(row);
         staged.validateFields();
+        validateOptionalLimits();
         if (staged.isEmptyOverride()) {
             return;
         }
@@ -90,6 +95,7 @@ final class LimitCommands implements RowHandler {
             }
             reevaluation.scheduleReview(accountId, AccountTable.HAS_NEW_LIMITS);
         }
+        openNotionals.reviewLimit(accountId);
         state.limitHistory.appendChanges(changes);
         notifier.notifyLimitChange(id -> id == accountId && !changes.isEmpty());
         return new CommandEffect(changes.size(), new ResultData.LimitChanges(changes));
@@ -117,6 +123,20 @@ final class LimitCommands implements RowHandler {
         return createEffect(changes);
     }
 
+    private void validateOptionalLimits() {
+        for (int index = 0; index < LimitType.ALL.size(); index++) {
+            LimitType type = LimitType.ALL.get(index);
+            if (!type.isRequired()
+                    && staged.getNewValue(type) != UNSET
+                    && !state.group.isActive(Rule.OPTIONAL_LIMITS)) {
+                throw staged.getKey().createRefusal(type.getColumnName() + " needs version 3");
+            }
+        }
+        if (staged.accountId >= 0 && accounts.isSet(staged.accountId, AccountTable.IS_SHARED)) {
+            SharingValidator.validateLimits(accounts.getName(staged.accountId), staged::getNewValue);
+        }
+    }
+
     private CommandEffect createEffect(List<LimitChange> changes) {
         return new CommandEffect(
                 state.staging.status.get(StagingStatusTable.CHANGED_LIMIT_COUNT), new ResultData.LimitChanges(changes));
@@ -140,6 +160,7 @@ final class LimitCommands implements RowHandler {
         for (LimitType type : LimitType.ALL) {
             limits.setAccountLimit(accountId, type, row == 0 ? UNSET : staged.getNewValue(type));
         }
+        openNotionals.reviewLimit(accountId);
         reevaluation.scheduleReview(accountId, AccountTable.HAS_NEW_LIMITS);
     }
 }

@@ -3,6 +3,7 @@ package com.rakestone.engine.admin;
 import static com.rakestone.engine.risk.Amounts.addSaturated;
 
 import com.rakestone.engine.api.EngineSummary;
+import com.rakestone.engine.risk.OpenNotionals;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.StagingStatusTable;
@@ -26,9 +27,11 @@ final class PositionCommands implements RowHandler {
     private final State state;
     private final StagingTable staging;
     private final LimitReevaluation reevaluation;
+    private final OpenNotionals openNotionals;
     private final StagedPositionDecoder decoder = new StagedPositionDecoder();
 
-    PositionCommands(State state, LimitReevaluation reevaluation) {
+    PositionCommands(State state, LimitReevaluation reevaluation, OpenNotionals openNotionals) {
+        this.openNotionals = openNotionals;
         this.state = state;
         this.reevaluation = reevaluation;
         staging = state.staging;
@@ -98,6 +101,7 @@ final class PositionCommands implements RowHandler {
                 position,
                 PositionTable.NET_QUANTITY,
                 addSaturated(positions.get(position, PositionTable.NET_QUANTITY), change));
+        openNotionals.updatePosition(accountId, position);
     }
 
     private int requireAccountId() {

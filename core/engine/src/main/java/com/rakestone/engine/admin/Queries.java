@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -237,7 +238,12 @@ public final class Queries {
                 accounts.get(accountId, AccountTable.ORDERS_IN_WINDOW),
                 limits.getAccountLimit(accountId, LimitType.MAX_ORDERS_PER_SECOND),
                 accounts.isSet(accountId, AccountTable.IS_OVER_LIMIT),
-                describePositions(accountId, segment.positions()));
+                describePositions(accountId, segment.positions()),
+                accounts.isSet(accountId, AccountTable.HAS_OPEN_NOTIONAL_LIMIT)
+                        ? Optional.of(new ResultData.OpenNotional(
+                                accounts.getOpenNotional(accountId),
+                                limits.getAccountLimit(accountId, LimitType.MAX_OPEN_NOTIONAL)))
+                        : Optional.empty());
     }
 
     private List<ResultData.PositionExposure> describePositions(int accountId, IntArrayList rows) {

@@ -93,6 +93,9 @@ final class StagedLimitRow {
             if (value < UNSET) {
                 throw getKey().createRefusal(type.getColumnName() + " " + value + " must not be negative");
             }
+            if (type.isMode() && value > 1) {
+                throw getKey().createRefusal(type.getColumnName() + " " + value + " must be 0 or 1");
+            }
             if (value != UNSET && isOverride() && !type.isPerSymbol()) {
                 throw getKey().createRefusal(type.getColumnName() + " cannot be set for a symbol");
             }

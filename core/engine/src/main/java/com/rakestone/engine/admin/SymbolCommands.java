@@ -5,11 +5,14 @@ import static com.rakestone.engine.admin.Validation.requireRange;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.risk.Amounts;
+import com.rakestone.engine.risk.Exposure;
 import com.rakestone.engine.state.StagingStatusTable;
 import com.rakestone.engine.state.StagingTable;
 import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.StagedSymbolDecoder;
+import java.util.BitSet;
+import java.util.stream.IntStream;
 
 /** Adds symbols and moves their price bands. */
 final class SymbolCommands implements RowHandler {
@@ -88,9 +91,15 @@ final class SymbolCommands implements RowHandler {
         if (revaluation.isPending()) {
             throw CommandRefusal.ofTemporary("working sells are still being revalued for the new price bands");
         }
+        BitSet movedSymbolIds = new BitSet();
         for (int row = 1; row <= rowCount; row++) {
+            int symbolId = staging.getInt(row, StagingTable.TARGET);
+            long oldMaxPrice = symbols.get(symbolId, SymbolTable.MAX_PRICE);
             storeRow(row);
+            movedSymbolIds.set(symbolId, symbols.get(symbolId, SymbolTable.MAX_PRICE) != oldMaxPrice);
         }
+        Exposure exposure = services.exposure();
+        IntStream.of(exposure.getOpenNotionals().revalueSymbols(movedSymbolIds)).forEach(exposure::reviewAccount);
         return rowCount;
     }
 

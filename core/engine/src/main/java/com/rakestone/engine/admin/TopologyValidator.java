@@ -34,6 +34,13 @@ final class TopologyValidator {
         SessionChanges.validateChange(state, current, topology);
         boolean isDayClosed = state.getDayState() == EngineSummary.DayState.CLOSED;
         SharingValidator.validateChange(current, topology.sharing(), isDayClosed);
+        for (Topology.SharedAccount shared : topology.sharing().accounts()) {
+            int accountId = state.accounts.findId(shared.account());
+            if (accountId >= 0) {
+                SharingValidator.validateLimits(
+                        shared.account(), type -> state.limits.getAccountLimit(accountId, type));
+            }
+        }
         if (!isDayClosed) {
             requireRetained("session", listFixedFields(current), Set.copyOf(listFixedFields(topology)));
             requireRetained("route", current.routes(), Set.copyOf(topology.routes()));

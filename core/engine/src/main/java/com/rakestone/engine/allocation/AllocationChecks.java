@@ -131,8 +131,11 @@ final class AllocationChecks implements SharedLimitChecks {
         long usage = balances.getUsage(row);
         if (answers.hasKind(answer, AllocationKind.GRANT_REMAINDER)) {
             long firmUsage = addSaturated(usage, answers.get(answer, AnswerTable.USAGE_ELSEWHERE));
-            Reason reason = getDenialReason(allocations.getType(row));
-            if (!outcome.checkLimit(reason, answers.get(answer, AnswerTable.LIMIT), firmUsage, requested)) {
+            long limit = answers.get(answer, AnswerTable.LIMIT);
+            Reason reason = limit == 0 && balances.isZeroedByReduceOnly(row)
+                    ? Reason.REDUCE_ONLY
+                    : getDenialReason(allocations.getType(row));
+            if (!outcome.checkLimit(reason, limit, firmUsage, requested)) {
                 return false;
             }
         }

@@ -51,6 +51,10 @@ final class Balances {
         return getLimit(allocations.getAccountId(row), allocations.getType(row), allocations.getSymbolId(row));
     }
 
+    boolean isZeroedByReduceOnly(int row) {
+        return limits.isZeroedByReduceOnly(allocations.getAccountId(row), allocations.getType(row));
+    }
+
     long getAllocation(int accountId, LimitType type, int symbolId) {
         return sumAllocation(
                 accountId,

@@ -76,7 +76,7 @@ final class Deficits {
         long round = allocations.get(row, CUT_ROUND);
         boolean isRateLimit = allocations.getType(row) == LimitType.MAX_ORDERS_PER_SECOND;
         if (round != 0 && !isRateLimit && transfers.getRoundState(row, round) == Transfers.RoundState.COMPLETE) {
-            setOverLimit(row, true);
+            setOverLimit(row, !balances.isZeroedByReduceOnly(row));
         }
         long nowNs = shared.entry().journalTimeNs;
         if (round == 0 || nowNs - allocations.get(row, CUT_ROUND_TIME_NS) >= POLL_INTERVAL_NS) {

@@ -3,9 +3,15 @@ package com.rakestone.engine.api;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.SymbolLimits;
+import java.util.Map;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 
-/** One row of limits. A row with a symbol has only the two position limits. Notional amounts are in units of 0.0001. */
+/**
+ * One row of limits. A row with a symbol has only the two position limits. Notional amounts are in units of 0.0001.
+ *
+ * @param optionalLimits the types that are set and not {@linkplain LimitType#isRequired required}
+ */
 public record LimitValues(
         String account,
         String symbol,
@@ -14,7 +20,8 @@ public record LimitValues(
         long maxShortPosition,
         long maxOrdersPerSecond,
         long maxOrderQuantity,
-        long maxOrderNotional) {
+        long maxOrderNotional,
+        Map<LimitType, Long> optionalLimits) {
     /** The symbol of an account's own row. */
     public static final String ALL_SYMBOLS = "*";
 
@@ -30,7 +37,10 @@ public record LimitValues(
                 limits.applyAsLong(LimitType.MAX_SHORT_POSITION),
                 limits.applyAsLong(LimitType.MAX_ORDERS_PER_SECOND),
                 limits.applyAsLong(LimitType.MAX_ORDER_QUANTITY),
-                limits.applyAsLong(LimitType.MAX_ORDER_NOTIONAL));
+                limits.applyAsLong(LimitType.MAX_ORDER_NOTIONAL),
+                LimitType.ALL.stream()
+                        .filter(type -> !type.isRequired() && limits.applyAsLong(type) != UNSET)
+                        .collect(Collectors.toUnmodifiableMap(type -> type, limits::applyAsLong)));
     }
 
     public static LimitValues ofAccount(AccountLimits limits) {
@@ -49,6 +59,7 @@ public record LimitValues(
             case MAX_ORDERS_PER_SECOND -> maxOrdersPerSecond;
             case MAX_ORDER_QUANTITY -> maxOrderQuantity;
             case MAX_ORDER_NOTIONAL -> maxOrderNotional;
+            default -> optionalLimits.getOrDefault(type, UNSET);
         };
     }
 }

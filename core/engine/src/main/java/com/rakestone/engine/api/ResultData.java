@@ -4,6 +4,7 @@ import com.rakestone.protocol.reference.ExposureAmounts;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.sbe.Side;
 import java.util.List;
+import java.util.Optional;
 
 /** What a command returns besides its status. A limit that is not set is {@link LimitValues#UNSET}. */
 public sealed interface ResultData {
@@ -128,7 +129,8 @@ public sealed interface ResultData {
             long ordersInLastSecond,
             long maxOrdersPerSecond,
             boolean isOverLimit,
-            List<PositionExposure> positions) {
+            List<PositionExposure> positions,
+            Optional<OpenNotional> openNotional) {
         private ExposureAmounts toAmounts() {
             return new ExposureAmounts(
                     account,
@@ -140,6 +142,9 @@ public sealed interface ResultData {
                             .toList());
         }
     }
+
+    /** Only an account with a {@code max_open_notional} has one. */
+    record OpenNotional(long amount, long limit) {}
 
     record PositionExposure(
             String symbol,

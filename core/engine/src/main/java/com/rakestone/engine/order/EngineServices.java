@@ -29,7 +29,13 @@ public record EngineServices(
         Alarms alarms = new Alarms(state, context, output, new SessionNotifier(state, events)::notifyBreak);
         StateImages images = new StateImages(state, output);
         Exposure exposure = new Exposure(
-                state.group, state.accounts, state.positions, state.limits, alarms, images::preservePosition);
+                state.group,
+                state.accounts,
+                state.positions,
+                state.symbols,
+                state.limits,
+                alarms,
+                images::preservePosition);
 
         OrderLifecycle lifecycle = new OrderLifecycle(state, exposure, events, images);
         CancelPacing pacing = new CancelPacing(state.group, state.orders, state.sessions);

@@ -11,6 +11,7 @@ import com.rakestone.engine.state.Alarms;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.Limits;
 import com.rakestone.engine.state.PositionTable;
+import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.reference.LimitType;
 import java.util.function.IntConsumer;
@@ -22,6 +23,7 @@ public final class Exposure {
     private final AccountTable accounts;
     private final PositionTable positions;
     private final Limits limits;
+    private final OpenNotionals openNotionals;
     private final Alarms alarms;
     private final IntConsumer beforeExecution;
 
@@ -30,6 +32,7 @@ public final class Exposure {
             GroupTable group,
             AccountTable accounts,
             PositionTable positions,
+            SymbolTable symbols,
             Limits limits,
             Alarms alarms,
             IntConsumer beforeExecution) {
@@ -39,6 +42,11 @@ public final class Exposure {
         this.positions = positions;
         this.limits = limits;
         this.alarms = alarms;
+        openNotionals = new OpenNotionals(accounts, positions, symbols, limits);
+    }
+
+    public OpenNotionals getOpenNotionals() {
+        return openNotionals;
     }
 
     public long getGrossNotional(int accountId) {
@@ -67,9 +75,13 @@ public final class Exposure {
     public void addReservation(int accountId, int position, long attributes, long quantity, long notional) {
         accounts.addWorkingNotional(accountId, notional);
         positions.addWorkingQuantity(position, attributes, quantity);
-        if (AccountTable.IS_OVER_LIMIT.isSet(accounts.getWords(), ACCOUNTS.getOffset(accountId))) {
+        long[] words = accounts.getWords();
+        long account = ACCOUNTS.getOffset(accountId);
+        if (AccountTable.IS_OVER_LIMIT.isSet(words, account)) {
             reviewPosition(position);
             reviewAccount(accountId);
+        } else if (AccountTable.HAS_OPEN_NOTIONAL_LIMIT.isSet(words, account)) {
+            openNotionals.updatePosition(accountId, position);
         }
     }
 
@@ -87,9 +99,10 @@ public final class Exposure {
         reviewAccount(accountId);
     }
 
-    /** Updates whether the position exceeds a limit. {@link #reviewAccount} must follow. */
+    /** Updates the position's open notional, and whether it exceeds a limit. {@link #reviewAccount} must follow. */
     public void reviewPosition(int position) {
         int accountId = positions.getInt(position, PositionTable.ACCOUNT_ID);
+        openNotionals.updatePosition(accountId, position);
         boolean isOverLimit = exceedsPositionLimit(accountId, position, LimitType.MAX_LONG_POSITION)
                 || exceedsPositionLimit(accountId, position, LimitType.MAX_SHORT_POSITION);
         if (isOverLimit != positions.isSet(position, PositionTable.IS_OVER_LIMIT)) {
@@ -100,8 +113,9 @@ public final class Exposure {
 
     /** Updates whether the account exceeds any limit, and raises an alarm when it starts to. */
     public void reviewAccount(int accountId) {
-        boolean isOverLimit =
-                accounts.isSet(accountId, AccountTable.EXCEEDED_LIMIT_COUNT) || exceedsNotionalLimit(accountId);
+        boolean isOverLimit = accounts.isSet(accountId, AccountTable.EXCEEDED_LIMIT_COUNT)
+                || exceedsNotionalLimit(accountId)
+                || openNotionals.exceedsLimit(accountId);
         if (isOverLimit != accounts.isSet(accountId, AccountTable.IS_OVER_LIMIT)) {
             accounts.setFlag(accountId, AccountTable.IS_OVER_LIMIT, isOverLimit);
             if (isOverLimit) {
@@ -123,7 +137,7 @@ public final class Exposure {
     /** A fill in another group can offset a position, so only the home group's allocations show a shared excess. */
     private boolean exceedsPositionLimit(int accountId, int position, LimitType type) {
         return !accounts.isSet(accountId, AccountTable.IS_SHARED)
-                && isExcess(getPositionUsage(position, type), limits.getPositionLimit(accountId, position, type));
+                && isExcess(getPositionUsage(position, type), limits.getConfiguredLimit(accountId, position, type));
     }
 
     /** A missing limit counts as 0. */

@@ -33,6 +33,7 @@ public final class LimitChecks {
     private final Exposure exposure;
     private final Outcome outcome;
     private final SharedLimitChecks sharedChecks;
+    private final OptionalLimitChecks optionalChecks;
 
     public LimitChecks(State state, Exposure exposure, SharedLimitChecks sharedChecks, Outcome outcome) {
         this.sharedChecks = sharedChecks;
@@ -40,6 +41,7 @@ public final class LimitChecks {
         this.exposure = exposure;
         this.outcome = outcome;
         limits = state.limits;
+        optionalChecks = new OptionalLimitChecks(state, exposure, outcome);
     }
 
     public boolean checkCandidate(Candidate candidate) {
@@ -63,6 +65,10 @@ public final class LimitChecks {
                 0,
                 multiplySaturated(candidate.quantity, candidate.price))) {
             return outcome.markNotional();
+        }
+        if (AccountTable.HAS_OPTIONAL_LIMIT.isSet(words, account)
+                && !optionalChecks.checkCandidate(candidate, newQuantity - oldQuantity)) {
+            return false;
         }
         if (AccountTable.IS_SHARED.isSet(words, account)) {
             return sharedChecks.checkCandidate(candidate, newQuantity - oldQuantity, addedNotional, outcome);

@@ -26,8 +26,22 @@ public final class Limits {
         return accounts.getElement(accountId, AccountTable.LIMITS, type.getIndex()) + UNSET;
     }
 
-    /** Returns the override of {@code position}, which may be {@code NO_ROW}, or else the account's default. */
+    public boolean isEnabled(int accountId, LimitType optionalType) {
+        return optionalType.isEnabledBy(getAccountLimit(accountId, optionalType));
+    }
+
+    public boolean isZeroedByReduceOnly(int accountId, LimitType type) {
+        return type.isPerSymbol() && isEnabled(accountId, LimitType.REDUCE_ONLY);
+    }
+
+    /** As {@link #getConfiguredLimit}, but a reduce-only account's position limits are 0. */
     public long getPositionLimit(int accountId, int position, LimitType type) {
+        long limit = getConfiguredLimit(accountId, position, type);
+        return isZeroedByReduceOnly(accountId, type) ? Math.min(limit, 0) : limit;
+    }
+
+    /** Returns the override of {@code position}, which may be {@code NO_ROW}, or else the account's default. */
+    public long getConfiguredLimit(int accountId, int position, LimitType type) {
         long override = PositionTable.mayHaveOverride(state.positions.getWords(), state.positions.getOffset(position))
                 ? getActiveOverrides().getLimit(position, type)
                 : UNSET;
@@ -48,6 +62,12 @@ public final class Limits {
 
     public void setAccountLimit(int accountId, LimitType type, long value) {
         accounts.setElement(accountId, AccountTable.LIMITS, type.getIndex(), value - UNSET);
+        if (!type.isRequired()) {
+            accounts.setFlag(
+                    accountId,
+                    AccountTable.HAS_OPTIONAL_LIMIT,
+                    LimitType.ALL.stream().anyMatch(other -> !other.isRequired() && isEnabled(accountId, other)));
+        }
     }
 
     public OverrideTable getActiveOverrides() {

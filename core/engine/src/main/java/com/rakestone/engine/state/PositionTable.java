@@ -29,6 +29,9 @@ public final class PositionTable extends KeyedTable {
     static final Column SECOND_OVERRIDE = LAYOUT.addRowNumber("second_override");
     public static final Column OPENING_QUANTITY = LAYOUT.addLong("opening_quantity");
 
+    /** The position's term of its account's open notional; 0 without {@link AccountTable#HAS_OPEN_NOTIONAL_LIMIT}. */
+    public static final Column OPEN_NOTIONAL = LAYOUT.addLong("open_notional");
+
     private final AccountTable accounts;
 
     PositionTable(int initialCapacity, AccountTable accounts) {
@@ -55,6 +58,15 @@ public final class PositionTable extends KeyedTable {
                 position,
                 WORKING_BUYS.add(words, offset, quantity - sellQuantity)
                         + WORKING_SELLS.add(words, offset, sellQuantity));
+    }
+
+    /** Returns the previous value. */
+    public long replaceOpenNotional(int position, long notional) {
+        preserveRow(position);
+        long offset = POSITIONS.getOffset(position);
+        long oldNotional = OPEN_NOTIONAL.get(getWords(), offset);
+        endWrite(position, OPEN_NOTIONAL.set(getWords(), offset, notional));
+        return oldNotional;
     }
 
     public static boolean mayHaveOverride(long[] words, long offset) {

@@ -49,6 +49,10 @@ public record AccountLimits(String account, Map<LimitType, Long> values) {
         return values.getOrDefault(type, LimitType.UNSET);
     }
 
+    public AccountLimits withLimit(LimitType type, long value) {
+        return of(account, other -> other == type ? value : getLimit(other));
+    }
+
     public long maxGrossNotional() {
         return getLimit(LimitType.MAX_GROSS_NOTIONAL);
     }

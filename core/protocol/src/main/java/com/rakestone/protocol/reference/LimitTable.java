@@ -16,4 +16,8 @@ public record LimitTable(List<AccountLimits> accounts, List<SymbolLimits> overri
                 accounts.stream().filter(row -> filter.test(row.account())).toList(),
                 overrides.stream().filter(row -> filter.test(row.account())).toList());
     }
+
+    public boolean hasOptionalLimit() {
+        return accounts.stream().flatMap(row -> row.values().keySet().stream()).anyMatch(type -> !type.isRequired());
+    }
 }

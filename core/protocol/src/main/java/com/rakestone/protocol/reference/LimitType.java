@@ -1,7 +1,9 @@
 package com.rakestone.protocol.reference;
 
+import com.rakestone.protocol.Prices;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /**
  * The limits of an account. The limits file, the command line, the journal and the account table take their columns from
@@ -13,12 +15,22 @@ public enum LimitType {
     MAX_SHORT_POSITION,
     MAX_ORDERS_PER_SECOND,
     MAX_ORDER_QUANTITY,
-    MAX_ORDER_NOTIONAL;
+    MAX_ORDER_NOTIONAL,
+    MAX_OPEN_NOTIONAL,
+    /** A mode: while it is 1, both position limits are 0 in every symbol. */
+    REDUCE_ONLY;
 
     public static final List<LimitType> ALL = List.of(values());
 
     /** The value of a limit that is not set. */
     public static final long UNSET = -1;
+
+    /** The value of a limit that is explicitly disabled. */
+    public static final long NONE = Long.MAX_VALUE;
+
+    /** The order of the columns in written files and tables. */
+    public static final List<LimitType> DISPLAY_ORDER =
+            Stream.concat(Stream.of(MAX_OPEN_NOTIONAL), ALL.stream()).distinct().toList();
 
     /** Returns the index of this type in {@link #ALL}. */
     @SuppressWarnings("EnumOrdinal") // The order is part of the snapshot format.
@@ -38,6 +50,36 @@ public enum LimitType {
     /** The first release's files must stay valid, so a later type is an optional column. */
     public boolean isRequired() {
         return compareTo(MAX_ORDER_NOTIONAL) <= 0;
+    }
+
+    /** Returns whether the values are 0 for false and 1 for true. */
+    public boolean isMode() {
+        return this == REDUCE_ONLY;
+    }
+
+    /** Returns whether a user may give the value {@link #NONE}. */
+    public boolean acceptsNone() {
+        return this == MAX_GROSS_NOTIONAL || !(isRequired() || isMode());
+    }
+
+    /** Returns whether {@code value} can deny an order, if this type is optional. */
+    public boolean isEnabledBy(long value) {
+        return value != UNSET && value != getDisablingValue();
+    }
+
+    public long getDisablingValue() {
+        return isMode() ? 0 : NONE;
+    }
+
+    /** Returns a value that is set, as a limits file has it. */
+    public String formatValue(long value) {
+        if (isMode()) {
+            return Boolean.toString(value != 0);
+        }
+        if (value == NONE && acceptsNone()) {
+            return "none";
+        }
+        return isNotional() ? Prices.format(value) : Long.toString(value);
     }
 
     public String getColumnName() {

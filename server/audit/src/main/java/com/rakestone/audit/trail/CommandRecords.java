@@ -72,8 +72,6 @@ final class CommandRecords {
     }
 
     private static String formatLimit(LimitType type, long value) {
-        return value == LimitValues.UNSET
-                ? "unset"
-                : LimitUsage.toDecimal(type, value).toPlainString();
+        return value == LimitValues.UNSET ? "unset" : type.formatValue(value);
     }
 }

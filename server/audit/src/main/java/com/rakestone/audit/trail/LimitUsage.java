@@ -28,11 +28,13 @@ public record LimitUsage(
         List<ResultData.Allocation> allocations = engine.getAllocations().stream()
                 .filter(row -> row.account().equals(account))
                 .toList();
-        return LimitType.ALL.stream()
+        return LimitType.DISPLAY_ORDER.stream()
+                .filter(type -> type.isRequired() || type.isEnabledBy(limits.getLimit(type)))
                 .map(type -> new LimitUsage(
                         type,
                         Optional.of(limits.getLimit(type))
-                                .filter(value -> value != LimitValues.UNSET)
+                                .filter(value ->
+                                        value != LimitValues.UNSET && !(value == LimitType.NONE && type.acceptsNone()))
                                 .map(value -> toDecimal(type, value)),
                         findAllocation(allocations, type, symbol)
                                 .or(() -> findAllocation(allocations, type, LimitValues.ALL_SYMBOLS)),
@@ -66,7 +68,8 @@ public record LimitUsage(
                         .mapToLong(row -> row.workingSellQuantity() - row.position())
                         .sum());
             case MAX_ORDERS_PER_SECOND -> Optional.of(exposure.ordersInLastSecond());
-            case MAX_ORDER_QUANTITY, MAX_ORDER_NOTIONAL -> Optional.empty();
+            case MAX_OPEN_NOTIONAL -> exposure.openNotional().map(ResultData.OpenNotional::amount);
+            case MAX_ORDER_QUANTITY, MAX_ORDER_NOTIONAL, REDUCE_ONLY -> Optional.empty();
         };
     }
 }

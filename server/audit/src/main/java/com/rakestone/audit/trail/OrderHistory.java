@@ -12,7 +12,7 @@ import java.util.List;
  */
 public record OrderHistory(List<TrailRecord> records, List<RiskDecision> decisions) {
     /**
-     * The figures behind the outcome of a new order or replace. Both lists are in the order of {@link LimitType}.
+     * The figures behind the outcome of a new order or replace. Both lists are in the order of {@link LimitType#DISPLAY_ORDER}.
      *
      * @param before just before the request's entry
      * @param after at the outcome, with the reservation of an acked request

@@ -41,7 +41,7 @@ final class AllocationTables {
                         row.symbol(),
                         row.type().getColumnName(),
                         row.homeGroupId(),
-                        LimitTables.toCell(row.limit(), isNotional),
+                        LimitTables.toCell(row.limit(), row.type()),
                         toAmount(row.allocation(), isNotional),
                         toAmount(row.usage(), isNotional),
                         row.isFrozen());

@@ -5,6 +5,7 @@ import com.rakestone.cli.Table;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
+import com.rakestone.protocol.reference.LimitType;
 import java.util.Optional;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
@@ -37,6 +38,8 @@ public final class ExposureCommand extends AccountQueryCommand {
                 "accounts",
                 "group",
                 "account",
+                "open_notional",
+                "max_open_notional",
                 "working_notional",
                 "filled_notional",
                 "max_gross_notional",
@@ -66,10 +69,14 @@ public final class ExposureCommand extends AccountQueryCommand {
         table.addRow(
                 groupId,
                 account.account(),
+                account.openNotional().map(open -> Report.toDecimal(open.amount())),
+                account.openNotional().map(open -> Report.toDecimal(open.limit())),
                 Report.toDecimal(account.workingNotional()),
                 Report.toDecimal(account.filledNotional()),
-                Report.toDecimal(limit),
-                Report.toDecimal(limit - account.workingNotional() - account.filledNotional()),
+                LimitTables.toCell(limit, LimitType.MAX_GROSS_NOTIONAL),
+                limit == LimitType.NONE
+                        ? Optional.empty()
+                        : Optional.of(Report.toDecimal(limit - account.workingNotional() - account.filledNotional())),
                 account.ordersInLastSecond(),
                 account.isOverLimit());
     }

@@ -4,6 +4,7 @@ import com.rakestone.cli.Report;
 import com.rakestone.cli.Table;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
+import com.rakestone.engine.risk.Amounts;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.LimitType;
@@ -18,7 +19,8 @@ import java.util.stream.Collectors;
 /** A limit of a file that is below an account's current exposure over all groups. */
 record LimitExcess(String account, String symbol, LimitType type, long limit, long usage) {
     /** Adds the accounts that would be over {@code limits} to {@code report}. A limit that the file omits counts as 0. */
-    static void reportExcesses(LimitTable limits, GroupResults exposures, Report report) {
+    static void reportExcesses(
+            LimitTable limits, GroupResults exposures, Map<String, Long> bandTopsBySymbol, Report report) {
         Map<String, AccountLimits> limitsByAccount =
                 limits.accounts().stream().collect(Collectors.toMap(AccountLimits::account, row -> row));
         Map<List<String>, SymbolLimits> overrides = limits.overrides().stream()
@@ -29,7 +31,8 @@ record LimitExcess(String account, String symbol, LimitType type, long limit, lo
             listUsages(
                             firm.exposure(),
                             limitsByAccount.getOrDefault(account, new AccountLimits(account, Map.of())),
-                            overrides)
+                            overrides,
+                            bandTopsBySymbol)
                     .stream()
                     .filter(row -> row.usage > Math.max(0, row.limit))
                     .forEach(row -> table.addRow(
@@ -44,9 +47,21 @@ record LimitExcess(String account, String symbol, LimitType type, long limit, lo
     }
 
     private static List<LimitExcess> listUsages(
-            ResultData.AccountExposure exposure, AccountLimits limits, Map<List<String>, SymbolLimits> overrides) {
+            ResultData.AccountExposure exposure,
+            AccountLimits limits,
+            Map<List<String>, SymbolLimits> overrides,
+            Map<String, Long> bandTopsBySymbol) {
         String account = exposure.account();
         List<LimitExcess> usages = new ArrayList<>();
+        long maxOpenNotional = limits.getLimit(LimitType.MAX_OPEN_NOTIONAL);
+        if (LimitType.MAX_OPEN_NOTIONAL.isEnabledBy(maxOpenNotional)) {
+            usages.add(new LimitExcess(
+                    account,
+                    LimitValues.ALL_SYMBOLS,
+                    LimitType.MAX_OPEN_NOTIONAL,
+                    maxOpenNotional,
+                    computeOpenNotional(exposure, bandTopsBySymbol)));
+        }
         usages.add(new LimitExcess(
                 account,
                 LimitValues.ALL_SYMBOLS,
@@ -68,6 +83,15 @@ record LimitExcess(String account, String symbol, LimitType type, long limit, lo
             }
         }
         return usages;
+    }
+
+    /** A gateway maintains this amount only for the accounts that already have the limit. */
+    private static long computeOpenNotional(ResultData.AccountExposure exposure, Map<String, Long> bandTopsBySymbol) {
+        return exposure.positions().stream()
+                .mapToLong(row -> Amounts.multiplySaturated(
+                        Math.max(row.workingBuyQuantity() + row.position(), row.workingSellQuantity() - row.position()),
+                        bandTopsBySymbol.getOrDefault(row.symbol(), 0L)))
+                .reduce(0, Amounts::addSaturated);
     }
 
     private BigDecimal toUserUnits(long amount) {

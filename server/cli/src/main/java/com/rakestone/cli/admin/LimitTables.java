@@ -23,13 +23,13 @@ final class LimitTables {
     static void addLimits(GroupResults results, Report report) {
         Table table = report.addTable(
                 "limits",
-                Stream.concat(Stream.of("group"), LimitsFile.COLUMNS.getNames().stream())
+                Stream.concat(Stream.of("group"), LimitsFile.WRITTEN_COLUMNS.getNames().stream())
                         .toArray(String[]::new));
         results.forEachData(ResultData.LimitRows.class, (groupId, limits) -> {
             for (LimitValues row : sortOverrides(limits.rows())) {
                 table.addRow(Stream.concat(
                                 Stream.of(groupId, row.account(), row.symbol()),
-                                LimitType.ALL.stream().map(type -> toCell(row.getLimit(type), type.isNotional())))
+                                LimitType.DISPLAY_ORDER.stream().map(type -> toCell(row.getLimit(type), type)))
                         .toArray());
             }
         });
@@ -52,7 +52,6 @@ final class LimitTables {
         results.forEachData(ResultData.LimitChanges.class, (groupId, changes) -> {
             for (ResultData.LimitChange change : changes.changes()) {
                 Attribution origin = change.attribution();
-                boolean isNotional = change.type().isNotional();
                 table.addRow(
                         groupId,
                         origin.journalIndex(),
@@ -60,8 +59,8 @@ final class LimitTables {
                         change.account(),
                         change.symbol(),
                         change.type().getColumnName(),
-                        toCell(change.oldValue(), isNotional),
-                        toCell(change.newValue(), isNotional),
+                        toCell(change.oldValue(), change.type()),
+                        toCell(change.newValue(), change.type()),
                         origin.author(),
                         origin.key(),
                         origin.reason());
@@ -81,11 +80,17 @@ final class LimitTables {
         addChanges(results, report);
     }
 
-    static Optional<Number> toCell(long limit, boolean isNotional) {
+    static Optional<Object> toCell(long limit, LimitType type) {
         if (limit == LimitValues.UNSET) {
             return Optional.empty();
         }
-        return Optional.of(isNotional ? Report.toDecimal(limit) : BigDecimal.valueOf(limit));
+        if (type.isMode()) {
+            return Optional.of(limit != 0);
+        }
+        if (limit == LimitType.NONE && type.acceptsNone()) {
+            return Optional.of(type.formatValue(limit));
+        }
+        return Optional.of(type.isNotional() ? Report.toDecimal(limit) : BigDecimal.valueOf(limit));
     }
 
     /** Keeps the order of the accounts, each with its own row first. */

@@ -10,10 +10,13 @@ import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.LimitsFile;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.engine.api.ResultData;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.LimitTable;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -79,9 +82,16 @@ public final class LimitsCommand {
             if (isDryRun && results.getExitCode() == ExitCodes.DONE) {
                 GroupResults exposures = session.query(HaltTarget.FIRM, new Command.QueryExposure("", true));
                 exposures.results().forEach(GroupResult::requireDone);
-                LimitExcess.reportExcesses(limits, exposures, report);
+                LimitExcess.reportExcesses(
+                        limits, exposures, limits.hasOptionalLimit() ? queryBandTops(session) : Map.of(), report);
             }
             return isDryRun ? results.reportOutcomes(report) : AllocationTables.awaitCut(session, results, report);
+        }
+
+        private static Map<String, Long> queryBandTops(AdminSession session) {
+            return session.query(HaltTarget.FIRM, new Command.QuerySymbols("")).results().stream()
+                    .flatMap(result -> result.getData(ResultData.SymbolRows.class).rows().stream())
+                    .collect(Collectors.toMap(ResultData.SymbolRow::symbol, ResultData.SymbolRow::maxPrice, Math::max));
         }
     }
 

@@ -10,6 +10,7 @@ import com.rakestone.engine.api.LimitValues;
 import com.rakestone.protocol.reference.LimitType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
@@ -31,8 +32,11 @@ final class LimitsSetCommand extends ChangeCommand {
         for (LimitType type : LimitType.ALL) {
             OptionSpec option = OptionSpec.builder("--" + type.getColumnName().replace('_', '-'))
                     .type(long.class)
-                    .paramLabel(type.isNotional() ? "AMOUNT" : "N")
-                    .converters(type.isNotional() ? new Converters.Price() : new Converters.Count())
+                    .paramLabel(
+                            type.isMode()
+                                    ? "true|false"
+                                    : (type.isNotional() ? "AMOUNT" : "N") + (type.acceptsNone() ? "|none" : ""))
+                    .converters(text -> parseLimit(type, text))
                     .initialValue(LimitType.UNSET)
                     .build();
             limitOptions.add(option);
@@ -47,7 +51,7 @@ final class LimitsSetCommand extends ChangeCommand {
     @Override
     protected int runRequests(AdminSession session, Report report) {
         if (LimitType.ALL.stream().allMatch(type -> getLimit(type) == LimitType.UNSET)) {
-            throw new InvalidInputException("at least one --max option is required");
+            throw new InvalidInputException("at least one --max option or mode is required");
         }
         Command command = new Command.SetLimits(LimitValues.of(account, symbol, this::getLimit));
         GroupResults results = session.execute(HaltTarget.ofAccount(account), createOrigin(report), command);
@@ -57,5 +61,19 @@ final class LimitsSetCommand extends ChangeCommand {
 
     private long getLimit(LimitType type) {
         return limitOptions.get(type.getIndex()).<Long>getValue();
+    }
+
+    private static long parseLimit(LimitType type, String text) {
+        if (type.isMode()) {
+            return switch (text.toLowerCase(Locale.ROOT)) {
+                case "true" -> 1;
+                case "false" -> 0;
+                default -> throw new CommandLine.TypeConversionException("'" + text + "' must be true or false");
+            };
+        }
+        if (type.acceptsNone() && text.equalsIgnoreCase("none")) {
+            return LimitType.NONE;
+        }
+        return type.isNotional() ? new Converters.Price().convert(text) : new Converters.Count().convert(text);
     }
 }

@@ -66,6 +66,8 @@ final class NewClusterOptions extends CommonClusterOptions {
         if (limitsFile != null) {
             limits = LimitsFile.read(limitsFile);
             assignAccounts(builder, limits);
+        } else if (layout != Layout.PER_VENUE) {
+            limits = ReferenceData.convertToOpenNotional(limits);
         }
         return LocalCluster.create(
                 directory,

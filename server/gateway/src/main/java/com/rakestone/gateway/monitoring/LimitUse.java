@@ -20,6 +20,7 @@ record LimitUse(Kind kind, String symbol, long limit, double ratio) {
     private static final int MAX_LISTED_ACCOUNTS = 10;
 
     enum Kind {
+        OPEN_NOTIONAL,
         GROSS_NOTIONAL,
         ORDER_RATE,
         LONG_POSITION,
@@ -42,7 +43,12 @@ record LimitUse(Kind kind, String symbol, long limit, double ratio) {
                                 "",
                                 (double) account.ordersInLastSecond(),
                                 account.maxOrdersPerSecond())),
-                account.positions().stream().flatMap(LimitUse::streamPositionUses));
+                Stream.concat(
+                        account
+                                .openNotional()
+                                .map(open -> fromAmount(Kind.OPEN_NOTIONAL, "", (double) open.amount(), open.limit()))
+                                .stream(),
+                        account.positions().stream().flatMap(LimitUse::streamPositionUses)));
     }
 
     /** Returns a ratio of 0 and no symbol if no position uses the limit. */

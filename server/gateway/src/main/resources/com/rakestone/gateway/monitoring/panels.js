@@ -19,10 +19,12 @@ import {
 } from "./elements.js";
 
 const NOTIONAL_SCALE = 10_000;
+const NO_LIMIT = 2 ** 63;
 const WARNING_RATIO = 0.8;
 const MAX_EXPANDED_PROBLEM_COUNT = 6;
 const UNKNOWN_STATE_TEXT = "Unknown: no replica that answers has the group's current state.";
 const LIMIT_HEADINGS = {
+  OPEN_NOTIONAL: "Open notional",
   GROSS_NOTIONAL: "Gross notional",
   LONG_POSITION: "Long position",
   SHORT_POSITION: "Short position",
@@ -116,7 +118,7 @@ function createLimitTable({ trading, limits }, hasViewKey) {
   if (!limits) {
     return [createNote(trading ? "Unknown: the positions have not been read yet." : UNKNOWN_STATE_TEXT)];
   }
-  const formatNotional = (amount) => (amount < 0 ? NO_VALUE : formatCompact(amount / NOTIONAL_SCALE));
+  const formatNotional = (amount) => (amount < 0 || amount >= NO_LIMIT ? NO_VALUE : formatCompact(amount / NOTIONAL_SCALE));
   const rows = limits.rows.map((row) => ({
     key: row.account,
     cells: [
@@ -127,7 +129,7 @@ function createLimitTable({ trading, limits }, hasViewKey) {
   }));
   return [
     ...limits.unknown_group_ids.map((id) => createElement("p", "critical", `Incomplete: the use of group ${id} is unknown.`)),
-    createTable(["Account", "#Working", "#Filled", "#Limit", ...Object.values(LIMIT_HEADINGS)], rows),
+    createTable(["Account", "#Working", "#Filled", "#Gross limit", ...Object.values(LIMIT_HEADINGS)], rows),
     createNote(describeLimits(limits)),
   ];
 }

@@ -8,13 +8,14 @@ import com.rakestone.engine.api.ResultData.PositionExposure;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class LimitUseTest {
     @Test
     void accountAtPositionLimitIsListedBeforeAccountsWithMoreNotional() {
-        List<AccountExposure> accounts = new ArrayList<>(
-                Collections.nCopies(20, new AccountExposure("OTHER", 900, 0, 1000, 0, 10, false, List.of())));
+        List<AccountExposure> accounts = new ArrayList<>(Collections.nCopies(
+                20, new AccountExposure("OTHER", 900, 0, 1000, 0, 10, false, List.of(), Optional.empty())));
         accounts.add(createAccount(-60, 40));
 
         assertThat(LimitUse.selectHighest(accounts)).hasSize(10).startsWith(createAccount(-60, 40));
@@ -39,6 +40,7 @@ class LimitUseTest {
                 0,
                 10,
                 false,
-                List.of(new PositionExposure("XYZ", position, 0, workingSellQuantity, 100, 100)));
+                List.of(new PositionExposure("XYZ", position, 0, workingSellQuantity, 100, 100)),
+                Optional.empty());
     }
 }

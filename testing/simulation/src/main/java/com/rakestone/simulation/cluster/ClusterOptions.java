@@ -67,6 +67,12 @@ public final class ClusterOptions {
         return new AccountLimits(account, 1L << 50, 1L << 30, 1L << 30, 1_000_000, 1L << 20, 1L << 40);
     }
 
+    /** Sets each optional type to the value that disables it. */
+    public static AccountLimits disableOptionalLimits(AccountLimits limits) {
+        return AccountLimits.of(
+                limits.account(), type -> type.isRequired() ? limits.getLimit(type) : type.getDisablingValue());
+    }
+
     VenueSizes getVenueSizes() {
         return new VenueSizes(16 * bufferScale, 8 * bufferScale, VenueSizes.MINIMAL.bufferCapacity());
     }

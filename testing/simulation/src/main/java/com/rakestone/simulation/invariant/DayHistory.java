@@ -47,11 +47,12 @@ record DayHistory(
         ClusterConfiguration configuration = cluster.getDayConfiguration(tradingDay);
         RiskChanges.DayScope scope =
                 new RiskChanges.DayScope(tradingDay, configuration.buildRoutes(), executions, this::isUntimed);
-        List<AccountLimits> initialLimits = cluster.getInitialLimits().accounts();
+        List<AccountLimits> initialLimits = new ArrayList<>();
         List<SymbolLimits> initialOverrides = new ArrayList<>();
         List<LimitChange> limitChanges = new ArrayList<>();
-        for (AccountLimits limits : initialLimits) {
+        for (AccountLimits limits : cluster.getInitialLimits().accounts()) {
             List<LimitChange> versions = changes.listLimitVersions(limits, scope);
+            initialLimits.addAll(versions.get(0).limits().accounts());
             initialOverrides.addAll(versions.get(0).limits().overrides());
             limitChanges.addAll(versions.subList(1, versions.size()));
         }

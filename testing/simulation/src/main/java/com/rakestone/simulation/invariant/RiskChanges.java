@@ -5,6 +5,7 @@ import com.rakestone.checker.history.LimitChange;
 import com.rakestone.config.Routes;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.LimitTable;
+import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.reference.SymbolLimits;
 import com.rakestone.simulation.cluster.ClusterOptions;
@@ -99,6 +100,8 @@ final class RiskChanges {
 
     private LimitTable buildTable(AccountLimits limits, Map<String, PositionModel.Load> loadsBySymbol, DayScope day) {
         List<SymbolLimits> overrides = new ArrayList<>();
+        boolean isReduceOnly = limits.getLimit(LimitType.REDUCE_ONLY) > 0;
+        boolean hasExactPositions = true;
         for (SymbolDefinition symbol : ClusterOptions.SYMBOLS) {
             PositionModel model = createModel(limits.account(), symbol.symbol(), day.executions());
             PositionModel.Quantity opening = model.computeOpeningQuantity(day.tradingDay());
@@ -107,12 +110,18 @@ final class RiskChanges {
                     load == null ? opening : model.computeEquivalentOpening(load, day.tradingDay());
             long offset = loaded.value() - opening.value();
             long tolerance = loaded.tolerance() + model.sumAbsoluteQuantities(day.isUntimed());
+            hasExactPositions &= offset == 0 && tolerance == 0;
             overrides.add(new SymbolLimits(
                     limits.account(),
                     symbol.symbol(),
-                    limits.maxLongPosition() - offset + tolerance,
-                    limits.maxShortPosition() + offset + tolerance));
+                    (isReduceOnly ? 0 : limits.maxLongPosition()) - offset + tolerance,
+                    (isReduceOnly ? 0 : limits.maxShortPosition()) + offset + tolerance));
         }
-        return new LimitTable(List.of(limits), overrides);
+        // The overrides stand for the reduce-only mode. No other limit stands for the open notional of shifted
+        // positions.
+        AccountLimits checkedLimits = hasExactPositions
+                ? limits
+                : limits.withLimit(LimitType.REDUCE_ONLY, 0).withLimit(LimitType.MAX_OPEN_NOTIONAL, LimitType.NONE);
+        return new LimitTable(List.of(checkedLimits), overrides);
     }
 }

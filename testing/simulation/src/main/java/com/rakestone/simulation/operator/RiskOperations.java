@@ -189,7 +189,9 @@ final class RiskOperations {
         haltedTargets.addAll(directCancelTargets);
         List.copyOf(haltedTargets).forEach(this::resumeOrders);
         cluster.listAccounts()
-                .forEach(account -> invariants.getHistory().changeLimits(ClusterOptions.createAmpleLimits(account)));
+                .forEach(account -> invariants
+                        .getHistory()
+                        .changeLimits(ClusterOptions.disableOptionalLimits(ClusterOptions.createAmpleLimits(account))));
     }
 
     private List<GroupResult> loadFile(List<OpeningPosition> rows, PositionLoad.Mode mode) {

@@ -1,0 +1,60 @@
+package com.rakestone.engine.risk;
+
+import static com.rakestone.engine.risk.Amounts.addSaturated;
+import static com.rakestone.engine.state.Strides.ACCOUNTS;
+
+import com.rakestone.engine.state.AccountTable;
+import com.rakestone.engine.state.Candidate;
+import com.rakestone.engine.state.LimitColumn;
+import com.rakestone.engine.state.State;
+import com.rakestone.protocol.OrderTerms;
+import com.rakestone.protocol.reference.LimitType;
+import com.rakestone.protocol.sbe.Reason;
+
+/** Checks a new order or replace against the optional limits of its account. Each check returns false after a denial. */
+final class OptionalLimitChecks {
+    private static final LimitColumn MAX_OPEN_NOTIONAL = LimitColumn.of(LimitType.MAX_OPEN_NOTIONAL);
+    private static final LimitColumn REDUCE_ONLY = LimitColumn.of(LimitType.REDUCE_ONLY);
+
+    private final AccountTable accounts;
+    private final Exposure exposure;
+    private final OpenNotionals openNotionals;
+    private final Outcome outcome;
+
+    OptionalLimitChecks(State state, Exposure exposure, Outcome outcome) {
+        this.exposure = exposure;
+        this.outcome = outcome;
+        accounts = state.accounts;
+        openNotionals = exposure.getOpenNotionals();
+    }
+
+    /** {@code addedQuantity} is what the candidate adds to the working quantity of its side. */
+    boolean checkCandidate(Candidate candidate, long addedQuantity) {
+        long[] words = accounts.getWords();
+        long account = ACCOUNTS.getOffset(candidate.accountId);
+        // The allocations enforce a shared account's reduce-only mode, as position limits of 0.
+        if (addedQuantity <= 0 || AccountTable.IS_SHARED.isSet(words, account)) {
+            return true;
+        }
+        long usage = exposure.getPositionUsage(candidate.position, OrderTerms.getSellMask(candidate.attributes));
+        long newUsage = addSaturated(usage, addedQuantity);
+        if (newUsage <= 0) {
+            // Even if every working order of its side fills, the position only shrinks.
+            return true;
+        }
+        if (REDUCE_ONLY.get(words, account) > 0) {
+            return outcome.deny(Reason.REDUCE_ONLY, 0, usage, addedQuantity);
+        }
+        return !AccountTable.HAS_OPEN_NOTIONAL_LIMIT.isSet(words, account)
+                || checkOpenNotional(candidate, newUsage, MAX_OPEN_NOTIONAL.get(words, account));
+    }
+
+    /** Over the limit, an order that adds nothing is denied too: it could keep the excess after the other side has ended. */
+    private boolean checkOpenNotional(Candidate candidate, long newUsage, long limit) {
+        long used = accounts.getOpenNotional(candidate.accountId);
+        long increase = openNotionals.computeIncrease(candidate.position, candidate.symbolId, newUsage);
+        return addSaturated(used, increase) <= limit
+                || outcome.deny(Reason.OPEN_NOTIONAL_LIMIT, limit, used, increase)
+                || outcome.markNotional();
+    }
+}

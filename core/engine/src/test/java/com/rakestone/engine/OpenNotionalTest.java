@@ -1,0 +1,149 @@
+package com.rakestone.engine;
+
+import static com.rakestone.engine.EventAssertions.assertAcked;
+import static com.rakestone.engine.EventAssertions.assertDenied;
+import static com.rakestone.engine.TestOrder.buy;
+import static com.rakestone.engine.TestOrder.sell;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rakestone.engine.api.Alarm;
+import com.rakestone.engine.api.Capacities;
+import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.LimitValues;
+import com.rakestone.engine.api.ResultData;
+import com.rakestone.protocol.Versions;
+import com.rakestone.protocol.reference.AccountLimits;
+import com.rakestone.protocol.reference.LimitTable;
+import com.rakestone.protocol.reference.LimitType;
+import com.rakestone.protocol.reference.OpeningPosition;
+import com.rakestone.protocol.reference.SymbolDefinition;
+import com.rakestone.protocol.sbe.Reason;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The top of every band is 30. */
+class OpenNotionalTest {
+    private static final Command SET_LIMIT = new Command.SetLimits(LimitValues.of(
+            "MAIN", LimitValues.ALL_SYMBOLS, type -> type == LimitType.MAX_OPEN_NOTIONAL ? 3000 : LimitType.UNSET));
+
+    private final EngineFixture fixture = new EngineFixture();
+    private final FakeVenue venue = fixture.getVenue(1);
+
+    @Test
+    void positionCanBeTradedRepeatedlyWithinTheLimit() {
+        fixture.applyCommand(SET_LIMIT);
+        for (long id = 1; id < 10; id += 2) {
+            venue.fillOrder(fixture.openOrder(buy(id, 100, 20)), 100, 20);
+            venue.fillOrder(fixture.openOrder(sell(id + 1, 100, 20)), 100, 20);
+        }
+        fixture.openOrder(buy(11, 100, 20));
+        fixture.openOrder(sell(12, 100, 20));
+
+        assertDenied(
+                fixture.submitOrder(buy(13, 1, 20).withNames("MAIN", "ABC")),
+                Reason.OPEN_NOTIONAL_LIMIT,
+                3000,
+                3000,
+                30);
+        assertThat(fixture.submitOrder(sell(14, 2, 20)).describeCause())
+                .isEqualTo("open notional 0.3 plus 0.006 exceeds max_open_notional 0.3");
+    }
+
+    @Test
+    void positionCountsOnTheNextDay() {
+        fixture.applyCommand(SET_LIMIT);
+        venue.fillOrder(fixture.openOrder(buy(1, 100, 20)), 100, 20);
+        fixture.applyCommand(new Command.CloseDay());
+        IntStream.rangeClosed(1, 4).forEach(venueId -> fixture.getVenue(venueId).confirmRequests());
+        fixture.applyCommand(new Command.OpenConfirmedDay(EngineFixture.FIRST_DAY + 3));
+        fixture.logOnStrategies();
+
+        assertDenied(fixture.submitOrder(buy(1, 1, 20)), Reason.OPEN_NOTIONAL_LIMIT, 3000, 3000, 30);
+    }
+
+    @Test
+    void onlyReducingOrdersPassOverTheLimit() {
+        fixture.applyCommand(SET_LIMIT);
+        loadPositions(200, 0);
+        assertThat(fixture.getActiveAlarms()).containsExactly(Alarm.Kind.OVER_LIMIT);
+
+        assertDenied(fixture.submitOrder(sell(1, 201, 20)), Reason.OPEN_NOTIONAL_LIMIT, 3000, 6000, 0);
+        TestOrder order = fixture.openOrder(sell(2, 200, 20));
+        assertDenied(fixture.submitOrder(sell(3, 1, 20)), Reason.OPEN_NOTIONAL_LIMIT);
+        venue.fillOrder(order, 100, 20);
+        assertThat(fixture.getActiveAlarms()).isEmpty();
+    }
+
+    /** With many position rows, the engine looks the symbol up instead of scanning them. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100})
+    void priceUpdateRevaluesThePositions(int otherPositionCount) {
+        for (int index = 0; index < otherPositionCount; index++) {
+            fixture.applyCommand(new Command.ApplySymbols(List.of(new SymbolDefinition("S" + index, 20, 1, 1, 5000))));
+            fixture.applyCommand(new Command.LoadPositions(List.of(new OpeningPosition("OTHER", "S" + index, 1))));
+        }
+        loadPositions(-50, 10);
+        fixture.applyCommand(SET_LIMIT);
+
+        fixture.applyCommand(new Command.SetReferencePrices(Map.of("XYZ", 40L)));
+
+        assertThat(fixture.getExposure().openNotional()).contains(new ResultData.OpenNotional(3300, 3000));
+        assertThat(fixture.getActiveAlarms()).containsExactly(Alarm.Kind.OVER_LIMIT);
+    }
+
+    @Test
+    void sumIsExactAgainAfterAnOverflow() {
+        fixture.applyCommand(SET_LIMIT);
+        loadPositions(Long.MAX_VALUE / 4, -Long.MAX_VALUE / 4);
+        assertDenied(fixture.submitOrder(buy(1, 1, 20)), Reason.OPEN_NOTIONAL_LIMIT, 3000, Long.MAX_VALUE, 0);
+
+        loadPositions(1, -2);
+        assertThat(fixture.getExposure().openNotional()).contains(new ResultData.OpenNotional(90, 3000));
+    }
+
+    @Test
+    void limitsFileWithoutTheColumnRemovesTheLimit() {
+        fixture.applyCommand(SET_LIMIT);
+        fixture.applyCommand(new Command.ApplyLimits(
+                new LimitTable(List.of(EngineFixture.createUnboundedLimits("MAIN")), List.of()), false));
+        assertAcked(fixture.submitOrder(buy(1, 500, 20)));
+
+        fixture.applyCommand(SET_LIMIT);
+        assertThat(fixture.getExposure().openNotional()).contains(new ResultData.OpenNotional(15_000, 3000));
+    }
+
+    @Test
+    void accountCannotHaveTheLimitAndSpanGroups() {
+        assertThat(new GroupsFixture().getGroup(1).sendCommand(SET_LIMIT).detail())
+                .contains("cannot both span groups");
+
+        fixture.applyCommand(SET_LIMIT);
+        fixture.applyCommand(new Command.CloseDay());
+        IntStream.rangeClosed(1, 4).forEach(venueId -> fixture.getVenue(venueId).confirmRequests());
+        assertThat(fixture.sendCommand(new Command.ApplyTopology(GroupsFixture.createTopology(1, List.of(1, 2))))
+                        .detail())
+                .contains("cannot both span groups");
+    }
+
+    @Test
+    void limitNeedsVersion3() {
+        AccountLimits limits = EngineFixture.createUnboundedLimits("MAIN");
+        assertThat(Stream.of(limits, limits.withLimit(LimitType.MAX_OPEN_NOTIONAL, 1)))
+                .map(row -> CommandEncoder.needsVersion3(CommandEncoder.packFile(
+                        new Command.ApplyLimits(new LimitTable(List.of(row), List.of()), false))))
+                .containsExactly(false, true);
+        assertThat(CommandEncoder.needsVersion3(SET_LIMIT)).isTrue();
+        EngineFixture version2 = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), Versions.V2);
+        assertThat(version2.sendCommand(SET_LIMIT).detail()).contains("max_open_notional needs version 3");
+    }
+
+    private void loadPositions(long xyzQuantity, long abcQuantity) {
+        fixture.applyCommand(new Command.LoadPositions(List.of(
+                new OpeningPosition("MAIN", "XYZ", xyzQuantity), new OpeningPosition("MAIN", "ABC", abcQuantity))));
+    }
+}

@@ -1,0 +1,24 @@
+package com.rakestone.protocol;
+
+import com.rakestone.protocol.sbe.Reason;
+
+/** Puts the amounts of a denial into words, in the user's units. */
+final class DenialCauses {
+    private DenialCauses() {}
+
+    /** Returns an empty string if the {@link Reason} of {@code event} has no description. */
+    static String describeCause(Event event) {
+        return switch (event.reason) {
+            case OPEN_NOTIONAL_LIMIT ->
+                "open notional %s plus %s exceeds max_open_notional %s"
+                        .formatted(
+                                Prices.format(event.usedAmount),
+                                Prices.format(event.requestedAmount),
+                                Prices.format(event.limitAmount));
+            case REDUCE_ONLY ->
+                "the account is reduce-only, and quantity " + event.requestedAmount + " exceeds the "
+                        + Math.max(0, -event.usedAmount) + " left to reduce";
+            default -> InvalidOrders.describeCause(event);
+        };
+    }
+}

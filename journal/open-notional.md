@@ -1,0 +1,35 @@
+# Open notional and the reduce-only mode
+
+`max_gross_notional` bounds the day's turnover. An account that had bought 1,000 at 100 under a limit of 150,000 could not sell them,
+and on the next day they counted as 0.
+
+## The amount
+
+Each symbol counts as `max(position + working buys, working sells - position)` times the top of its band. No fill or cancel raises that,
+so a check at admission is enough.
+
+| Choice | Alternative | Why |
+|---|---|---|
+| The top of the band | The reference price, or each order's price | No order can fill above it, sells already count at it, and every symbol has one. Symbols from before version 3 have no reference price. |
+| Each position stores its term | Computing the term before and after each change | Any code that changes a position makes one idempotent call. It takes the last free word of the row's cache line. |
+| Two sums, of the terms' high and low halves | One saturating sum | A load or a price can overflow the amount, and a saturated sum cannot be subtracted from. |
+| Maintained only while the limit is set | Always | An account without the limit pays one flag test. Setting the limit visits the account's positions once. |
+| A price update revalues at once | In steps | Between the steps, orders would be checked against too low an amount. |
+| Over the limit, only reducing orders pass | Any order that adds nothing | With 1,000 working on one side, an order for the other side adds nothing. Alternating them would keep the excess for ever. |
+
+## Per-venue
+
+The sum of the groups' own open notionals bounds the firm's, so allocations would be safe. But a buy at one venue and a sale at another
+would count twice for ever, and no group could tell that an order reduces the position. So the limit is refused for an account that spans groups.
+
+## Reduce-only
+
+An order is reducing exactly if it passes position limits of 0. The mode is therefore a column of the limits that zeroes those two.
+The allocations then enforce it over all groups, `limit_state` confirms it, and account moves and the history carry it.
+As a kind of halt it would have had all five scopes, but no firm-wide positions in `per-venue`.
+
+## Checks
+
+The checker computes the amount from the events and from the ledgers. A history has one opening position, so the simulator disables that
+check for an account after a position load or a venue reset of the day. Four of 600 seeds failed at first because the initial limits were
+not disabled likewise. `RiskPropertyTest` compares the amount with a naive model at every step, with moving bands.
