@@ -19,8 +19,7 @@ Each was seen once. None lost or repeated an order.
 
 [packet-loss.md](packet-loss.md#every-run) has the runs.
 
-- With 20,000 old retries a second, a cold page cache and 1,000 disk operations a second, orders waited 547, 573, 773 and **1,298 ms**. Steal reached 16% during the last.
-- One wait of 655 ms had no injected fault and no takeover. A frozen primary had resumed 3 s earlier.
+- One wait of 655 ms had no injected fault and no takeover. A frozen primary had resumed 3 s earlier. It did not recur in 12 more freezes.
 - Before Linux 6.15, packet loss still costs TCP's 200 ms for each timeout, unless the operator lowers `rto_min`.
 
 ## Recovery commands

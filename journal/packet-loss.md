@@ -70,3 +70,26 @@ from another venue 141, loss on the primary 223 and on every host 138, and a rel
 
 The runner used to stop the venues 15 s after the last request. Now each load host keeps a port open while its load runs, and every host waits for those
 to close. The cgroup version 2 branch of `COLD_SLOW_DISK` has not been run: these machines have version 1.
+
+## Slow disk and old retries
+
+Two more sets, C and D, with 200,000 requests/s and `--load-option=--old-retry-rate=20000` for 70 s. *Old* is commit 9e75051, and *new* adds only the
+[earlier handover](retries.md#how-soon-a-slow-lookup-causes-a-handover). The old runs came first, so the builds did not alternate. No request was unanswered, and no ledger was checked.
+
+| Run | Build, set | Fault | Start | Each fault | Takeovers | Steal, % | Result |
+|---|---|---|---|---|---|---|---|
+| 19 | Old, C | `COLD_SLOW_DISK`, 1,000 operations/s | 59 | 541, 603 | 2 | 7.5, 28.1 | Failed: one `ORDER_TOO_OLD` |
+| 20 | Old, D | 300 operations/s | 69 | 165, 590 | 3 | 7.1, 25.3 | Passed |
+| 21 | Old, C | `TRANSFER_PRIMARY` | 82 | 134, 91, 264 | 3 | 10.5, 29.2 | Passed |
+| 22 | Old, D | `PAUSE` | 79 | 170, 229, 169, 254, 137, 143 | 8 | 8.1, 26.2 | Passed |
+| 23 | New, C | 1,000 operations/s | 73 | 221, 205 | 2 | 7.3, 20.6 | Passed |
+| 24 | New, D | 300 operations/s | 102 | 233, 282 | 2 | 17.5, 41.0 | Passed |
+| 25 | New, C | 300 operations/s | 56 | 183, 247, 275, 226 | 4 | 10.8, 46.1 | Passed |
+| 26 | New, D | 1,000 operations/s | 90 | 183, 211, 241, 305 | 4 | 7.1, 22.9 | Passed |
+| 27 | New, C | `TRANSFER_PRIMARY` | 70 | 86, 121, 77, 54, 93, 54 | 6 | 7.6, 34.6 | Passed |
+| 28 | New, D | `PAUSE` | 63 | 216, 138, 197, 143, 134, 118 | 6 | 3.9, 19.1 | Passed |
+
+- Run 19's denial came without a wait of a second. It was probably a replace that another overtook after 100 ms behind a slow lookup.
+- In run 20, the primary went unheard a second before the first fault, which therefore hit a standby. After the second, the successor's cold cache caused another handover.
+- In run 22, one takeover had no injected fault, and one followed from the impairment of a replica that had been frozen 20 s earlier.
+- The wait of 655 ms did not recur after the 12 resumptions of a frozen primary.

@@ -100,11 +100,11 @@ because any completed lookup reset a stall counter.
 | Deny an overtaken request if it proves new | Safe, but with random IDs a disk stall of 2 ms would deny healthy orders. |
 | **Overtake after 2 ms, unless a request may act on the earlier one** | Built, in `DeferredRequests`. |
 
-The stall counters are gone. A primary is impaired once a request has waited 250 ms for its lookup, as it is when an entry waits that long for its
+The stall counters are gone. A primary became impaired once a request had waited 250 ms for its lookup, as it is when an entry waits that long for its
 sync, or 500 ms for the state machine.
 
 **Wrong guess: the impairment can end with the wait.** A client moves its logon to a relay after 300 ms without an answer. That restarted the wait
-before the handover's delay of 200 ms had passed, without end. The impairment now lasts 30 s, which also stops a cold cache on each new primary from
+before the handover's delay of 200 ms had passed, without end. The impairment was made to last 30 s, which also stopped a cold cache on each new primary from
 passing the role around.
 
 **Wrong guess: a cancel may overtake after 100 ms if its target is then denied.** Only that logon knew of the denial, and a slow lookup causes a handover.
@@ -117,6 +117,30 @@ still applied if it only lowered the quantity, or if a new logon resent it. The 
 So that not every replace waits for every retry, the filter records the IDs of the orders that overtook, and of their replaces. Those chains are known whole,
 and their replaces pass until a deferred replace names one of them. Denying the later replace instead was rejected, because it would fail nearly every
 replace during slow lookups. The waits on a throttled disk were not measured again.
+
+## How soon a slow lookup causes a handover
+
+On a throttled disk a retry cannot be answered before the handover, so its wait is the sum of the stages. [packet-loss.md](packet-loss.md#slow-disk-and-old-retries) has the runs.
+
+| Stage, ms | Before | Now | Floor |
+|---|---|---|---|
+| The lookup timeout, sampled every 25 ms | 250 to 275 | 100 to 125 | Above the 60 ms that a healthy thread may stall |
+| The handover delay | 200 | 50 | Two samples, so that one late sample causes no handover |
+| Election, epoch start and reconciliation | 12 to 40 | 14 to 48 | Three round trips and three syncs |
+| Logons, and the resent backlog on a cold cache | The rest | The rest | Proportional to the stages above |
+| Longest wait | 541 to 603 | 183 to 305 | |
+
+The three changes were measured only together.
+
+**Wrong guess: an impairment of 30 s is harmless.** A new primary's cache is cold, so the backlog of 500 ms made its own lookups slow. It was then impaired
+although it had recovered, and handed over again. A frozen primary was impaired after it resumed, too. With both peers impaired, the third replica could
+not have handed over at all. That may explain the wait of 1,298 ms, whose logs were not kept. Now a primary is impaired only while a lookup is slow, and a
+standby for 5 s after that. The cost: retries that no disk keeps up with cause up to three handovers every 5 s instead of every 30 s.
+
+**Wrong guess: a cold cache needs more disk workers.** These disks complete 37,000 to 61,000 random reads a second with eight outstanding, as many as there
+are workers, and the load needs 20,000. The workers waited for a CPU four times as long as they ran.
+
+Not built: no handover delay at all. A stall that all replicas share would then cause a handover whenever the primary notices it first.
 
 ## Wakeups of the disk workers
 

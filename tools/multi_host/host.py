@@ -242,6 +242,9 @@ class HostRun:
             return faults.drop_packets(self._plan, self._host, action, primary)
         if primary.host != self._host:
             return nullcontext()
+        if action == "TRANSFER_PRIMARY":
+            run_rakestone(self._cluster_directory, "transfer-primary", f"--group={primary.group_id}")
+            return nullcontext()
         data_directory = self._cluster_directory / "data" / primary.name
         return faults.interrupt_process(self._nodes[primary.name], action, data_directory, self._plan.disk_iops)
 

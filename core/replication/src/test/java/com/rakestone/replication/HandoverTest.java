@@ -117,6 +117,23 @@ class HandoverTest extends GroupFixture {
         }
     }
 
+    @Test
+    void impairedPrimaryHandsOverAfterTheImpairmentDelay() {
+        primary.replica.setImpaired(true);
+
+        assertThat(group.runUntil(() -> !primary.replica.isPrimary())).isBetween(50, 70);
+    }
+
+    @Test
+    void impairmentThatReachesThePrimaryFirstCausesNoHandover() {
+        primary.replica.setImpaired(true);
+        group.runFor(25);
+        group.nodes.forEach(node -> node.replica.setImpaired(true));
+        group.runFor(1000);
+
+        assertThat(getTakeoverCount()).isZero();
+    }
+
     /** A fault that directly follows a handover must also be resolved within one second. */
     @Test
     void holdDownDelaysSecondHandover() {

@@ -24,6 +24,9 @@ public final class Handover {
     /** How long the reason for an automatic handover must persist. */
     private static final long CONDITION_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    /** An impairment has a timeout of its own. This delay only lets the peers report one that has a common cause. */
+    private static final long IMPAIRMENT_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
     /** The time after a handover, or a failed attempt, in which no automatic handover starts. */
     public static final long HOLD_DOWN_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -38,6 +41,7 @@ public final class Handover {
     /** Filters out conditions that reach all replicas a moment apart, such as a venue restart. */
     private final Deadline conditionDelay;
 
+    private final Deadline impairmentDelay;
     private final Deadline holdDown;
     private @Nullable Peer target;
     private boolean isRequestSent;
@@ -55,8 +59,10 @@ public final class Handover {
         epoch = takeover.epoch();
         attemptDeadline = new Deadline(clock, options.failureTimeoutNs());
         conditionDelay = new Deadline(clock, CONDITION_DELAY_NS);
+        impairmentDelay = new Deadline(clock, IMPAIRMENT_DELAY_NS);
         holdDown = new Deadline(clock, HOLD_DOWN_NS);
         conditionDelay.restart();
+        impairmentDelay.restart();
         if (takeover.detection().isHandover()) {
             holdDown.restart();
         }
@@ -100,9 +106,13 @@ public final class Handover {
     private void startIfNeeded() {
         Peer standby = findBestStandby(Replica.NO_REPLICA);
         String reason = standby == null ? null : findReason(standby);
+        if (reason == null || !health.reachability.isImpaired()) {
+            impairmentDelay.restart();
+        }
         if (standby == null || reason == null) {
             conditionDelay.restart();
-        } else if (health.isShuttingDown() || (conditionDelay.isExpired() && holdDown.isExpired())) {
+        } else if (health.isShuttingDown()
+                || ((conditionDelay.isExpired() || impairmentDelay.isExpired()) && holdDown.isExpired())) {
             startAttempt(standby, reason);
         }
     }

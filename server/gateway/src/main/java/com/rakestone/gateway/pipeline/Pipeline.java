@@ -32,7 +32,7 @@ public final class Pipeline {
     /** Eight of the longest batches, or of the longest entries with their headers, must fit a queue. */
     private static final int BATCHES_PER_QUEUE = 8;
 
-    private static final long MAX_LOOKUP_WAIT_MS = 250;
+    private static final long MAX_LOOKUP_WAIT_MS = 100;
 
     public final List<StrategyChannel> strategyChannels;
 

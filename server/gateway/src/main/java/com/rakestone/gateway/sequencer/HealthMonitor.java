@@ -18,9 +18,11 @@ final class HealthMonitor {
     /** The admin stage reads a new group's files in one duty cycle. A command's default timeout is twice as long. */
     private static final long ADMIN_STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
-    /** A slow lookup impairs the replica for this long. Otherwise a client's new logon would end the wait before a
-     * handover, and retries that no disk keeps up with would pass the primary role around without end. */
-    private static final long SLOW_LOOKUP_HOLD_DOWN_NS = TimeUnit.SECONDS.toNanos(30);
+    /**
+     * A standby is impaired for this long after its last slow lookup, so that retries that no disk keeps up with do not
+     * cause continuous handovers. A primary whose peers are both impaired cannot hand over. See journal/retries.md.
+     */
+    private static final long SLOW_LOOKUP_HOLD_DOWN_NS = TimeUnit.SECONDS.toNanos(5);
 
     private final Replica replica;
     private final Pipeline pipeline;
@@ -75,12 +77,13 @@ final class HealthMonitor {
         }
     }
 
-    /** Returns whether a lookup was slow recently. */
+    /** Returns whether a lookup is slow or, on a standby, was recently. A new primary's cold cache is soon filled. */
     private boolean updateLookupHealth(long nowNs) {
         if (pipeline.hasSlowLookup()) {
             holdDownEndTimeNs = nowNs + SLOW_LOOKUP_HOLD_DOWN_NS;
+            return true;
         }
-        return nowNs - holdDownEndTimeNs < 0;
+        return pipeline.servingEpoch == 0 && nowNs - holdDownEndTimeNs < 0;
     }
 
     /** Returns the highest count. */

@@ -12,6 +12,7 @@ import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.simulation.cluster.ClusterOptions;
+import com.rakestone.simulation.cluster.GatewayNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -54,9 +55,44 @@ class RetryScenarioTest extends ClusterScenario {
 
         assertThat(awaitEvent(sendOrder(otherStrategy, venue, RESTING_PRICE), EventType.ACKED))
                 .isLessThan(Duration.ofMillis(3));
-        assertThat(cluster.runUntil(strategy::isIdle)).isLessThan(Duration.ofMillis(900));
+        assertThat(cluster.runUntil(strategy::isIdle)).isLessThan(Duration.ofMillis(250));
         assertThat(primary.getPrimaryEpoch()).isZero();
         primary.setStageStalled(stage, false);
+        invariants.settleAndCheck();
+    }
+
+    /** The third primary must find a peer whose hold-down has ended. */
+    @Test
+    void eachPrimaryWithStalledLookupsHandsOver() {
+        startCluster();
+        for (int round = 0; round < 3; round++) {
+            List<TraceRow> orders = sendOldOrders();
+            GatewayNode stalledPrimary = cluster.getGroup(1).findPrimary().orElseThrow();
+
+            stalledPrimary.setStageStalled(Stage.DISK_LOOKUP, true);
+            orders.forEach(strategy::sendRequest);
+            cluster.runFor(Duration.ofMillis(250));
+
+            assertThat(stalledPrimary.getPrimaryEpoch()).isZero();
+            stalledPrimary.setStageStalled(Stage.DISK_LOOKUP, false);
+            cluster.runFor(Duration.ofSeconds(3));
+        }
+        invariants.settleAndCheck();
+    }
+
+    @Test
+    void lookupsThatRecoverWithinTheImpairmentDelayCauseNoHandover() {
+        startCluster();
+        List<TraceRow> orders = sendOldOrders();
+
+        primary.setStageStalled(Stage.DISK_LOOKUP, true);
+        strategy.sendRequest(orders.get(0));
+        cluster.runFor(Duration.ofMillis(126));
+        assertThat(strategy.isIdle()).isFalse();
+        primary.setStageStalled(Stage.DISK_LOOKUP, false);
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(primary.getPrimaryEpoch()).isPositive();
         invariants.settleAndCheck();
     }
 
