@@ -52,7 +52,7 @@ class LocalCluster:
 def start_cluster() -> Iterator[LocalCluster]:
     with tempfile.TemporaryDirectory() as directory:
         cluster = LocalCluster(Path(directory))
-        cluster.start_nodes("--venues=ALPHA", "--strategies=9", "--set=gateway.spin=off")
+        cluster.start_nodes("--venues=ALPHA", "--strategies=10", "--set=gateway.spin=off")
         try:
             yield cluster
         finally:

@@ -9,7 +9,9 @@ import subprocess
 import sys
 import time
 import unittest
+from functools import partial
 from pathlib import Path
+from unittest.mock import patch
 
 from local_cluster import LocalCluster, start_cluster
 from rakestone import (
@@ -21,12 +23,14 @@ from rakestone import (
     GatewayClient,
     Key,
     OpenOrder,
+    OrderInstructions,
     Position,
     Reason,
     Side,
     TimeInForce,
     parse_price,
 )
+from rakestone._handshake import Handshake
 from support import TIMEOUT_S, poll_until, submit_buy, wait_for_event
 
 
@@ -52,6 +56,25 @@ class ClusterTest(unittest.TestCase):
             "benchmark.py", "--config", self.cluster.configuration_path, "--rate=100", "--duration=1"
         )
         self.assertEqual(json.loads(report)["answers"], {"ACKED": 100})
+
+    def test_state_image_has_the_terms_that_its_client_can_decode(self) -> None:
+        instructions = OrderInstructions(trader_tag="ana", algorithm_tag="VWAP 2", user_tag="0123456789abcdef")
+        client = self.connect_client(10)
+        client.submit_order(
+            venue="ALPHA",
+            account="ACCOUNT10",
+            symbol="SYM1",
+            side=Side.SELL,
+            quantity=1,
+            price=parse_price("105"),
+            instructions=instructions,
+        )
+        wait_for_event(client, EventType.ACCEPTED)
+        (order,) = self.connect_client(10).state_images[1].orders
+        self.assertEqual((order.time_in_force, order.instructions), (TimeInForce.DAY, instructions))
+        with patch("rakestone._connection.Handshake", partial(Handshake, protocol_version=2)):
+            (reduced_order,) = self.connect_client(10).state_images[1].orders
+        self.assertEqual(reduced_order, order._replace(instructions=OrderInstructions()))
 
     def test_invalid_order_names_its_cause(self) -> None:
         client = self.connect_client(1)

@@ -12,6 +12,7 @@ from rakestone import (
     Event,
     EventType,
     Key,
+    OrderInstructions,
     Reason,
     Route,
     Side,
@@ -50,6 +51,11 @@ class SpecificationTest(unittest.TestCase):
         self.assertEqual(handshake.answer_challenge(challenge), response)
         self.assertTrue(handshake.verify_welcome(welcome))
         self.assertFalse(handshake.verify_welcome(response))
+
+    def test_invalid_tag_is_refused(self) -> None:
+        for tag in ("x" * 17, "caf\u00e9", "a\nb"):
+            with self.subTest(tag), self.assertRaisesRegex(ValueError, "user_tag must be at most 16 printable"):
+                OrderInstructions(user_tag=tag)
 
     def test_late_execution_has_its_order(self) -> None:
         fields = (7, 1, 1, -5, 10, 20, 0, EventType.FILLED, Reason.PREVIOUS_DAY, 99)

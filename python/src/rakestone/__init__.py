@@ -12,6 +12,7 @@ from .errors import (
     DiscardedOrdersWarning,
     UnansweredRequestsWarning,
 )
+from .instructions import OrderInstructions
 from .key import Key
 from .messages import (
     AccountLimits,
@@ -52,6 +53,7 @@ __all__ = [
     "OpenOrder",
     "Order",
     "OrderCache",
+    "OrderInstructions",
     "OrderStatus",
     "Position",
     "PositionCheckpoint",

@@ -25,6 +25,7 @@ from .errors import (
     DiscardedOrdersWarning,
     UnansweredRequestsWarning,
 )
+from .instructions import NO_INSTRUCTIONS, OrderInstructions
 from .messages import Event, EventType, Order, Side, StateImage, TerminationReason, TimeInForce
 from .options import ClientOptions, ResumePoint, require_integer
 from .prices import convert_price
@@ -89,6 +90,7 @@ class BaseClient:
         quantity: int,
         price: int | Decimal,
         time_in_force: TimeInForce = TimeInForce.DAY,
+        instructions: OrderInstructions = NO_INSTRUCTIONS,
         send_deadline_ns: int = 0,
         creation_time_ns: int | None = None,
         client_order_id: int | None = None,
@@ -105,11 +107,12 @@ class BaseClient:
         if type(side) is not Side or type(time_in_force) is not TimeInForce:
             side, time_in_force = Side(side), TimeInForce(time_in_force)
         terms = (venue, account, symbol, side, time_in_force, quantity, price_units)
+        suffix = (instructions.encoded,) if instructions.encoded else ()
         return self._queue_request(
             (self._sessions[route.group_id],),
-            lambda orders, order_id: orders.add_order(Order(order_id, order_id, *terms)),
+            lambda orders, order_id: orders.add_order(Order(order_id, order_id, *terms, instructions=instructions)),
             MessageType.NEW_ORDER,
-            _wire.NEW_ORDER,
+            _wire.NEW_ORDER_WITH_INSTRUCTIONS if suffix else _wire.NEW_ORDER,
             client_order_id,
             quantity,
             price_units,
@@ -118,8 +121,9 @@ class BaseClient:
             encode_name("symbol", symbol),
             route.venue_id,
             side,
-            time_in_force,
+            time_in_force | _wire.INSTRUCTIONS_FLAG if suffix else time_in_force,
             _resolve_creation_time(creation_time_ns),
+            *suffix,
         )
 
     def cancel_order(self, *, venue: str, orig_client_order_id: int, client_order_id: int | None = None) -> int:

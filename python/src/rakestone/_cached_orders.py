@@ -17,9 +17,9 @@ class _Entry:
 
     def set_status(self, status: OrderStatus, pending_request_increment: int = 0) -> None:
         # This is faster than `_replace`, and runs for each outcome.
-        self.order = tuple.__new__(
-            Order, (*self.order[:-2], status, self.order.pending_request_count + pending_request_increment)
-        )
+        order = self.order
+        pending_count = order.pending_request_count + pending_request_increment
+        self.order = tuple.__new__(Order, (*order[:-3], status, pending_count, order.instructions))
 
     def set_terms(self, client_order_id: int, quantity: int, price: int, filled_quantity: int) -> None:
         status = self.order.status

@@ -5,6 +5,7 @@ from functools import lru_cache
 from struct import Struct
 from typing import Any
 
+from .instructions import decode_instructions
 from .messages import AccountLimits, Event, EventType, OpenOrder, Position, Reason, Side, TimeInForce
 
 PROTOCOL_VERSION = 3
@@ -13,6 +14,7 @@ ROLE_OBSERVER = 9
 LOGOUT_NOT_PRIMARY = 1
 BODY_LENGTH_MASK = 0xFFFFFF
 TYPE_SHIFT = 24
+INSTRUCTIONS_FLAG = 0x80
 NAME_LENGTH = 24
 NONCE_LENGTH = 16
 CHALLENGE_LENGTH = NONCE_LENGTH + 2
@@ -63,6 +65,7 @@ HELLO = Struct("<HQBii16s")
 REFUSAL = Struct("<BH")
 LOGON = Struct("<qqqqiiB")
 NEW_ORDER = Struct("<qqqq24s24sHBBq")
+NEW_ORDER_WITH_INSTRUCTIONS = Struct(NEW_ORDER.format + "64s")
 CANCEL_ORDER = Struct("<qq")
 REPLACE_ORDER = Struct("<qqqqq")
 CANCEL_ALL = Struct("<q")
@@ -136,7 +139,7 @@ def _decode_extension(message_type: int, fields: tuple[Any, ...]) -> tuple[objec
 
 def decode_open_order(body: bytes) -> OpenOrder:
     order_id, current_id, quantity, filled_quantity, price, account, symbol, venue_id, side, time_in_force = (
-        IMAGE_ORDER.unpack(body)
+        IMAGE_ORDER.unpack_from(body)
     )
     return OpenOrder(
         order_id,
@@ -149,6 +152,7 @@ def decode_open_order(body: bytes) -> OpenOrder:
         venue_id,
         Side(side),
         TimeInForce(time_in_force),
+        decode_instructions(body[IMAGE_ORDER.size :]),
     )
 
 

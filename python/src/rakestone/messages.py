@@ -6,6 +6,7 @@ from decimal import Decimal
 from enum import IntEnum
 from typing import NamedTuple
 
+from .instructions import NO_INSTRUCTIONS, OrderInstructions
 from .prices import format_price, to_decimal
 
 
@@ -127,6 +128,7 @@ class Order(NamedTuple):
     status: OrderStatus = OrderStatus.PENDING
     pending_request_count: int = 0
     """The cancels and replaces of this client instance that the venue has not answered."""
+    instructions: OrderInstructions = NO_INSTRUCTIONS
 
     @property
     def is_open(self) -> bool:
@@ -229,7 +231,7 @@ _UNRESOLVED_CAUSES = {
     1: "the account is unknown",
     2: "the symbol is unknown",
     3: "the account has no route to the venue",
-    4: "the side or the time in force is undefined",
+    4: "the active version lacks the side, time in force or instruction",
 }
 _ANSWER_TYPES = frozenset({EventType.ACKED, EventType.DENIED, EventType.ID_CONFLICT})
 
@@ -247,6 +249,7 @@ class OpenOrder(NamedTuple):
     venue_id: int
     side: Side
     time_in_force: TimeInForce
+    instructions: OrderInstructions = NO_INSTRUCTIONS
 
 
 class Position(NamedTuple):

@@ -88,7 +88,8 @@
   </types>
 
   <!-- Types 1 to 5 are strategy requests and start with the same three fields. A request under a stale logonNumber is ignored.
-       From version 2, the primary journals a request only if it has found its clientOrderId unused. -->
+       From version 2, the primary journals a request only if it has found its clientOrderId unused.
+       From version 3, OrderInstructions may follow any of the four entries of a new order. Bit 7 of timeInForce is then set. -->
   <sbe:message name="NewOrderEntry" id="1">
     <field name="clientOrderId" id="1" type="int64"/>
     <field name="strategyId" id="2" type="uint16"/>

@@ -40,6 +40,7 @@
     <field name="side" id="8" type="Side"/>
     <field name="timeInForce" id="9" type="TimeInForce"/>
     <field name="creationTimeNs" id="10" type="int64" description="On the clock of StrategyHeartbeat; absent or 0 if unknown"/>
+    <field name="instructions" id="11" type="OrderInstructions" description="Present only if bit 7 of timeInForce is set"/>
   </sbe:message>
 
   <!-- Strategy to primary. -->
@@ -140,7 +141,7 @@
     <field name="orderId" id="2" type="int64" description="The client order ID of the new order"/>
   </sbe:message>
 
-  <!-- One open order of a state image. -->
+  <!-- One open order of a state image. From protocol version 3, its OrderInstructions follow if it has any. -->
   <sbe:message name="ImageOrder" id="26">
     <field name="orderId" id="1" type="int64" description="The client order ID of the new order"/>
     <field name="clientOrderId" id="2" type="int64" description="The order's current ID"/>

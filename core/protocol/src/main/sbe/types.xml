@@ -25,6 +25,12 @@
     <validValue name="DAY">1</validValue>
     <validValue name="IOC">2</validValue>
   </enum>
+  <composite name="OrderInstructions" description="The optional terms of a new order, from version 3. Zero is every default.">
+    <type name="traderTag" primitiveType="char" length="16" characterEncoding="US-ASCII"/>
+    <type name="algorithmTag" primitiveType="char" length="16" characterEncoding="US-ASCII"/>
+    <type name="userTag" primitiveType="char" length="16" characterEncoding="US-ASCII"/>
+    <type name="spare" primitiveType="uint8" length="16" description="Must be zero. A new field takes its first bytes."/>
+  </composite>
   <enum name="Role" encodingType="uint8">
     <validValue name="REPLICA">1</validValue>
     <validValue name="STRATEGY">2</validValue>

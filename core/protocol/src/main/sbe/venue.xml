@@ -21,7 +21,7 @@
     <field name="cancelsOrders" id="6" type="uint8" description="1: the venue first cancels every open order of the session"/>
   </sbe:message>
 
-  <!-- Gateway to venue. Answered by ACCEPTED or REJECTED. -->
+  <!-- Gateway to venue. Answered by ACCEPTED or REJECTED. From protocol version 3, its OrderInstructions follow if it has any. -->
   <sbe:message name="VenueNewOrder" id="2">
     <field name="requestNumber" id="1" type="int64"/>
     <field name="clientOrderId" id="2" type="int64"/>

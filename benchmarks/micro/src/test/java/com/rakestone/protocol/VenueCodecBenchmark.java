@@ -31,8 +31,8 @@ public class VenueCodecBenchmark {
 
     private final RandomRequests requests = new RandomRequests(4);
     private final VenueRequestCodec codec = new VenueRequestCodec(requests.accounts, requests.symbols);
-    private final long[] records = new long[REQUEST_COUNT * RequestRecord.WORD_COUNT];
-    private final byte[] frames = new byte[REQUEST_COUNT * VenueRequestCodec.MAX_FRAME_LENGTH];
+    private final long[] records = RequestRecord.allocateRecords(REQUEST_COUNT);
+    private final byte[] frames = new byte[REQUEST_COUNT * VenueRequestCodec.ORDER_FRAME_LENGTH];
     private final byte[] answers = new byte[frames.length];
     private final VenueReport report = new VenueReport();
     private final ReportRunWriter writer = new ReportRunWriter(1, true);
@@ -55,8 +55,8 @@ public class VenueCodecBenchmark {
 
     @Benchmark
     public byte[] copyFrames() {
-        for (int offset = 0; offset < frames.length; offset += VenueRequestCodec.MAX_FRAME_LENGTH) {
-            System.arraycopy(answers, offset, frames, offset, VenueRequestCodec.MAX_FRAME_LENGTH);
+        for (int offset = 0; offset < frames.length; offset += VenueRequestCodec.ORDER_FRAME_LENGTH) {
+            System.arraycopy(answers, offset, frames, offset, VenueRequestCodec.ORDER_FRAME_LENGTH);
         }
         return frames;
     }
@@ -64,7 +64,7 @@ public class VenueCodecBenchmark {
     @Benchmark
     public int encodeRequests() {
         int length = 0;
-        for (int record = 0; record < records.length; record += RequestRecord.WORD_COUNT) {
+        for (int record = 0; record < REQUEST_COUNT * RequestRecord.WORD_COUNT; record += RequestRecord.WORD_COUNT) {
             length += codec.encodeFrame(records, record, frames, length);
         }
         return length;

@@ -44,7 +44,7 @@ public final class VenueBenchmark {
     private final RandomRequests requests;
     private final VenueRequestCodec codec;
     private final TransportContext transport = TransportContext.createTcp();
-    private final long[] record = new long[RequestRecord.WORD_COUNT];
+    private final long[] record = RequestRecord.allocateRecords(1);
     private final UnsafeBuffer frames =
             new UnsafeBuffer(new byte[MAX_REQUESTS_PER_WRITE * VenueRequestCodec.MAX_FRAME_LENGTH]);
     private final FrameHandler reportHandler = this::onFrame;

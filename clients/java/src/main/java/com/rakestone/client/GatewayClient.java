@@ -98,10 +98,7 @@ public final class GatewayClient implements AutoCloseable {
                 && (route.session().getShedder().hasRoomForOrder()
                         || !tryShedRequest(route.session(), order.getClientOrderId(), true))) {
             int offset = addRequest(
-                    route.session(),
-                    order.getClientOrderId(),
-                    NewOrderEncoder.TEMPLATE_ID,
-                    NewOrderEncoder.BLOCK_LENGTH);
+                    route.session(), order.getClientOrderId(), NewOrderEncoder.TEMPLATE_ID, order.getBodyLength());
             byte[] bytes = route.session().getPendingRequests().getFrameBytes();
             order.encodeFields(bytes, offset, route.venueId());
             putLong(bytes, offset + NewOrderEncoder.creationTimeNsEncodingOffset(), creationTimeNs);

@@ -321,7 +321,7 @@ final class GroupSession implements AutoCloseable {
 
     private void onImageFrame(StateImageBuilder builder) {
         switch (frame.getKind()) {
-            case IMAGE_ORDER -> builder.addOrder(frame.imageOrder);
+            case IMAGE_ORDER -> builder.addOrder(frame.imageOrder, frame.getBodyLength());
             case IMAGE_POSITION -> builder.addPosition(frame.imagePosition);
             case IMAGE_END -> {
                 state = State.RECEIVING_HISTORY;

@@ -61,6 +61,10 @@ final class InboundFrame implements FrameHandler {
         return kind;
     }
 
+    int getBodyLength() {
+        return bodyLength;
+    }
+
     @Override
     public boolean onFrame(int type, DirectBuffer buffer, int offset, int length) {
         frameType = type;

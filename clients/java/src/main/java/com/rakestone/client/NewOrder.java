@@ -4,7 +4,10 @@ import static com.rakestone.protocol.LittleEndian.putLong;
 import static com.rakestone.protocol.LittleEndian.putShort;
 
 import com.rakestone.protocol.Names;
+import com.rakestone.protocol.OrderInstructions;
+import com.rakestone.protocol.OrderInstructions.Field;
 import com.rakestone.protocol.OrderState;
+import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.sbe.NewOrderEncoder;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
@@ -21,6 +24,8 @@ public final class NewOrder {
     private TimeInForce timeInForce = TimeInForce.DAY;
     private long sendDeadlineNs;
     private long creationTimeNs;
+    private final byte[] instructions = new byte[OrderInstructions.LENGTH];
+    private boolean hasInstructions;
 
     public NewOrder setClientOrderId(long clientOrderId) {
         this.clientOrderId = clientOrderId;
@@ -82,6 +87,38 @@ public final class NewOrder {
         return this;
     }
 
+    /** A tag has up to 16 printable ASCII characters, and reaches the venue and the audit trail. Empty means none. */
+    public NewOrder setTraderTag(CharSequence tag) {
+        return setInstruction(Field.TRADER_TAG, tag);
+    }
+
+    /** See {@link #setTraderTag}. */
+    public NewOrder setAlgorithmTag(CharSequence tag) {
+        return setInstruction(Field.ALGORITHM_TAG, tag);
+    }
+
+    /** See {@link #setTraderTag}. */
+    public NewOrder setUserTag(CharSequence tag) {
+        return setInstruction(Field.USER_TAG, tag);
+    }
+
+    /** Sets every optional term, for example to those of a cached order or to {@link OrderInstructions#NONE}. */
+    public NewOrder setInstructions(OrderInstructions source) {
+        source.copyTo(instructions, 0);
+        hasInstructions = !source.isEmpty();
+        return this;
+    }
+
+    private NewOrder setInstruction(Field field, CharSequence text) {
+        field.putText(instructions, text);
+        hasInstructions = !OrderInstructions.isDefault(instructions);
+        return this;
+    }
+
+    int getBodyLength() {
+        return hasInstructions ? NewOrderEncoder.BLOCK_LENGTH : NewOrderEncoder.instructionsEncodingOffset();
+    }
+
     long getCreationTimeNs() {
         return creationTimeNs;
     }
@@ -103,6 +140,7 @@ public final class NewOrder {
                 symbol,
                 side,
                 timeInForce,
+                hasInstructions ? OrderInstructions.copyOf(instructions, 0) : OrderInstructions.NONE,
                 quantity,
                 price,
                 0,
@@ -122,7 +160,7 @@ public final class NewOrder {
         }
     }
 
-    /** Writes the fields between the client order ID and the creation time into the body at {@code offset}. */
+    /** Writes every field except the client order ID and the creation time into the body at {@code offset}. */
     void encodeFields(byte[] bytes, int offset, int venueId) {
         putLong(bytes, offset + NewOrderEncoder.quantityEncodingOffset(), quantity);
         putLong(bytes, offset + NewOrderEncoder.priceEncodingOffset(), price);
@@ -132,5 +170,10 @@ public final class NewOrder {
         putShort(bytes, offset + NewOrderEncoder.venueIdEncodingOffset(), venueId);
         bytes[offset + NewOrderEncoder.sideEncodingOffset()] = (byte) side.value();
         bytes[offset + NewOrderEncoder.timeInForceEncodingOffset()] = (byte) timeInForce.value();
+        if (hasInstructions) {
+            bytes[offset + NewOrderEncoder.timeInForceEncodingOffset()] |= (byte) OrderTerms.INSTRUCTIONS_FLAG;
+            System.arraycopy(
+                    instructions, 0, bytes, offset + NewOrderEncoder.instructionsEncodingOffset(), instructions.length);
+        }
     }
 }

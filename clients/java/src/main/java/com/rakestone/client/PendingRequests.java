@@ -124,9 +124,9 @@ final class PendingRequests {
         sendPosition = oldestPosition;
     }
 
-    /** Counts each request as a new order. */
+    /** Counts each request as a new order without instructions. */
     long estimateUnsentByteCount() {
-        return (endPosition - sendPosition) * SLOT_LENGTH;
+        return (endPosition - sendPosition) * (Frame.HEADER_LENGTH + NewOrderEncoder.instructionsEncodingOffset());
     }
 
     boolean hasUnsentRequest() {

@@ -1,5 +1,6 @@
 package com.rakestone.client;
 
+import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
 import java.util.List;
@@ -26,7 +27,8 @@ public record StateImage(ResumePoint resumePoint, List<OpenOrder> openOrders, Li
             long quantity,
             long filledQuantity,
             long price,
-            TimeInForce timeInForce) {}
+            TimeInForce timeInForce,
+            OrderInstructions instructions) {}
 
     /** A position; {@code quantity} is negative if it is short. */
     public record Position(String account, String symbol, long quantity) {}

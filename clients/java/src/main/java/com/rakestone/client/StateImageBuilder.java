@@ -1,5 +1,6 @@
 package com.rakestone.client;
 
+import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.sbe.ImageOrderDecoder;
 import com.rakestone.protocol.sbe.ImagePositionDecoder;
 import java.util.ArrayList;
@@ -17,7 +18,7 @@ final class StateImageBuilder {
         route.venueIds().forEach((name, id) -> venueNames.put(id, name));
     }
 
-    void addOrder(ImageOrderDecoder order) {
+    void addOrder(ImageOrderDecoder order, int bodyLength) {
         openOrders.add(new StateImage.OpenOrder(
                 order.orderId(),
                 order.clientOrderId(),
@@ -28,7 +29,9 @@ final class StateImageBuilder {
                 order.quantity(),
                 order.filledQuantity(),
                 order.price(),
-                order.timeInForce()));
+                order.timeInForce(),
+                OrderInstructions.decodeSuffix(
+                        order.buffer(), order.offset(), bodyLength, ImageOrderDecoder.BLOCK_LENGTH)));
     }
 
     void addPosition(ImagePositionDecoder position) {

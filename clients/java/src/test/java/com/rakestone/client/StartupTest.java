@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.ImageEndEncoder;
 import com.rakestone.protocol.sbe.ImageOrderEncoder;
@@ -41,7 +42,17 @@ class StartupTest {
                 .containsExactly(new StateImage(
                         new ResumePoint(FakeReplica.TRADING_DAY, 8),
                         List.of(new StateImage.OpenOrder(
-                                1, 2, "ALPHA", "FUND", "ABC", Side.BUY, 30, 10, 500, TimeInForce.DAY)),
+                                1,
+                                2,
+                                "ALPHA",
+                                "FUND",
+                                "ABC",
+                                Side.BUY,
+                                30,
+                                10,
+                                500,
+                                TimeInForce.DAY,
+                                OrderInstructions.NONE)),
                         List.of(new StateImage.Position("FUND", "ABC", -4))));
         assertThat(fixture.events).containsExactly("group 1 #9 FILLED 2");
         assertThat(fixture.electPrimary(2, 5, 9).getLastLogon().flags().stateImage())

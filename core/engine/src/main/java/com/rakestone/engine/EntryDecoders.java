@@ -4,6 +4,7 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import com.rakestone.engine.state.StagedLimitsLayout;
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.sbe.AllocationConfirmationEntryDecoder;
 import com.rakestone.protocol.sbe.AllocationEntryDecoder;
 import com.rakestone.protocol.sbe.AuthenticatedCommandEntryDecoder;
@@ -146,11 +147,6 @@ final class EntryDecoders {
         return isValid;
     }
 
-    /** Returns the body length of an entry type without text; -1 for an unknown type. */
-    int getBlockLength(int type) {
-        return blockLengthsByType[type];
-    }
-
     @Nullable
     MessageDecoderFlyweight getDecoder(int type) {
         return decodersByType[type];
@@ -161,10 +157,18 @@ final class EntryDecoders {
                 + Frame.getBodyLength(buffer, frameOffset);
     }
 
-    private boolean isValidLength(int type, int length) {
+    boolean isValidLength(int type, int length) {
         return type == ReportRunEntryDecoder.TEMPLATE_ID
                 ? length >= blockLengthsByType[type]
-                : length == blockLengthsByType[type];
+                : length == blockLengthsByType[type]
+                        || (length == blockLengthsByType[type] + OrderInstructions.LENGTH && isNewOrder(type));
+    }
+
+    private static boolean isNewOrder(int type) {
+        return type == NewOrderEntryDecoder.TEMPLATE_ID
+                || type == DeadlineOrderEntryDecoder.TEMPLATE_ID
+                || type == ExpiredOrderEntryDecoder.TEMPLATE_ID
+                || type == UnknownNameOrderEntryDecoder.TEMPLATE_ID;
     }
 
     private static boolean isValidCommand(int type, DirectBuffer buffer, int offset, int length) {

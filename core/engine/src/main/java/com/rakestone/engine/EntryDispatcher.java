@@ -130,9 +130,9 @@ final class EntryDispatcher implements RequestProcessor {
             applyReportRun(bytes, frameOffset + Frame.HEADER_LENGTH, length);
             return true;
         }
-        return length == decoders.getBlockLength(type)
+        return decoders.isValidLength(type, length)
                 && !(isRequest(type) && heldRequests.mayHoldRequests())
-                && tryDispatchOrderEntry(type, bytes, frameOffset + Frame.HEADER_LENGTH, false);
+                && tryDispatchOrderEntry(type, bytes, frameOffset + Frame.HEADER_LENGTH, length, false);
     }
 
     private void dispatchEntry(DirectBuffer buffer, int frameOffset) {
@@ -160,8 +160,9 @@ final class EntryDispatcher implements RequestProcessor {
 
     @Override
     public void applyValidEntry(DirectBuffer buffer, int frameOffset, boolean isIdKnownUnused) {
-        body.putBytes(0, buffer, frameOffset + Frame.HEADER_LENGTH, Frame.getBodyLength(buffer, frameOffset));
-        if (!tryDispatchOrderEntry(Frame.getType(buffer, frameOffset), body.byteArray(), 0, isIdKnownUnused)) {
+        int length = Frame.getBodyLength(buffer, frameOffset);
+        body.putBytes(0, buffer, frameOffset + Frame.HEADER_LENGTH, length);
+        if (!tryDispatchOrderEntry(Frame.getType(buffer, frameOffset), body.byteArray(), 0, length, isIdKnownUnused)) {
             dispatchOtherEntry(buffer, frameOffset);
         }
     }
@@ -204,17 +205,26 @@ final class EntryDispatcher implements RequestProcessor {
     }
 
     /** Returns false unless {@code type} is that of a request or an order report. */
-    private boolean tryDispatchOrderEntry(int type, byte[] bytes, int offset, boolean isIdKnownUnused) {
+    private boolean tryDispatchOrderEntry(int type, byte[] bytes, int offset, int length, boolean isIdKnownUnused) {
         switch (type) {
             case NewOrderEntryDecoder.TEMPLATE_ID ->
-                requests.applyNewOrder(request.decodeNewOrder(bytes, offset), isIdKnownUnused);
+                requests.applyNewOrder(
+                        request.decodeNewOrder(bytes, offset)
+                                .decodeInstructions(bytes, offset, length, NewOrderEntryDecoder.BLOCK_LENGTH),
+                        isIdKnownUnused);
             case DeadlineOrderEntryDecoder.TEMPLATE_ID ->
-                requests.applyNewOrder(request.decodeDeadlineOrder(bytes, offset), isIdKnownUnused);
+                requests.applyNewOrder(
+                        request.decodeDeadlineOrder(bytes, offset)
+                                .decodeInstructions(bytes, offset, length, DeadlineOrderEntryDecoder.BLOCK_LENGTH),
+                        isIdKnownUnused);
             case CancelEntryDecoder.TEMPLATE_ID -> requests.applyCancel(request.decodeCancel(bytes, offset));
             case ReplaceEntryDecoder.TEMPLATE_ID ->
                 requests.applyReplace(request.decodeReplace(bytes, offset), isIdKnownUnused);
             case ExpiredOrderEntryDecoder.TEMPLATE_ID ->
-                requests.applyNewOrder(request.decodeExpiredOrder(bytes, offset), false);
+                requests.applyNewOrder(
+                        request.decodeExpiredOrder(bytes, offset)
+                                .decodeInstructions(bytes, offset, length, ExpiredOrderEntryDecoder.BLOCK_LENGTH),
+                        false);
             case ExpiredReplaceEntryDecoder.TEMPLATE_ID ->
                 requests.applyReplace(request.decodeExpiredReplace(bytes, offset), false);
             case CancelAllEntryDecoder.TEMPLATE_ID ->
@@ -246,7 +256,14 @@ final class EntryDispatcher implements RequestProcessor {
             case LogonEntryDecoder.TEMPLATE_ID -> logons.applyLogon(decoders.logon);
             case DisconnectEntryDecoder.TEMPLATE_ID -> logons.applyDisconnect(decoders.disconnect);
             case UnknownNameOrderEntryDecoder.TEMPLATE_ID ->
-                requests.applyNewOrder(request.decodeUnknownNameOrder(body), false);
+                requests.applyNewOrder(
+                        request.decodeUnknownNameOrder(body)
+                                .decodeInstructions(
+                                        body.byteArray(),
+                                        0,
+                                        Frame.getBodyLength(buffer, frameOffset),
+                                        UnknownNameOrderEntryDecoder.BLOCK_LENGTH),
+                        false);
             case RetryCountsEntryDecoder.TEMPLATE_ID -> requests.applyRetryCounts(decoders.retryCounts);
             case SessionReconciledEntryDecoder.TEMPLATE_ID -> {
                 restore.checkSession(decoders.reconciled.sessionId(), decoders.reconciled.lastRequestNumber());

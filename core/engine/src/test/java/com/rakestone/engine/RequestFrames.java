@@ -11,7 +11,7 @@ final class RequestFrames {
 
     /** Returns an unanswered request as the simulated venue receives it. */
     static byte[] encodeRequest(VenueQueue queue, long number, ReferenceSnapshot referenceData) {
-        long[] words = new long[RequestRecord.WORD_COUNT];
+        long[] words = RequestRecord.allocateRecords(1);
         queue.copyRequest(number, words, 0);
         byte[] frame = new byte[VenueRequestCodec.MAX_FRAME_LENGTH];
         VenueRequestCodec codec = new VenueRequestCodec(referenceData.accounts(), referenceData.symbols());

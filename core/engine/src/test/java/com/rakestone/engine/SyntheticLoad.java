@@ -54,7 +54,7 @@ final class SyntheticLoad extends DiscardingOutput {
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final UnsafeBuffer batch = new UnsafeBuffer(new byte[16_384]);
-    private final long[] request = new long[RequestRecord.WORD_COUNT];
+    private final long[] request = RequestRecord.allocateRecords(1);
     private final NewOrderEntryEncoder newOrder = new NewOrderEntryEncoder();
     private final CancelEntryEncoder cancel = new CancelEntryEncoder();
     private final ReplaceEntryEncoder replace = new ReplaceEntryEncoder();

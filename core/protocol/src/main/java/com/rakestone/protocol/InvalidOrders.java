@@ -29,7 +29,7 @@ public final class InvalidOrders {
                 case UNKNOWN_ACCOUNT -> "the account is unknown";
                 case UNKNOWN_SYMBOL -> "the symbol is unknown";
                 case NO_ROUTE -> "the account has no route to the venue";
-                case UNDEFINED_CODE -> "the side or the time in force is undefined";
+                case UNDEFINED_CODE -> "the active version lacks the side, time in force or instruction";
                 default -> "";
             };
         }

@@ -20,6 +20,7 @@ public record OrderState(
         String symbol,
         Side side,
         TimeInForce timeInForce,
+        OrderInstructions instructions,
         long quantity,
         long price,
         long filledQuantity,

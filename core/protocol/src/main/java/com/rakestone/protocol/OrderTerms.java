@@ -10,8 +10,14 @@ import com.rakestone.protocol.sbe.TimeInForce;
  * <pre>
  * attributes  bits 0-31 symbol ID, 32-47 venue ID, 48-55 side, 56-63 time in force
  * </pre>
+ *
+ * The highest bit of the time in force announces {@link OrderInstructions}. Before version 3 it makes the code undefined,
+ * so that the order is denied instead of being sent without them.
  */
 public final class OrderTerms {
+    /** In the code of the time in force. */
+    public static final int INSTRUCTIONS_FLAG = 0x80;
+
     private static final int VENUE_SHIFT = 32;
     private static final int SIDE_SHIFT = 48;
     private static final int TIME_IN_FORCE_SHIFT = 56;
@@ -66,9 +72,22 @@ public final class OrderTerms {
         return ((getSideCode(attributes) ^ SELL_CODE) - 1L) >> (Long.SIZE - 1);
     }
 
-    public static boolean hasValidCodes(long attributes) {
+    public static boolean hasInstructions(long attributes) {
+        return attributes < 0;
+    }
+
+    public static long removeInstructionsFlag(long attributes) {
+        return attributes & Long.MAX_VALUE;
+    }
+
+    /** Returns whether the order is valid under version 2 of the rules and of the protocols. */
+    public static boolean hasVersion2Codes(long attributes) {
+        return (((getSideCode(attributes) - 1) | (getTimeInForceCode(attributes) - 1)) & ~1) == 0;
+    }
+
+    public static boolean hasDefinedCodes(long attributes) {
         int side = getSideCode(attributes);
-        int timeInForce = getTimeInForceCode(attributes);
+        int timeInForce = getTimeInForceCode(removeInstructionsFlag(attributes));
         return side >= 1 && side <= MAX_SIDE_CODE && timeInForce >= 1 && timeInForce <= MAX_TIME_IN_FORCE_CODE;
     }
 }

@@ -12,6 +12,9 @@ package com.rakestone.protocol;
  * 7    bits 0-31 trading day, 32-63 account ID
  * 8    send deadline as Unix time; 0 for none
  * </pre>
+ *
+ * The {@link OrderInstructions} of a new order are half the array's length after its record, so that other requests do
+ * not load their cache lines.
  */
 public final class RequestRecord {
     public static final int WORD_COUNT = 9;
@@ -33,6 +36,28 @@ public final class RequestRecord {
     private static final long WITHHELD_FLAG = 1 << 8;
 
     private RequestRecord() {}
+
+    /** Returns an array for records at the first {@code recordCount} multiples of {@link #WORD_COUNT}. */
+    public static long[] allocateRecords(int recordCount) {
+        return new long[2 * recordCount * WORD_COUNT];
+    }
+
+    /** The words there are valid only in a NEW request for which {@link OrderTerms#hasInstructions} holds. */
+    public static int getInstructionsOffset(long[] words, int offset) {
+        return words.length / 2 + offset;
+    }
+
+    /** Writes the instructions of a NEW request, and returns their length: 0 if it has none. */
+    public static int copyInstructions(long[] words, int offset, byte[] target, int targetOffset) {
+        if (!OrderTerms.hasInstructions(getAttributes(words, offset))) {
+            return 0;
+        }
+        for (int index = 0; index < OrderInstructions.WORD_COUNT; index++) {
+            LittleEndian.putLong(
+                    target, targetOffset + index * Long.BYTES, words[getInstructionsOffset(words, offset) + index]);
+        }
+        return OrderInstructions.LENGTH;
+    }
 
     public static void putHeader(long[] words, int offset, long number, int kind, int strategyId, int orderHandle) {
         words[offset] = number;

@@ -11,7 +11,10 @@ import com.rakestone.protocol.sbe.VenueReplaceOrderEncoder;
 
 /** Encodes a {@link RequestRecord} as a frame of the simulated venue's protocol. */
 public final class VenueRequestCodec {
-    public static final int MAX_FRAME_LENGTH = Frame.HEADER_LENGTH + VenueNewOrderEncoder.BLOCK_LENGTH;
+    /** Of a new order without instructions. */
+    public static final int ORDER_FRAME_LENGTH = Frame.HEADER_LENGTH + VenueNewOrderEncoder.BLOCK_LENGTH;
+
+    public static final int MAX_FRAME_LENGTH = ORDER_FRAME_LENGTH + OrderInstructions.LENGTH;
 
     private final NameTable accounts;
     private final NameTable symbols;
@@ -33,7 +36,7 @@ public final class VenueRequestCodec {
     }
 
     private int encodeNewOrder(long[] words, int record, byte[] bytes, int offset) {
-        long attributes = RequestRecord.getAttributes(words, record);
+        long attributes = OrderTerms.removeInstructionsFlag(RequestRecord.getAttributes(words, record));
         putLong(
                 bytes,
                 offset + VenueNewOrderEncoder.requestNumberEncodingOffset(),
@@ -65,7 +68,13 @@ public final class VenueRequestCodec {
         bytes[offset + VenueNewOrderEncoder.sideEncodingOffset()] = (byte) OrderTerms.getSideCode(attributes);
         bytes[offset + VenueNewOrderEncoder.timeInForceEncodingOffset()] =
                 (byte) OrderTerms.getTimeInForceCode(attributes);
-        return putHeader(bytes, offset, VenueNewOrderEncoder.TEMPLATE_ID, VenueNewOrderEncoder.BLOCK_LENGTH);
+        int instructionsLength =
+                RequestRecord.copyInstructions(words, record, bytes, offset + VenueNewOrderEncoder.BLOCK_LENGTH);
+        return putHeader(
+                bytes,
+                offset,
+                VenueNewOrderEncoder.TEMPLATE_ID,
+                VenueNewOrderEncoder.BLOCK_LENGTH + instructionsLength);
     }
 
     private static int encodeCancel(long[] words, int record, byte[] bytes, int offset) {

@@ -1,5 +1,6 @@
 package com.rakestone.audit;
 
+import com.rakestone.protocol.OrderInstructions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,6 +23,8 @@ import org.junit.jupiter.api.Test;
 
 /** The export, and through it the choice of replicas and checkpoints that every replay makes. */
 class TrailExportTest {
+static final String EMPTY_INSTRUCTIONS = ",".repeat(OrderInstructions.FIELDS.size());
+
     private static final int SECOND_DAY = JournalScript.FIRST_DAY + 1;
 
     private final JournalScript journal = new JournalScript();
@@ -33,7 +36,7 @@ class TrailExportTest {
         venue.tradeOrderChain();
         assertThat(exportDay(journal.writeJournal(), JournalScript.FIRST_DAY))
                 .contains(
-                        ",2027-01-15T08:00:00Z,20270108,EVENT,FILLED,1,3,1,1,ALPHA,'=ACCOUNT,XYZ,BUY,,4,20,2,,,,,,,,\n");
+                        ",2027-01-15T08:00:00Z,20270108,EVENT,FILLED,1,3,1,1,ALPHA,'=ACCOUNT,XYZ,BUY,,4,20,2,,,,,,,," + EMPTY_INSTRUCTIONS + "\n");
     }
 
     @Test

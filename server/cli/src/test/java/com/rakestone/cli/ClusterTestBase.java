@@ -53,7 +53,7 @@ abstract class ClusterTestBase {
                 configureCluster(new ClusterBuilder()
                         .addOverrides(SETTINGS)
                         .venueNames(List.of("ALPHA", "BRAVO"))
-                        .strategies(ClusterBuilder.createStrategies(12))));
+                        .strategies(ClusterBuilder.createStrategies(13))));
         startNodes();
     }
 

@@ -6,6 +6,7 @@ import com.rakestone.checker.history.Action;
 import com.rakestone.checker.history.VenueRow;
 import com.rakestone.checker.history.VenueRowType;
 import com.rakestone.checker.result.Check;
+import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.Prices;
 import org.jspecify.annotations.Nullable;
 
@@ -86,7 +87,10 @@ final class ArrivalCheck {
         boolean hasSameAmounts = row.quantity == request.quantity && row.price == request.price;
         return switch (request.action) {
             case NEW ->
-                row.type == VenueRowType.NEW && hasSameAmounts && order.hasFields(row.account, row.symbol, row.side);
+                row.type == VenueRowType.NEW
+                        && hasSameAmounts
+                        && order.hasFields(row.account, row.symbol, row.side)
+                        && order.matchesInstructions(row.instructions);
             case REPLACE -> row.type == VenueRowType.REPLACE && hasSameAmounts && hasTarget(row, order);
             case CANCEL -> row.type == VenueRowType.CANCEL && hasTarget(row, order);
             case CANCEL_ALL -> false;
@@ -99,7 +103,7 @@ final class ArrivalCheck {
 
     private void addViolation(Check check, VenueRow row, String problem) {
         String target = row.type == VenueRowType.NEW
-                ? row.account + " " + row.side + " " + row.symbol
+                ? row.account + " " + row.side + " " + row.symbol + describeInstructions(row.instructions)
                 : "of " + row.origClientOrderId;
         context.addViolation(
                 check,
@@ -111,7 +115,7 @@ final class ArrivalCheck {
     private static String describeRequest(Request request) {
         Order order = request.order;
         String target = request.action == Action.NEW && order != null
-                ? order.account + " " + order.side + " " + order.symbol
+                ? order.account + " " + order.side + " " + order.symbol + describeInstructions(order.instructions)
                 : "of " + request.origClientOrderId;
         return request.action + " " + target + describeAmounts(request.quantity, request.price) + " at "
                 + request.venue;
@@ -119,5 +123,9 @@ final class ArrivalCheck {
 
     private static String describeAmounts(long quantity, long price) {
         return quantity == 0 && price == 0 ? "" : " quantity=" + quantity + " price=" + Prices.format(price);
+    }
+
+    private static String describeInstructions(@Nullable OrderInstructions instructions) {
+        return instructions == null || instructions.isEmpty() ? "" : " " + instructions;
     }
 }

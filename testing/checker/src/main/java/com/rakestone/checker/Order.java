@@ -2,8 +2,10 @@ package com.rakestone.checker;
 
 import com.rakestone.checker.history.TraceRow;
 import com.rakestone.checker.result.RequestTiming;
+import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
+import org.jspecify.annotations.Nullable;
 
 /** The fields that a new order shares with its cancels and replaces. */
 final class Order {
@@ -12,6 +14,7 @@ final class Order {
     final String symbol;
     final Side side;
     final TimeInForce timeInForce;
+    final @Nullable OrderInstructions instructions;
 
     /** When the strategy received CANCELED. */
     long canceledTimeNs = RequestTiming.NO_TIME;
@@ -22,6 +25,7 @@ final class Order {
         symbol = row.symbol;
         side = row.side;
         timeInForce = row.timeInForce;
+        instructions = row.instructions;
     }
 
     long getOrderId() {
@@ -30,6 +34,11 @@ final class Order {
 
     boolean hasFields(String otherAccount, String otherSymbol, Side otherSide) {
         return account.equals(otherAccount) && symbol.equals(otherSymbol) && side == otherSide;
+    }
+
+    /** Unrecorded instructions match any. */
+    boolean matchesInstructions(@Nullable OrderInstructions other) {
+        return instructions == null || other == null || instructions.equals(other);
     }
 
     boolean isCanceled() {

@@ -84,6 +84,7 @@ final class Request {
                                 && venue.equals(row.venue)
                                 && order != null
                                 && order.hasFields(row.account, row.symbol, row.side)
+                                && order.matchesInstructions(row.instructions)
                                 && order.timeInForce == row.timeInForce;
                     case REPLACE -> hasSameAmounts && origClientOrderId == row.origClientOrderId;
                     case CANCEL -> origClientOrderId == row.origClientOrderId;

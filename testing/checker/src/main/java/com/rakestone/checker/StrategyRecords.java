@@ -6,6 +6,7 @@ import com.rakestone.checker.history.TraceRow;
 import com.rakestone.checker.history.VenueRow;
 import com.rakestone.checker.history.VenueRowType;
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.Side;
@@ -13,10 +14,12 @@ import com.rakestone.protocol.sbe.TimeInForce;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The trace rows, events and ledger rows of one strategy, compressed. */
 @SuppressWarnings("EnumOrdinal") // The ordinals never leave this process.
@@ -28,9 +31,12 @@ final class StrategyRecords {
     private static final Reason[] REASONS = Reason.values();
     private static final VenueRowType[] VENUE_ROW_TYPES = VenueRowType.values();
 
+    private static final int UNRECORDED_INSTRUCTIONS = -2;
+    private static final int NO_INSTRUCTIONS = -1;
+
     final int strategyId;
     private final NameDictionary names;
-    private final PackedRows trace = new PackedRows(11);
+    private final PackedRows trace = new PackedRows(12);
     private final PackedRows events = new PackedRows(11);
     private final Map<String, PackedRows> ledgersByVenue = new HashMap<>();
     private final Set<String> venues = new HashSet<>();
@@ -86,7 +92,8 @@ final class StrategyRecords {
                 row.side.ordinal(),
                 row.quantity,
                 row.price,
-                row.timeInForce.ordinal());
+                row.timeInForce.ordinal(),
+                packInstructions(row.instructions));
     }
 
     void forEachTraceRow(Consumer<TraceRow> consumer) {
@@ -103,6 +110,7 @@ final class StrategyRecords {
             row.quantity = cursor.readLong();
             row.price = cursor.readLong();
             row.timeInForce = TIMES_IN_FORCE[cursor.readInt()];
+            row.instructions = unpackInstructions(cursor.readInt());
             consumer.accept(row);
         }
     }
@@ -147,7 +155,7 @@ final class StrategyRecords {
         boolean isNew = row.type == VenueRowType.NEW;
         boolean hasAmounts = isNew || row.type == VenueRowType.REPLACE || Report.isExecution(row.type.getEventType());
         ledgersByVenue
-                .computeIfAbsent(row.venue, venue -> new PackedRows(13))
+                .computeIfAbsent(row.venue, venue -> new PackedRows(14))
                 .addRow(
                         rowNumber,
                         row.timeNs,
@@ -161,12 +169,28 @@ final class StrategyRecords {
                         isNew ? row.side.ordinal() : 0,
                         hasAmounts ? row.quantity : 0,
                         hasAmounts ? row.price : 0,
-                        row.executionId);
+                        row.executionId,
+                        packInstructions(row.instructions));
     }
 
     LedgerCursor openLedger(String venue) {
         return new LedgerCursor(
                 ledgersByVenue.getOrDefault(venue, new PackedRows(0)).openCursor());
+    }
+
+    private int packInstructions(@Nullable OrderInstructions instructions) {
+        if (instructions == null) {
+            return UNRECORDED_INSTRUCTIONS;
+        }
+        return instructions.isEmpty() ? NO_INSTRUCTIONS : names.internName(instructions.formatHex());
+    }
+
+    private @Nullable OrderInstructions unpackInstructions(int code) {
+        return switch (code) {
+            case UNRECORDED_INSTRUCTIONS -> null;
+            case NO_INSTRUCTIONS -> OrderInstructions.NONE;
+            default -> OrderInstructions.copyOf(HexFormat.of().parseHex(names.getName(code)), 0);
+        };
     }
 
     /** Reads the strategy's arrivals and reports at one venue. */
@@ -198,6 +222,7 @@ final class StrategyRecords {
             row.quantity = cursor.readLong();
             row.price = cursor.readLong();
             row.executionId = cursor.readLong();
+            row.instructions = unpackInstructions(cursor.readInt());
             return true;
         }
     }

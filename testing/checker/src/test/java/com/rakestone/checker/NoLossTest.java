@@ -1,5 +1,6 @@
 package com.rakestone.checker;
 
+import com.rakestone.protocol.OrderInstructions;
 import static com.rakestone.checker.HistoryRecorder.toPrice;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -146,6 +147,14 @@ class NoLossTest {
     @MethodSource("getArrivalMutations")
     void arrivalMustHaveTheRequestedFields(Consumer<VenueRow> mutation) {
         mutation.accept(history.recordArrival(history.receiveAck(history.sendNew(1))));
+        assertThat(history.getFailedChecks()).containsExactly(Check.ARRIVAL_MISMATCH);
+    }
+
+    @Test
+    void orderMustArriveWithItsInstructions() {
+        TraceRow order = history.sendNew(1);
+        order.instructions = OrderInstructions.NONE.withText(OrderInstructions.Field.USER_TAG, "a");
+        history.recordArrival(history.receiveAck(order)).instructions = OrderInstructions.NONE;
         assertThat(history.getFailedChecks()).containsExactly(Check.ARRIVAL_MISMATCH);
     }
 

@@ -3,6 +3,7 @@ package com.rakestone.simulation;
 import com.rakestone.checker.history.Action;
 import com.rakestone.checker.history.TraceRow;
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
@@ -203,8 +204,19 @@ final class RandomTrader implements ClusterListener {
         order.symbol = Choices.pickElement(random, ClusterOptions.SYMBOLS).symbol();
         order.side = random.nextBoolean() ? Side.BUY : Side.SELL;
         order.timeInForce = random.nextInt(8) == 0 ? TimeInForce.IOC : TimeInForce.DAY;
+        order.instructions = random.nextInt(3) == 0 ? drawInstructions() : OrderInstructions.NONE;
         drawQuantityAndPrice(order);
         return order;
+    }
+
+    private OrderInstructions drawInstructions() {
+        OrderInstructions instructions = OrderInstructions.NONE;
+        for (OrderInstructions.Field field : OrderInstructions.FIELDS) {
+            if (random.nextBoolean()) {
+                instructions = instructions.withText(field, Long.toHexString(random.nextLong()));
+            }
+        }
+        return instructions;
     }
 
     private TraceRow drawAmendment(Action action, TraceRow target) {
@@ -226,7 +238,11 @@ final class RandomTrader implements ClusterListener {
         TraceRow retry = new TraceRow().copyFrom(original);
         // The gateway does not have the fields of a shed request, so it cannot detect a conflict with one.
         if (retry.quantity != 0 && random.nextInt(4) == 0 && !hasConsecutiveIds) {
-            retry.quantity++;
+            if (retry.action == Action.NEW && random.nextBoolean()) {
+                retry.instructions = drawInstructions();
+            } else {
+                retry.quantity++;
+            }
         }
         return retry;
     }

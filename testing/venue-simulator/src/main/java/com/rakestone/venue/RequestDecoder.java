@@ -1,5 +1,6 @@
 package com.rakestone.venue;
 
+import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
 import com.rakestone.protocol.sbe.VenueCancelOrderDecoder;
@@ -27,6 +28,8 @@ final class RequestDecoder {
     boolean decodeRequest(int type, DirectBuffer buffer, int offset, int length, LedgerRow row) {
         if (type == VenueNewOrderDecoder.TEMPLATE_ID && length >= VenueNewOrderDecoder.BLOCK_LENGTH) {
             newOrder.wrap(buffer, offset, length, VenueNewOrderDecoder.SCHEMA_VERSION);
+            row.setInstructions(
+                    OrderInstructions.decodeSuffix(buffer, offset, length, VenueNewOrderDecoder.BLOCK_LENGTH));
             return decodeNewOrder(row);
         } else if (type == VenueCancelOrderDecoder.TEMPLATE_ID && length >= VenueCancelOrderDecoder.BLOCK_LENGTH) {
             cancel.wrap(buffer, offset, length, VenueCancelOrderDecoder.SCHEMA_VERSION);

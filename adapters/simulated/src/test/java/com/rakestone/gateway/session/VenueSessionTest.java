@@ -205,7 +205,7 @@ class VenueSessionTest {
 
         int writtenCount = fixture.sentNumbers.size() - 1;
         assertThat(writtenCount)
-                .isBetween(1, PipelineFixture.BUFFER_SIZES.sendCapacity() / VenueRequestCodec.MAX_FRAME_LENGTH + 1);
+                .isBetween(1, PipelineFixture.BUFFER_SIZES.sendCapacity() / VenueRequestCodec.ORDER_FRAME_LENGTH + 1);
         assertThat(fixture.sentNumbers)
                 .containsSequence(listNumbers(1, writtenCount))
                 .endsWith(2_000L);

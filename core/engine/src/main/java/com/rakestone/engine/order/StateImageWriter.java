@@ -8,6 +8,7 @@ import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.LittleEndian;
+import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.sbe.ImageEndEncoder;
 import com.rakestone.protocol.sbe.ImageOrderEncoder;
@@ -18,7 +19,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class StateImageWriter {
     private final State state;
     private final EngineOutput output;
-    private final UnsafeBuffer frame = new UnsafeBuffer(new byte[HEADER_LENGTH + ImageOrderEncoder.BLOCK_LENGTH]);
+    private final UnsafeBuffer frame =
+            new UnsafeBuffer(new byte[HEADER_LENGTH + ImageOrderEncoder.BLOCK_LENGTH + OrderInstructions.LENGTH]);
     private final ImageOrderEncoder orderEncoder = new ImageOrderEncoder().wrap(frame, HEADER_LENGTH);
     private final ImagePositionEncoder positionEncoder = new ImagePositionEncoder().wrap(frame, HEADER_LENGTH);
 
@@ -40,12 +42,17 @@ final class StateImageWriter {
                 .filledQuantity(orders.getFilledQuantity(order))
                 .price(orders.get(order, OrderTable.PRICE));
         LittleEndian.putInt(frame.byteArray(), HEADER_LENGTH + ImageOrderEncoder.venueIdEncodingOffset(), (int)
-                OrderTerms.removeSymbolId(orders.getAttributes(order)));
+                OrderTerms.removeSymbolId(OrderTerms.removeInstructionsFlag(orders.getAttributes(order))));
         state.putNames(
                 orders.getInt(order, OrderTable.POSITION),
                 frame.byteArray(),
                 HEADER_LENGTH + ImageOrderEncoder.accountEncodingOffset());
-        emitFrame(connectionToken, ImageOrderEncoder.TEMPLATE_ID, ImageOrderEncoder.BLOCK_LENGTH);
+        int length = ImageOrderEncoder.BLOCK_LENGTH;
+        if (OrderTerms.hasInstructions(orders.getAttributes(order))) {
+            orders.instructions.copyInstructions(order, frame.byteArray(), HEADER_LENGTH + length);
+            length += OrderInstructions.LENGTH;
+        }
+        emitFrame(connectionToken, ImageOrderEncoder.TEMPLATE_ID, length);
     }
 
     void writePosition(int position, long connectionToken) {

@@ -1,5 +1,6 @@
 package com.rakestone.engine.state;
 
+import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.OrderTerms;
 
 /** The new order or replace that is being checked. One instance is reused. */
@@ -24,6 +25,9 @@ public final class Candidate {
     public long quantity;
     public long price;
     public long attributes;
+
+    /** Valid only in a new order for which {@link OrderTerms#hasInstructions} holds. */
+    public final byte[] instructions = new byte[OrderInstructions.LENGTH];
 
     /** The highest price at which the candidate can fill. */
     public long valuationPrice;

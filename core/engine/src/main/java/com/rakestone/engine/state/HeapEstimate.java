@@ -54,6 +54,7 @@ public final class HeapEstimate {
                     * (SAMPLE.orders.getBytesPerRow()
                             + SAMPLE.orders.extensions.getBytesPerRow()
                             + OrderScopeIndex.BYTES_PER_ORDER),
+            capacities.maxOpenOrders() * SAMPLE.orders.instructions.getBytesPerRow(),
             countAliasRows(capacities) * SAMPLE.replaceChains.getBytesPerRow(),
             capacities.maxAccounts() * (SAMPLE.accounts.getBytesPerRow() + BYTES_PER_NAME),
             capacities.maxSymbols() * (SAMPLE.symbols.getBytesPerRow() + BYTES_PER_NAME),

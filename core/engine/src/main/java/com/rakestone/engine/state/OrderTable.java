@@ -46,10 +46,12 @@ public final class OrderTable extends KeyedTable {
     public static final Column CANCEL_REASON = LAYOUT.addBits("cancel_reason", Byte.SIZE);
 
     public final OrderExtensionTable extensions;
+    public final OrderInstructionTable instructions;
 
     OrderTable(int initialCapacity) {
         super(LAYOUT, initialCapacity);
         extensions = new OrderExtensionTable(initialCapacity);
+        instructions = new OrderInstructionTable(initialCapacity);
     }
 
     /** Adds an open order that reserves its whole quantity and has one unanswered request, and returns its row. */
@@ -75,6 +77,9 @@ public final class OrderTable extends KeyedTable {
         VALUATION_PRICE.setWord(words, offset, order.valuationPrice);
         POSITION.setWord(words, offset, POSITION.toBits(order.position) | ACCOUNT_ID.toBits(order.accountId));
         endWrite(row, sumDigestTerms(words, offset));
+        if (OrderTerms.hasInstructions(order.attributes)) {
+            instructions.setInstructions(row, order.instructions);
+        }
         return row;
     }
 
@@ -82,6 +87,9 @@ public final class OrderTable extends KeyedTable {
     public void deleteOrder(int order) {
         if (hasExtension(order)) {
             extensions.clearExtension(order);
+        }
+        if (OrderTerms.hasInstructions(getAttributes(order))) {
+            instructions.clearRow(order);
         }
         releaseIndexedRow(order);
         preserveRow(order);

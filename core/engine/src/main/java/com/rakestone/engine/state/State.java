@@ -94,6 +94,7 @@ public final class State {
                 .addTable("positions", positions)
                 .addTable("orders", orders)
                 .addExtension("orders", orders.extensions)
+                .addTable("order_instructions", orders.instructions)
                 .addTable("aliases", replaceChains)
                 .addTable("requests", requests)
                 .addTable("request_pages", requests.pages)

@@ -5,6 +5,7 @@ import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.RowLayout;
 import com.rakestone.engine.table.SlotTable;
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.sbe.DeadlineOrderEntryDecoder;
 
 /** A FIFO queue of the strategy requests that wait for allocation, or for an earlier request that does. */
@@ -22,8 +23,8 @@ public final class WaitingRequestTable extends SlotTable {
 
     public static final Column ARRIVAL_INDEX = LAYOUT.addLong("arrival_index");
     public static final Column ARRIVAL_TIME_NS = LAYOUT.addLong("arrival_time_ns");
-    public static final BytesColumn FRAME =
-            LAYOUT.addBytes("frame", Frame.HEADER_LENGTH + DeadlineOrderEntryDecoder.BLOCK_LENGTH);
+    public static final BytesColumn FRAME = LAYOUT.addBytes(
+            "frame", Frame.HEADER_LENGTH + DeadlineOrderEntryDecoder.BLOCK_LENGTH + OrderInstructions.LENGTH);
 
     WaitingRequestTable() {
         super(LAYOUT, 0);

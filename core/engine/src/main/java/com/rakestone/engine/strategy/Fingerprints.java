@@ -3,7 +3,9 @@ package com.rakestone.engine.strategy;
 import static com.rakestone.engine.table.Hashes.combineHash;
 
 import com.rakestone.protocol.EventHistory;
+import com.rakestone.protocol.LittleEndian;
 import com.rakestone.protocol.NameTable;
+import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.sbe.CancelAllEntryDecoder;
 import com.rakestone.protocol.sbe.CancelEntryDecoder;
@@ -32,6 +34,15 @@ public final class Fingerprints {
                 quantity,
                 price,
                 sendDeadlineNs);
+    }
+
+    /** Extends a result of {@link #hashNewOrder} with the {@link OrderInstructions} at {@code offset}. */
+    public static long addInstructions(long fingerprint, byte[] bytes, int offset) {
+        long hash = fingerprint;
+        for (int index = 0; index < OrderInstructions.WORD_COUNT; index++) {
+            hash = combineHash(hash, LittleEndian.getLong(bytes, offset + index * Long.BYTES));
+        }
+        return toFingerprint(hash);
     }
 
     /** Version 1 used the 31 bits of {@link NameTable#computeHash}, which collide among some 50,000 names. */

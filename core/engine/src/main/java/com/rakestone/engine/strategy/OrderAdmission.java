@@ -19,6 +19,7 @@ import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.protocol.InvalidOrders;
+import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.RequestRecord;
 import com.rakestone.protocol.Rule;
@@ -135,9 +136,7 @@ final class OrderAdmission {
     }
 
     private boolean resolveNewOrder(RequestEntry entry) {
-        if (!OrderTerms.hasValidCodes(entry.attributes)
-                || entry.accountId < 0
-                || OrderTerms.getSymbolId(entry.attributes) < 0) {
+        if (!hasValidCodes(entry) || entry.accountId < 0 || OrderTerms.getSymbolId(entry.attributes) < 0) {
             return denyUnresolvedOrder(entry);
         }
         candidate.order = NO_ROW;
@@ -148,10 +147,24 @@ final class OrderAdmission {
         candidate.strategyId = entry.strategyId;
         candidate.accountId = entry.accountId;
         setTerms(entry, entry.attributes);
+        if (entry.hasInstructions) {
+            System.arraycopy(entry.instructions, 0, candidate.instructions, 0, OrderInstructions.LENGTH);
+        }
         candidate.position = state.positions.findRow(candidate.accountId, candidate.symbolId);
         candidate.sessionId = state.routes.findSessionId(candidate.accountId, OrderTerms.getVenueId(entry.attributes));
 
         return candidate.sessionId != 0 || denyUnresolvedOrder(entry);
+    }
+
+    private boolean hasValidCodes(RequestEntry entry) {
+        return (OrderTerms.hasVersion2Codes(entry.attributes) && !entry.hasInstructions) || hasExtendedCodes(entry);
+    }
+
+    private boolean hasExtendedCodes(RequestEntry entry) {
+        return state.group.isActive(Rule.EXTENDED_ORDER_TERMS)
+                && OrderTerms.hasDefinedCodes(entry.attributes)
+                && OrderTerms.hasInstructions(entry.attributes) == entry.hasInstructions
+                && (!entry.hasInstructions || OrderInstructions.hasOnlyDefinedBits(entry.instructions));
     }
 
     private boolean denyUnresolvedOrder(RequestEntry entry) {
@@ -160,7 +173,7 @@ final class OrderAdmission {
             cause = InvalidOrders.UNKNOWN_ACCOUNT;
         } else if (OrderTerms.getSymbolId(entry.attributes) < 0) {
             cause = InvalidOrders.UNKNOWN_SYMBOL;
-        } else if (!OrderTerms.hasValidCodes(entry.attributes)) {
+        } else if (!hasValidCodes(entry)) {
             cause = InvalidOrders.UNDEFINED_CODE;
         }
         return outcome.deny(Reason.INVALID_ORDER, 0, state.group.isActive(Rule.INVALID_ORDER_CAUSES) ? cause : 0, 0);

@@ -5,6 +5,7 @@ import static com.rakestone.protocol.LittleEndian.getLong;
 import static com.rakestone.protocol.LittleEndian.getUnsignedShort;
 
 import com.rakestone.protocol.NameTable;
+import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.sbe.CancelAllEntryDecoder;
 import com.rakestone.protocol.sbe.CancelEntryDecoder;
@@ -27,6 +28,11 @@ public final class RequestEntry {
 
     /** See {@link OrderTerms}. */
     public long attributes;
+
+    /** Whether the entry of a new order ends with {@link #instructions}. */
+    boolean hasInstructions;
+
+    final byte[] instructions = new byte[OrderInstructions.LENGTH];
 
     public int accountId;
 
@@ -59,6 +65,7 @@ public final class RequestEntry {
         price = getLong(bytes, offset + NewOrderEntryDecoder.priceEncodingOffset());
         attributes = getLong(bytes, offset + NewOrderEntryDecoder.symbolIdEncodingOffset());
         sendDeadlineNs = 0;
+        hasInstructions = false;
         accountHash = 0;
         symbolHash = 0;
         return decodeCommonFields(bytes, offset);
@@ -75,6 +82,15 @@ public final class RequestEntry {
         decodeDeadlineOrder(body.byteArray(), 0);
         accountHash = NameTable.computeLongHash(body, UnknownNameOrderEntryDecoder.accountNameEncodingOffset());
         symbolHash = NameTable.computeLongHash(body, UnknownNameOrderEntryDecoder.symbolNameEncodingOffset());
+        return this;
+    }
+
+    /** Follows the decoding of a new order's first {@code blockLength} bytes. */
+    public RequestEntry decodeInstructions(byte[] bytes, int offset, int length, int blockLength) {
+        if (length > blockLength) {
+            hasInstructions = true;
+            System.arraycopy(bytes, offset + blockLength, instructions, 0, OrderInstructions.LENGTH);
+        }
         return this;
     }
 

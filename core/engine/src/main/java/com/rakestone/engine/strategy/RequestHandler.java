@@ -227,12 +227,13 @@ public final class RequestHandler {
             return Fingerprints.hashVersion1Order(
                     entry, state.accounts.getNameHash(entry.accountId), state.symbols.getNameHash(symbolId));
         }
-        return Fingerprints.hashNewOrder(
+        long hash = Fingerprints.hashNewOrder(
                 entry.attributes,
                 entry.quantity,
                 entry.price,
                 entry.sendDeadlineNs,
                 entry.accountId < 0 ? entry.accountHash : state.accounts.getLongNameHash(entry.accountId),
                 symbolId < 0 ? entry.symbolHash : state.symbols.getLongNameHash(symbolId));
+        return entry.hasInstructions ? Fingerprints.addInstructions(hash, entry.instructions, 0) : hash;
     }
 }

@@ -13,6 +13,7 @@ import com.rakestone.engine.state.RequestTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.Column;
+import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.RequestRecord;
 import com.rakestone.protocol.sbe.Reason;
 
@@ -67,7 +68,11 @@ public final class SessionQueue implements VenueQueue {
                 clientOrderId,
                 OrderTable.ACCOUNT_ID.getInt(orderWords, orderOffset),
                 state.group.getTradingDay());
-        RequestRecord.putTerms(words, offset, quantity, price, OrderTable.ATTRIBUTES.get(orderWords, orderOffset));
+        long attributes = OrderTable.ATTRIBUTES.get(orderWords, orderOffset);
+        RequestRecord.putTerms(words, offset, quantity, price, attributes);
+        if (OrderTerms.hasInstructions(attributes) && kind == RequestTable.NEW) {
+            orders.instructions.copyInstructions(order, words, RequestRecord.getInstructionsOffset(words, offset));
+        }
         RequestRecord.putSendDeadline(words, offset, unsentRequests.getDeadline(kind, order, argument));
         if (isRowWithheld(kind, order, argument)) {
             RequestRecord.markWithheld(words, offset);

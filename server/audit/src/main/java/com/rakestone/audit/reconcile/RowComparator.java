@@ -2,6 +2,7 @@ package com.rakestone.audit.reconcile;
 
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.engine.api.VenueQueue;
+import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.Prices;
 import com.rakestone.protocol.RequestRecord;
@@ -17,7 +18,8 @@ import java.util.List;
 final class RowComparator {
     private final LedgerNames names;
     private final List<String> differences = new ArrayList<>();
-    private final long[] request = new long[RequestRecord.WORD_COUNT];
+    private final long[] request = RequestRecord.allocateRecords(1);
+    private final byte[] instructions = new byte[OrderInstructions.LENGTH];
 
     RowComparator(LedgerNames names) {
         this.names = names;
@@ -39,6 +41,11 @@ final class RowComparator {
                     referenceData.symbols().getName(OrderTerms.getSymbolId(attributes)),
                     OrderTerms.getSide(attributes),
                     row);
+            boolean hasInstructions = RequestRecord.copyInstructions(request, 0, instructions, 0) != 0;
+            compareValue(
+                    "instructions",
+                    hasInstructions ? OrderInstructions.copyOf(instructions, 0) : OrderInstructions.NONE,
+                    row.getInstructions());
         } else {
             compareNumber("client_order_id", RequestRecord.getClientOrderId(request, 0), row.getClientOrderId());
         }

@@ -3,6 +3,8 @@ package com.rakestone.audit.trail;
 import com.rakestone.audit.replay.Replay;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.OrderInstructions;
+import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.sbe.CancelAllEntryDecoder;
 import com.rakestone.protocol.sbe.CancelEntryDecoder;
 import com.rakestone.protocol.sbe.DeadlineOrderEntryDecoder;
@@ -11,6 +13,7 @@ import com.rakestone.protocol.sbe.ExpiredReplaceEntryDecoder;
 import com.rakestone.protocol.sbe.NewOrderEntryDecoder;
 import com.rakestone.protocol.sbe.ReplaceEntryDecoder;
 import com.rakestone.protocol.sbe.ShedRunEntryDecoder;
+import com.rakestone.protocol.sbe.TimeInForce;
 import com.rakestone.protocol.sbe.UnknownNameOrderEntryDecoder;
 import java.time.Instant;
 import org.agrona.DirectBuffer;
@@ -66,7 +69,7 @@ final class RequestRecords {
         record.account = referenceData.accounts().getNameOrEmpty(newOrder.accountId());
         record.symbol = referenceData.symbols().getNameOrEmpty(newOrder.symbolId());
         record.side = newOrder.side().name();
-        record.timeInForce = newOrder.timeInForce().name();
+        decodeInstructions(record, buffer, frameOffset);
         record.quantity = newOrder.quantity();
         record.price = newOrder.price();
         int entryType = Frame.getType(buffer, frameOffset);
@@ -85,6 +88,22 @@ final class RequestRecords {
                     .replaceAll("[^ -~]", "?");
         }
         return record;
+    }
+
+    /** Also sets the time in force, whose highest bit announces the instructions. */
+    private void decodeInstructions(TrailRecord record, DirectBuffer buffer, int frameOffset) {
+        int blockLength = switch (Frame.getType(buffer, frameOffset)) {
+            case NewOrderEntryDecoder.TEMPLATE_ID -> NewOrderEntryDecoder.BLOCK_LENGTH;
+            case DeadlineOrderEntryDecoder.TEMPLATE_ID -> DeadlineOrderEntryDecoder.BLOCK_LENGTH;
+            case ExpiredOrderEntryDecoder.TEMPLATE_ID -> ExpiredOrderEntryDecoder.BLOCK_LENGTH;
+            default -> UnknownNameOrderEntryDecoder.BLOCK_LENGTH;
+        };
+        int length = Frame.getBodyLength(buffer, frameOffset);
+        int flag = length > blockLength ? OrderTerms.INSTRUCTIONS_FLAG : 0;
+        record.timeInForce =
+                TimeInForce.get((short) (newOrder.timeInForceRaw() & ~flag)).name();
+        record.instructions =
+                OrderInstructions.decodeSuffix(buffer, frameOffset + Frame.HEADER_LENGTH, length, blockLength);
     }
 
     private TrailRecord decodeCancel(DirectBuffer buffer, int frameOffset) {

@@ -6,38 +6,42 @@ import com.rakestone.audit.replay.ReplayOptions;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.csv.CsvColumns;
 import com.rakestone.config.csv.CsvWriter;
+import com.rakestone.protocol.OrderInstructions;
 import java.util.List;
 
 /** Writes the audit trail as CSV, one group after another. */
 public final class TrailExport {
     public static final int ALL_STRATEGIES = TrailBuilder.ALL_STRATEGIES;
     public static final CsvColumns COLUMNS = CsvColumns.of(
-            "group",
-            "journal_index",
-            "time",
-            "trading_day",
-            "category",
-            "type",
-            "strategy",
-            "sequence",
-            "client_order_id",
-            "orig_client_order_id",
-            "venue",
-            "account",
-            "symbol",
-            "side",
-            "time_in_force",
-            "quantity",
-            "price",
-            "execution_id",
-            "reason",
-            "limit_amount",
-            "used_amount",
-            "requested_amount",
-            "author",
-            "detail",
-            "key",
-            "journal_generation");
+                    "group",
+                    "journal_index",
+                    "time",
+                    "trading_day",
+                    "category",
+                    "type",
+                    "strategy",
+                    "sequence",
+                    "client_order_id",
+                    "orig_client_order_id",
+                    "venue",
+                    "account",
+                    "symbol",
+                    "side",
+                    "time_in_force",
+                    "quantity",
+                    "price",
+                    "execution_id",
+                    "reason",
+                    "limit_amount",
+                    "used_amount",
+                    "requested_amount",
+                    "author",
+                    "detail",
+                    "key",
+                    "journal_generation")
+            .withOptional(OrderInstructions.FIELDS.stream()
+                    .map(OrderInstructions.Field::getColumnName)
+                    .toArray(String[]::new));
 
     private final CsvWriter csv;
     private long rowCount;
@@ -88,6 +92,9 @@ public final class TrailExport {
         addNumbers(record.isNotional, record.limitAmount, record.usedAmount, record.requestedAmount);
         csv.addText(record.author).addText(record.detail).addText(record.key);
         addIntegers(record.journalGeneration);
+        for (OrderInstructions.Field field : OrderInstructions.FIELDS) {
+            csv.addText(record.instructions.getText(field));
+        }
         csv.endRow();
         rowCount++;
         hasStrategyRow |=

@@ -1,6 +1,7 @@
 package com.rakestone.audit.trail;
 
 import com.rakestone.audit.replay.Replay;
+import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.sbe.EventType;
 import java.time.Instant;
 
@@ -39,6 +40,7 @@ public final class TrailRecord {
     public String symbol = "";
     public String side = "";
     public String timeInForce = "";
+    public OrderInstructions instructions = OrderInstructions.NONE;
     public long quantity;
     public long price;
 

@@ -61,7 +61,8 @@ public final class OrderExplainCommand extends ReplayCommand {
                 "account",
                 "symbol",
                 "side",
-                "time_in_force");
+                "time_in_force",
+                "instructions");
         for (OrderHistory history : histories) {
             TrailRecord first = history.records().get(0);
             orders.addRow(
@@ -73,7 +74,8 @@ public final class OrderExplainCommand extends ReplayCommand {
                     toCell(first.account),
                     toCell(first.symbol),
                     toCell(first.side),
-                    toCell(first.timeInForce));
+                    toCell(first.timeInForce),
+                    toCell(first.instructions.toString()));
         }
     }
 

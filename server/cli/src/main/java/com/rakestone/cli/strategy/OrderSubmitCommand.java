@@ -4,13 +4,16 @@ import com.rakestone.cli.Converters;
 import com.rakestone.client.GatewayClient;
 import com.rakestone.client.NewOrder;
 import com.rakestone.config.InvalidInputException;
+import com.rakestone.protocol.OrderInstructions.Field;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
 
 /** {@code rakestone order submit}. */
 @Command(
@@ -39,6 +42,19 @@ final class OrderSubmitCommand extends RequestCommand {
     @Option(names = "--time-in-force", paramLabel = "DAY|IOC", description = "Default: DAY.")
     TimeInForce timeInForce = TimeInForce.DAY;
 
+    @Option(
+            names = "--trader-tag",
+            paramLabel = "TEXT",
+            converter = Tag.class,
+            description = "Each tag has up to 16 characters.")
+    String traderTag = "";
+
+    @Option(names = "--algorithm-tag", paramLabel = "TEXT", converter = Tag.class)
+    String algorithmTag = "";
+
+    @Option(names = "--user-tag", paramLabel = "TEXT", converter = Tag.class)
+    String userTag = "";
+
     @Override
     int sendRequest(GatewayClient client, long clientOrderId) {
         client.submitOrder(new NewOrder()
@@ -49,7 +65,10 @@ final class OrderSubmitCommand extends RequestCommand {
                 .setSide(side)
                 .setQuantity(quantity)
                 .setPrice(price)
-                .setTimeInForce(timeInForce));
+                .setTimeInForce(timeInForce)
+                .setTraderTag(traderTag)
+                .setAlgorithmTag(algorithmTag)
+                .setUserTag(userTag));
         return 1;
     }
 
@@ -65,5 +84,16 @@ final class OrderSubmitCommand extends RequestCommand {
                     "--account is required, because strategy " + strategyId + " has " + accounts.size() + " accounts");
         }
         return accounts.get(0);
+    }
+
+    /** Refuses an invalid tag before the logon, which would supersede the strategy. */
+    static final class Tag implements ITypeConverter<String> {
+        @Override
+        public String convert(String text) {
+            if (!Field.USER_TAG.isValidText(text)) {
+                throw new TypeConversionException(Field.USER_TAG.describeInvalidText(text));
+            }
+            return text;
+        }
     }
 }

@@ -28,7 +28,7 @@ public final class RequestStream {
         this.producerWakeup = producerWakeup;
         capacity =
                 BitUtil.findNextPositivePowerOfTwo(Math.max(MIN_CAPACITY, Math.min(MAX_CAPACITY, preferredCapacity)));
-        words = new long[capacity * RequestRecord.WORD_COUNT];
+        words = RequestRecord.allocateRecords(capacity);
         positions.set(FILLED_NUMBER, previousNumber);
     }
 

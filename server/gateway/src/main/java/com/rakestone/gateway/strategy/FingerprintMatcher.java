@@ -3,6 +3,7 @@ package com.rakestone.gateway.strategy;
 import com.rakestone.engine.strategy.Fingerprints;
 import com.rakestone.engine.strategy.RequestEntry;
 import com.rakestone.protocol.NameTable;
+import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.sbe.CancelOrderDecoder;
 import com.rakestone.protocol.sbe.NewOrderDecoder;
 import com.rakestone.protocol.sbe.ReplaceOrderDecoder;
@@ -17,7 +18,7 @@ final class FingerprintMatcher {
     private final ReplaceOrderDecoder replace = new ReplaceOrderDecoder();
     private final RequestEntry fields = new RequestEntry();
 
-    /** {@code type} and {@code body} must satisfy {@link RequestJournal#isRequest}. */
+    /** {@code type} and {@code body} are those of a {@link Request}. */
     boolean matchesRequest(long fingerprint, int type, DirectBuffer body) {
         return fingerprint == Fingerprints.SHED_REQUEST
                 || switch (type) {
@@ -37,7 +38,10 @@ final class FingerprintMatcher {
                 };
     }
 
-    /** An outcome does not record the version that stored it, so either version's fingerprint matches. */
+    /**
+     * An outcome does not record the version that stored it, so every version's fingerprint matches. An order whose
+     * instructions were not journaled was denied for their flag, whatever they were.
+     */
     private boolean matchesNewOrder(long fingerprint, DirectBuffer body) {
         newOrder.wrap(body, 0, NewOrderDecoder.BLOCK_LENGTH, 0);
         // The entry has these bytes unchanged. The decoder would map every undefined code to one constant.
@@ -57,6 +61,13 @@ final class FingerprintMatcher {
                 NameTable.computeLongHash(body, symbolOffset));
         long version1Fingerprint = Fingerprints.hashVersion1Order(
                 fields, NameTable.computeHash(body, accountOffset), NameTable.computeHash(body, symbolOffset));
-        return fingerprint == currentFingerprint || fingerprint == version1Fingerprint;
+        return fingerprint == currentFingerprint
+                || fingerprint == version1Fingerprint
+                || (OrderTerms.hasInstructions(fields.attributes)
+                        && fingerprint
+                                == Fingerprints.addInstructions(
+                                        currentFingerprint,
+                                        body.byteArray(),
+                                        NewOrderDecoder.instructionsEncodingOffset()));
     }
 }

@@ -2,9 +2,11 @@ package com.rakestone.gateway.strategy;
 
 import com.rakestone.gateway.pipeline.RecordBacklog;
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.sbe.ImageOrderEncoder;
 import com.rakestone.protocol.sbe.SendWindowEncoder;
 import com.rakestone.transport.Connection;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * The sending side of a strategy connection. Frames that cannot be read again from the event history wait in a backlog
@@ -15,8 +17,11 @@ final class FrameOutbox {
     private static final int BACKLOG_BLOCK_CAPACITY = 8 * 1024;
 
     private static final int MIN_SEND_WINDOW_VERSION = 3;
+    private static final int MIN_EXTENDED_TERMS_VERSION = 3;
 
     private final SendWindowEncoder sendWindow = new SendWindowEncoder();
+    private final UnsafeBuffer reducedOrder =
+            new UnsafeBuffer(new byte[Frame.HEADER_LENGTH + ImageOrderEncoder.BLOCK_LENGTH]);
     private final Connection connection;
     private final RecordBacklog backlog = new RecordBacklog(BACKLOG_BLOCK_CAPACITY);
     private final RecordBacklog.Handler backlogSender;
@@ -72,6 +77,17 @@ final class FrameOutbox {
         if (connection.isOpen() && (hasBacklog() || !connection.offerFrames(buffer, frameOffset, length))) {
             backlog.appendRecord(buffer, frameOffset, length);
         }
+    }
+
+    /** As {@link #sendFrame}. A client of an earlier protocol version gets only the terms that it can decode. */
+    void sendImageOrder(DirectBuffer buffer, int frameOffset) {
+        if (getProtocolVersion() >= MIN_EXTENDED_TERMS_VERSION) {
+            sendFrame(buffer, frameOffset);
+            return;
+        }
+        reducedOrder.putBytes(0, buffer, frameOffset, reducedOrder.capacity());
+        Frame.putHeader(reducedOrder, 0, ImageOrderEncoder.TEMPLATE_ID, ImageOrderEncoder.BLOCK_LENGTH);
+        sendFrame(reducedOrder, 0);
     }
 
     /** Returns false if the frame does not fit now. A client of an earlier protocol version is sent nothing. */

@@ -1,6 +1,7 @@
 package com.rakestone.gateway.strategy;
 
 import com.rakestone.protocol.LittleEndian;
+import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.sbe.CancelAllDecoder;
 import com.rakestone.protocol.sbe.CancelOrderDecoder;
 import com.rakestone.protocol.sbe.NewOrderDecoder;
@@ -16,6 +17,9 @@ class Request {
 
     final DirectBuffer body = new UnsafeBuffer(bytes);
     int type;
+
+    /** Whether it is a new order that announces instructions and has them. */
+    boolean hasInstructions;
 
     /** On the gateway's clock. */
     long creationTimeNs;
@@ -41,18 +45,25 @@ class Request {
     final void copyFrom(int frameType, DirectBuffer buffer, int offset, int length) {
         type = frameType;
         buffer.getBytes(offset, bytes, 0, Math.min(length, bytes.length));
+        hasInstructions = length >= bytes.length
+                && type == NewOrderDecoder.TEMPLATE_ID
+                && (bytes[NewOrderDecoder.timeInForceEncodingOffset()] & OrderTerms.INSTRUCTIONS_FLAG) != 0;
     }
 
     final void copyFrom(Request source) {
         type = source.type;
         creationTimeNs = source.creationTimeNs;
         readTimeNs = source.readTimeNs;
-        System.arraycopy(source.bytes, 0, bytes, 0, NewOrderDecoder.BLOCK_LENGTH);
+        hasInstructions = source.hasInstructions;
+        System.arraycopy(source.bytes, 0, bytes, 0, source.getLength());
     }
 
     /** Returns a length that covers the fields of its type. */
     final int getLength() {
-        return isCancel() ? CancelOrderDecoder.BLOCK_LENGTH : bytes.length;
+        if (hasInstructions) {
+            return bytes.length;
+        }
+        return isCancel() ? CancelOrderDecoder.BLOCK_LENGTH : NewOrderDecoder.instructionsEncodingOffset();
     }
 
     final boolean isCancel() {

@@ -10,6 +10,8 @@ import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.gateway.pipeline.ChunkQueue;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.Names;
+import com.rakestone.protocol.OrderInstructions;
+import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.CancelAllEntryEncoder;
 import com.rakestone.protocol.sbe.CancelEntryEncoder;
 import com.rakestone.protocol.sbe.CancelOrderDecoder;
@@ -104,7 +106,10 @@ final class RequestJournal {
         ReferenceSnapshot names = referenceData.get();
         int accountId = names.accounts().findId(request.bytes, NewOrderDecoder.accountEncodingOffset());
         int symbolId = names.symbols().findId(request.bytes, NewOrderDecoder.symbolEncodingOffset());
-        int offset = claimOrderEntry(scope, request, accountId < 0 || symbolId < 0, ageFields);
+        // A replica of version 2 stops at a longer entry. Without the instructions, their flag gets the order denied.
+        int instructionsLength =
+                request.hasInstructions && names.activeVersion() >= Versions.V3 ? OrderInstructions.LENGTH : 0;
+        int offset = claimOrderEntry(scope, request, accountId < 0 || symbolId < 0, ageFields, instructionsLength);
         byte[] bytes = entries.getBytes();
         putInt(bytes, offset + NewOrderEntryEncoder.accountIdEncodingOffset(), accountId);
         putInt(bytes, offset + NewOrderEntryEncoder.symbolIdEncodingOffset(), symbolId);
@@ -121,15 +126,17 @@ final class RequestJournal {
     }
 
     /** Claims the shortest entry that holds the order, and writes the fields that follow those of a NewOrderEntry. */
-    private int claimOrderEntry(LogonScope scope, Request request, boolean hasUnknownName, long ageFields) {
+    private int claimOrderEntry(
+            LogonScope scope, Request request, boolean hasUnknownName, long ageFields, int instructionsLength) {
         long sendDeadlineNs = request.getLong(NewOrderDecoder.sendDeadlineNsEncodingOffset());
         int offset;
         if (hasUnknownName) {
-            offset = claimEntry(
+            offset = claimOrderBody(
                     scope,
                     request,
                     UnknownNameOrderEntryEncoder.TEMPLATE_ID,
-                    UnknownNameOrderEntryEncoder.BLOCK_LENGTH);
+                    UnknownNameOrderEntryEncoder.BLOCK_LENGTH,
+                    instructionsLength);
             int namesOffset = offset + UnknownNameOrderEntryEncoder.accountNameEncodingOffset();
             System.arraycopy(
                     request.bytes,
@@ -138,16 +145,43 @@ final class RequestJournal {
                     namesOffset,
                     2 * Names.LENGTH);
         } else if (ageFields != NOT_EXPIRED) {
-            offset = claimEntry(
-                    scope, request, ExpiredOrderEntryEncoder.TEMPLATE_ID, ExpiredOrderEntryEncoder.BLOCK_LENGTH);
+            offset = claimOrderBody(
+                    scope,
+                    request,
+                    ExpiredOrderEntryEncoder.TEMPLATE_ID,
+                    ExpiredOrderEntryEncoder.BLOCK_LENGTH,
+                    instructionsLength);
             putLong(entries.getBytes(), offset + ExpiredOrderEntryEncoder.ageMsEncodingOffset(), ageFields);
         } else if (sendDeadlineNs != 0) {
-            offset = claimEntry(
-                    scope, request, DeadlineOrderEntryEncoder.TEMPLATE_ID, DeadlineOrderEntryEncoder.BLOCK_LENGTH);
+            offset = claimOrderBody(
+                    scope,
+                    request,
+                    DeadlineOrderEntryEncoder.TEMPLATE_ID,
+                    DeadlineOrderEntryEncoder.BLOCK_LENGTH,
+                    instructionsLength);
         } else {
-            return claimEntry(scope, request, NewOrderEntryEncoder.TEMPLATE_ID, NewOrderEntryEncoder.BLOCK_LENGTH);
+            return claimOrderBody(
+                    scope,
+                    request,
+                    NewOrderEntryEncoder.TEMPLATE_ID,
+                    NewOrderEntryEncoder.BLOCK_LENGTH,
+                    instructionsLength);
         }
         putLong(entries.getBytes(), offset + DeadlineOrderEntryEncoder.sendDeadlineNsEncodingOffset(), sendDeadlineNs);
+        return offset;
+    }
+
+    private int claimOrderBody(
+            LogonScope scope, Request request, int entryType, int blockLength, int instructionsLength) {
+        int offset = claimEntry(scope, request, entryType, blockLength + instructionsLength);
+        if (instructionsLength != 0) {
+            System.arraycopy(
+                    request.bytes,
+                    NewOrderDecoder.instructionsEncodingOffset(),
+                    entries.getBytes(),
+                    offset + blockLength,
+                    instructionsLength);
+        }
         return offset;
     }
 

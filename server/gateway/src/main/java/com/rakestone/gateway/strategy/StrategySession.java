@@ -7,6 +7,7 @@ import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.HaltNoticeDecoder;
 import com.rakestone.protocol.sbe.ImageEndDecoder;
+import com.rakestone.protocol.sbe.ImageOrderDecoder;
 import com.rakestone.protocol.sbe.JournalGenerationDecoder;
 import com.rakestone.protocol.sbe.JournalGenerationEncoder;
 import com.rakestone.protocol.sbe.LimitsNoticeDecoder;
@@ -299,6 +300,10 @@ final class StrategySession implements FrameHandler, AutoCloseable {
         int type = Frame.getType(buffer, frameOffset);
         if (type == Notification.IMAGE_PART_END) {
             image.onPartAvailable();
+            return;
+        }
+        if (type == ImageOrderDecoder.TEMPLATE_ID) {
+            outbox.sendImageOrder(buffer, frameOffset);
             return;
         }
         if (isRiskNotice(type) && !eventFormat.hasCache()) {

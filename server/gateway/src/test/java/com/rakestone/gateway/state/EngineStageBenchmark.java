@@ -52,7 +52,7 @@ final class EngineStageBenchmark {
     private final Engine engine;
     private final VenueQueue[] venueQueues;
     private final long[] lastSentNumbers = new long[SESSION_COUNT];
-    private final long[] requestRecord = new long[RequestRecord.WORD_COUNT];
+    private final long[] requestRecord = RequestRecord.allocateRecords(1);
     private final Batch batch = new Batch();
     private final BatchWindow window = new BatchWindow(Batch.MAX_LENGTH);
     private int batchCount;

@@ -14,21 +14,21 @@ class HeapBudgetTest {
 
     @Test
     void defaultCapacitiesFitTheDefaultHeapWithAnySessionCount() {
-        HeapBudget budget = new HeapBudget(Capacities.DEFAULTS, 1312L << 20);
+        HeapBudget budget = new HeapBudget(Capacities.DEFAULTS, 1440L << 20);
 
         assertThat(budget.findShortage(Capacities.DEFAULTS, 65_535)).isEmpty();
     }
 
     @Test
     void growingATableNeedsMoreHeapThanPreallocatingIt() {
-        long heapBytes = 2304L << 20;
+        long heapBytes = 2880L << 20;
 
         assertThat(new HeapBudget(MANY_ORDERS, heapBytes).findShortage(MANY_ORDERS, 4))
                 .isEmpty();
         assertThat(new HeapBudget(Capacities.MINIMAL, heapBytes)
                         .findShortage(MANY_ORDERS, 4)
                         .orElseThrow())
-                .contains("this gateway has 2304 MiB");
+                .contains("this gateway has 2880 MiB");
     }
 
     @Test

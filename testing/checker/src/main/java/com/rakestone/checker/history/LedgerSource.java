@@ -94,6 +94,7 @@ public record LedgerSource(Supplier<LedgerReader> ledgerOpener, int tradingDay) 
             row.account = getName(source.getAccountId(), ledger.getNames().accounts(), accounts);
             row.symbol = getName(source.getSymbolId(), ledger.getNames().symbols(), symbols);
             row.side = source.getSide();
+            row.instructions = source.getInstructions();
             row.quantity = source.getQuantity();
             row.price = source.getPrice();
             row.executionId = source.getExecutionId();

@@ -1,7 +1,9 @@
 package com.rakestone.checker.history;
 
+import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
+import org.jspecify.annotations.Nullable;
 
 /** One request that a strategy sent: a row of trace.csv. An empty cell is 0, "" or {@code NULL_VAL}. */
 public final class TraceRow {
@@ -23,6 +25,9 @@ public final class TraceRow {
 
     public TimeInForce timeInForce = TimeInForce.NULL_VAL;
 
+    /** Null if the source does not record them, as the CSV file does not. */
+    public @Nullable OrderInstructions instructions;
+
     public TraceRow copyFrom(TraceRow source) {
         timeUs = source.timeUs;
         strategyId = source.strategyId;
@@ -36,6 +41,7 @@ public final class TraceRow {
         quantity = source.quantity;
         price = source.price;
         timeInForce = source.timeInForce;
+        instructions = source.instructions;
         return this;
     }
 }

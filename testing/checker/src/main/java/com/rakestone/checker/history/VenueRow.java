@@ -1,6 +1,8 @@
 package com.rakestone.checker.history;
 
+import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.sbe.Side;
+import org.jspecify.annotations.Nullable;
 
 /** One record of a venue's ledger: a row of venue.csv. An empty cell is 0, "" or {@code NULL_VAL}. */
 public final class VenueRow {
@@ -28,4 +30,7 @@ public final class VenueRow {
     public long price;
 
     public long executionId;
+
+    /** Null if the source does not record them, as the CSV file does not. */
+    public @Nullable OrderInstructions instructions;
 }

@@ -15,6 +15,7 @@ import com.rakestone.client.TerminationReason;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.StrategyClients;
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.transport.Principal;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -278,6 +280,7 @@ public final class StrategyNode extends Node {
                 .setQuantity(row.quantity)
                 .setPrice(row.price)
                 .setTimeInForce(row.timeInForce)
+                .setInstructions(Objects.requireNonNullElse(row.instructions, OrderInstructions.NONE))
                 .setSendDeadlineNs(
                         sendTimeoutNs == 0
                                 ? 0

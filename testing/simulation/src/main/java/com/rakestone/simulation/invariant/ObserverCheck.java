@@ -4,6 +4,7 @@ import com.rakestone.checker.history.TraceRow;
 import com.rakestone.client.ResumePoint;
 import com.rakestone.client.StateImage;
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.simulation.cluster.ObserverNode;
 import com.rakestone.simulation.cluster.SimulatedCluster;
 import com.rakestone.transport.Principal;
@@ -13,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -103,6 +105,7 @@ public final class ObserverCheck implements Invariant {
                 order.quantity,
                 order.filledQuantity,
                 order.price,
-                request.timeInForce);
+                request.timeInForce,
+                Objects.requireNonNullElse(request.instructions, OrderInstructions.NONE));
     }
 }

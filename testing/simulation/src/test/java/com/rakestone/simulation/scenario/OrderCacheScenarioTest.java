@@ -14,6 +14,7 @@ import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.OrderState;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.OpeningPosition;
@@ -114,6 +115,7 @@ class OrderCacheScenarioTest extends ClusterScenario {
                         "AAA",
                         Side.BUY,
                         TimeInForce.DAY,
+                        OrderInstructions.NONE,
                         25,
                         CROSSING_PRICE,
                         25,

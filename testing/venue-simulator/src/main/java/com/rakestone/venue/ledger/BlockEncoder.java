@@ -4,6 +4,7 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import com.rakestone.protocol.NameTable;
 import com.rakestone.protocol.Names;
+import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.Varints;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -32,7 +33,17 @@ final class BlockEncoder {
         length += Names.LENGTH;
     }
 
+    private void appendInstructions(OrderInstructions instructions) {
+        ensureRecordCapacity();
+        length = Varints.putUnsigned(bytes, length, BlockFormat.INSTRUCTIONS_TAG);
+        instructions.copyTo(bytes, length);
+        length += OrderInstructions.LENGTH;
+    }
+
     void appendRow(LedgerRow row) {
+        if (!row.getInstructions().isEmpty()) {
+            appendInstructions(row.getInstructions());
+        }
         ensureRecordCapacity();
         long[] fields = row.fields;
         int mask = 0;

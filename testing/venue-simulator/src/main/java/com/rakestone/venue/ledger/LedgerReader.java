@@ -4,6 +4,7 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import com.rakestone.protocol.NameTable;
 import com.rakestone.protocol.Names;
+import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.Varints;
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.disk.DiskFile;
@@ -91,11 +92,13 @@ public final class LedgerReader implements AutoCloseable {
      * @throws InvalidLedgerException if a block is corrupt
      */
     public @Nullable LedgerRow readRow() {
+        row.setInstructions(OrderInstructions.NONE);
         while (buffer.position() < blockEnd || loadBlock()) {
             int tag = (int) decodeVarint();
             switch (tag) {
                 case BlockFormat.ACCOUNT_NAME_TAG -> decodeName(names.accounts());
                 case BlockFormat.SYMBOL_NAME_TAG -> decodeName(names.symbols());
+                case BlockFormat.INSTRUCTIONS_TAG -> decodeInstructions();
                 default -> {
                     return decodeRow(tag);
                 }
@@ -177,6 +180,12 @@ public final class LedgerReader implements AutoCloseable {
             throw createCorruptionError("has a row with an invalid type, session ID or name ID");
         }
         return row;
+    }
+
+    private void decodeInstructions() {
+        requireBlockBytes(OrderInstructions.LENGTH);
+        row.setInstructions(OrderInstructions.copyOf(buffer.array(), buffer.arrayOffset() + buffer.position()));
+        buffer.position(buffer.position() + OrderInstructions.LENGTH);
     }
 
     private void decodeName(NameTable table) {

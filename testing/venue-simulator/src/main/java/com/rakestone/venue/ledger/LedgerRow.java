@@ -1,5 +1,6 @@
 package com.rakestone.venue.ledger;
 
+import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.Side;
 
@@ -15,6 +16,8 @@ public final class LedgerRow {
 
     final long[] fields = new long[LedgerField.COUNT];
 
+    private OrderInstructions instructions = OrderInstructions.NONE;
+
     /** Sets the field with a {@link LedgerField} index. */
     public LedgerRow setField(int fieldIndex, long value) {
         fields[fieldIndex] = value;
@@ -25,7 +28,18 @@ public final class LedgerRow {
         return setField(LedgerField.TYPE, type.code).setField(LedgerField.REASON, reason.value());
     }
 
+    public LedgerRow setInstructions(OrderInstructions instructions) {
+        this.instructions = instructions;
+        return this;
+    }
+
+    /** Only a NEW row has any. */
+    public OrderInstructions getInstructions() {
+        return getType() == LedgerRowType.NEW ? instructions : OrderInstructions.NONE;
+    }
+
     public LedgerRow copyFrom(LedgerRow source) {
+        instructions = source.instructions;
         System.arraycopy(source.fields, 0, fields, 0, LedgerField.COUNT);
         return this;
     }

@@ -52,17 +52,17 @@ final class RequestSender {
         this.connection = connection;
         this.journal = journal;
         wallClock = context.wallClock();
-        withheldOrders = new WithheldOrders(journal);
+        withheldOrders = new WithheldOrders(journal, connection.getProtocolVersion());
         int sendCapacity = context.bufferSizes().sendCapacity();
         frames = new UnsafeBuffer(new byte[Math.min(MAX_WRITE_LENGTH, sendCapacity)]);
-        batchCapacity = frames.capacity() / VenueRequestCodec.MAX_FRAME_LENGTH;
+        batchCapacity = frames.capacity() / VenueRequestCodec.ORDER_FRAME_LENGTH;
         maxBatchSize = batchCapacity;
         boolean hasThrottle = maxRequestsPerSecond > 0;
         stream = journal.openRequestStream(
                 lastReceivedNumber,
                 hasThrottle
                         ? maxRequestsPerSecond / STREAM_FILLS_PER_SECOND
-                        : sendCapacity / VenueRequestCodec.MAX_FRAME_LENGTH);
+                        : sendCapacity / VenueRequestCodec.ORDER_FRAME_LENGTH);
         sendIntervalNs = hasThrottle ? PACING_PERIOD_NS / maxRequestsPerSecond : 0;
         nextSendTimeNs = context.transport().clock().nanoTime() + sendIntervalNs;
     }
@@ -130,7 +130,8 @@ final class RequestSender {
         int requestCount = 0;
         for (; requestCount < maxCount; requestCount++) {
             int record = stream.getOffset(head + requestCount);
-            if (withheldOrders.isWithheld(words, record, wallClockNs)) {
+            if (length + VenueRequestCodec.MAX_FRAME_LENGTH > bytes.length
+                    || withheldOrders.isWithheld(words, record, wallClockNs)) {
                 break;
             }
             withheldOrders.recordSend(words, record);

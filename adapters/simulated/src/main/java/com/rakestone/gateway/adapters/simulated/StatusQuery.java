@@ -33,7 +33,7 @@ final class StatusQuery {
         this.connection = connection;
         lastInDoubtNumber = journal.getLastRequestNumber();
         stream = journal.openRequestStream(0, connection.getSendBuffer().capacity() / QUERY_ROW_LENGTH);
-        withheldOrders = new WithheldOrders(journal);
+        withheldOrders = new WithheldOrders(journal, connection.getProtocolVersion());
     }
 
     static boolean isWellFormedReply(DirectBuffer buffer, int offset, int length) {

@@ -1,6 +1,7 @@
 package com.rakestone.gateway.adapters.simulated;
 
 import com.rakestone.gateway.session.SessionJournal;
+import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.RequestRecord;
 import java.util.BitSet;
 
@@ -9,16 +10,21 @@ import java.util.BitSet;
  * commit. It must see the records in order.
  */
 final class WithheldOrders {
+    private static final int MIN_EXTENDED_TERMS_VERSION = 3;
+
     private final SessionJournal journal;
+    private final boolean supportsExtendedTerms;
     private final BitSet omittedOrderHandles = new BitSet();
 
-    WithheldOrders(SessionJournal journal) {
+    WithheldOrders(SessionJournal journal, int protocolVersion) {
         this.journal = journal;
+        supportsExtendedTerms = protocolVersion >= MIN_EXTENDED_TERMS_VERSION;
     }
 
     /** As {@link RequestRecord#isWithheld}, and includes the requests of an order whose omission is not applied yet. */
     boolean isWithheld(long[] words, int offset, long wallClockNs) {
         return RequestRecord.isWithheld(words, offset, wallClockNs)
+                || (!supportsExtendedTerms && hasExtendedTerms(words, offset))
                 || (!omittedOrderHandles.isEmpty() && followsOmission(words, offset));
     }
 
@@ -41,6 +47,11 @@ final class WithheldOrders {
         if (!omittedOrderHandles.isEmpty() && isNewOrder(words, offset)) {
             omittedOrderHandles.clear(RequestRecord.getOrderHandle(words, offset));
         }
+    }
+
+    /** A venue of an earlier protocol version would ignore such terms, or refuse the frame. */
+    private static boolean hasExtendedTerms(long[] words, int offset) {
+        return isNewOrder(words, offset) && !OrderTerms.hasVersion2Codes(RequestRecord.getAttributes(words, offset));
     }
 
     private boolean followsOmission(long[] words, int offset) {

@@ -1,0 +1,96 @@
+package com.rakestone.engine;
+
+import static com.rakestone.engine.TestOrder.buy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rakestone.engine.api.Capacities;
+import com.rakestone.protocol.Event;
+import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.InvalidOrders;
+import com.rakestone.protocol.OrderInstructions;
+import com.rakestone.protocol.OrderInstructions.Field;
+import com.rakestone.protocol.OrderTerms;
+import com.rakestone.protocol.Versions;
+import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.NewOrderEntryEncoder;
+import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.protocol.sbe.VenueNewOrderDecoder;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.Arrays;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+
+class OrderInstructionsTest {
+    private static final int FLAG_OFFSET = Frame.HEADER_LENGTH + NewOrderEntryEncoder.timeInForceEncodingOffset();
+    private static final OrderInstructions TAGS =
+            OrderInstructions.NONE.withText(Field.TRADER_TAG, "ana").withText(Field.USER_TAG, "0123456789abcdef");
+
+    private EngineFixture fixture = new EngineFixture();
+
+    @Test
+    void venueRequestHasInstructionsAfterSnapshot() throws IOException {
+        assertThat(applyOrder(encodeOrder(1)).type).isEqualTo(EventType.ACKED);
+        Engine restored = new Engine(Capacities.MINIMAL, fixture.history.copy(), new RecordingOutput());
+        restored.loadSnapshot(new ByteArrayInputStream(Snapshots.takeSnapshot(fixture.engine)));
+        assertThat(restored.getDigest()).isEqualTo(fixture.engine.getDigest());
+        assertThat(decodeVenueInstructions(restored, 1)).isEqualTo(TAGS);
+    }
+
+    @Test
+    void reusedRowHasNoInstructions() {
+        applyOrder(encodeOrder(1));
+        fixture.cancelOrder(2, 1);
+        fixture.getVenue(1).confirmRequests();
+        fixture.submitOrder(buy(3, 10, 20));
+        assertThat(decodeVenueInstructions(fixture.engine, 3)).isEqualTo(OrderInstructions.NONE);
+    }
+
+    @Test
+    void version2DeniesInstructions() {
+        fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), Versions.V2);
+        assertThat(applyOrder(encodeOrder(1)).reason).isEqualTo(Reason.INVALID_ORDER);
+    }
+
+    @Test
+    void spareByteIsDenied() {
+        byte[] frame = encodeOrder(1);
+        frame[frame.length - 1] = 1;
+        assertUndefined(frame);
+    }
+
+    @Test
+    void flagAndInstructionsRequireEachOther() {
+        byte[] frameWithoutFlag = encodeOrder(1);
+        frameWithoutFlag[FLAG_OFFSET] ^= (byte) OrderTerms.INSTRUCTIONS_FLAG;
+        assertUndefined(frameWithoutFlag);
+
+        byte[] shortFrame = Arrays.copyOf(encodeOrder(2), Frame.HEADER_LENGTH + NewOrderEntryEncoder.BLOCK_LENGTH);
+        Frame.putHeader(shortFrame, 0, NewOrderEntryEncoder.TEMPLATE_ID, NewOrderEntryEncoder.BLOCK_LENGTH);
+        assertUndefined(shortFrame);
+    }
+
+    private void assertUndefined(byte[] frame) {
+        Event denial = applyOrder(frame);
+        assertThat(denial.reason).isEqualTo(Reason.INVALID_ORDER);
+        assertThat(denial.usedAmount).isEqualTo(InvalidOrders.UNDEFINED_CODE);
+    }
+
+    private Event applyOrder(byte[] frame) {
+        return fixture.applyFrame(frame).get(0);
+    }
+
+    private byte[] encodeOrder(long id) {
+        byte[] plainFrame = StagedRows.toFrame(fixture.prepareOrder(buy(id, 10, 20)));
+        byte[] frame = Arrays.copyOf(plainFrame, plainFrame.length + OrderInstructions.LENGTH);
+        Frame.putHeader(frame, 0, NewOrderEntryEncoder.TEMPLATE_ID, frame.length - Frame.HEADER_LENGTH);
+        frame[FLAG_OFFSET] |= (byte) OrderTerms.INSTRUCTIONS_FLAG;
+        TAGS.copyTo(frame, plainFrame.length);
+        return frame;
+    }
+
+    private OrderInstructions decodeVenueInstructions(Engine engine, long requestNumber) {
+        byte[] frame = RequestFrames.encodeRequest(engine.getVenueQueue(1), requestNumber, fixture.output.referenceData);
+        return OrderInstructions.decodeSuffix(new UnsafeBuffer(frame), Frame.HEADER_LENGTH, Frame.getBodyLength(frame, 0), VenueNewOrderDecoder.BLOCK_LENGTH);
+    }
+}

@@ -1,0 +1,152 @@
+package com.rakestone.protocol;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.rakestone.protocol.sbe.OrderInstructionsDecoder;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import org.agrona.DirectBuffer;
+
+/**
+ * The optional terms of a new order, as an immutable copy of the composite in types.xml. A gateway copies and hashes its
+ * bytes without decoding them, and an order without instructions has none of these bytes in any message.
+ */
+public final class OrderInstructions {
+    public static final int LENGTH = OrderInstructionsDecoder.ENCODED_LENGTH;
+    public static final int WORD_COUNT = LENGTH / Long.BYTES;
+    public static final OrderInstructions NONE = new OrderInstructions(new byte[LENGTH]);
+    public static final List<Field> FIELDS = List.of(Field.values());
+
+    private static final byte[] DEFINED_BITS = computeDefinedBits();
+
+    /** The fields of the composite. The audit export has a column for each. */
+    public enum Field {
+        TRADER_TAG(OrderInstructionsDecoder.traderTagEncodingOffset(), OrderInstructionsDecoder.traderTagLength()),
+        ALGORITHM_TAG(
+                OrderInstructionsDecoder.algorithmTagEncodingOffset(), OrderInstructionsDecoder.algorithmTagLength()),
+        USER_TAG(OrderInstructionsDecoder.userTagEncodingOffset(), OrderInstructionsDecoder.userTagLength());
+
+        private final int offset;
+        private final int length;
+
+        Field(int offset, int length) {
+            this.offset = offset;
+            this.length = length;
+        }
+
+        public String getColumnName() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+
+        public boolean isValidText(CharSequence text) {
+            return text.length() == 0 || (text.length() <= length && Names.isValid(text));
+        }
+
+        public String describeInvalidText(CharSequence text) {
+            return "'" + text + "' must have at most " + length + " printable ASCII characters";
+        }
+
+        /** Writes {@code text} to the composite in {@code bytes}, or throws {@link IllegalArgumentException}. */
+        public void putText(byte[] bytes, CharSequence text) {
+            if (!isValidText(text)) {
+                throw new IllegalArgumentException(getColumnName() + " " + describeInvalidText(text));
+            }
+            for (int index = 0; index < length; index++) {
+                bytes[offset + index] = index < text.length() ? (byte) text.charAt(index) : 0;
+            }
+        }
+    }
+
+    private final byte[] bytes;
+
+    private OrderInstructions(byte[] bytes) {
+        this.bytes = bytes;
+    }
+
+    public static OrderInstructions copyOf(DirectBuffer buffer, int offset) {
+        byte[] bytes = new byte[LENGTH];
+        buffer.getBytes(offset, bytes);
+        return new OrderInstructions(bytes);
+    }
+
+    public static OrderInstructions copyOf(byte[] bytes, int offset) {
+        return new OrderInstructions(Arrays.copyOfRange(bytes, offset, offset + LENGTH));
+    }
+
+    /** Returns the instructions after the first {@code blockLength} bytes of a body, or {@link #NONE}. */
+    public static OrderInstructions decodeSuffix(DirectBuffer buffer, int bodyOffset, int bodyLength, int blockLength) {
+        return bodyLength < blockLength + LENGTH ? NONE : copyOf(buffer, bodyOffset + blockLength);
+    }
+
+    /** Returns whether the composite in {@code bytes} has only defaults. */
+    public static boolean isDefault(byte[] bytes) {
+        return Arrays.equals(bytes, NONE.bytes);
+    }
+
+    /** Returns false if the composite in {@code bytes} has a field that this build does not know. */
+    public static boolean hasOnlyDefinedBits(byte[] bytes) {
+        long undefinedBits = 0;
+        for (int offset = 0; offset < LENGTH; offset += Long.BYTES) {
+            undefinedBits |= LittleEndian.getLong(bytes, offset) & ~LittleEndian.getLong(DEFINED_BITS, offset);
+        }
+        return undefinedBits == 0;
+    }
+
+    /** Returns a copy with one changed field; see {@link Field#putText}. */
+    public OrderInstructions withText(Field field, CharSequence text) {
+        byte[] changedBytes = bytes.clone();
+        field.putText(changedBytes, text);
+        return new OrderInstructions(changedBytes);
+    }
+
+    /** Returns an empty string for a default. A byte that is not printable ASCII becomes a question mark. */
+    public String getText(Field field) {
+        int length = field.length;
+        while (length > 0 && bytes[field.offset + length - 1] == 0) {
+            length--;
+        }
+        return length == 0 ? "" : new String(bytes, field.offset, length, ISO_8859_1).replaceAll("[^ -~]", "?");
+    }
+
+    public boolean isEmpty() {
+        return isDefault(bytes);
+    }
+
+    public void copyTo(byte[] target, int offset) {
+        System.arraycopy(bytes, 0, target, offset, LENGTH);
+    }
+
+    public String formatHex() {
+        return HexFormat.of().formatHex(bytes);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof OrderInstructions instructions && Arrays.equals(bytes, instructions.bytes);
+    }
+
+    @Override
+    public int hashCode() {
+        return Arrays.hashCode(bytes);
+    }
+
+    /** Lists the fields that differ from their defaults. */
+    @Override
+    public String toString() {
+        return FIELDS.stream()
+                .filter(field -> !getText(field).isEmpty())
+                .map(field -> field.getColumnName() + "=" + getText(field))
+                .collect(Collectors.joining(" "));
+    }
+
+    private static byte[] computeDefinedBits() {
+        byte[] bits = new byte[LENGTH];
+        for (Field field : FIELDS) {
+            Arrays.fill(bits, field.offset, field.offset + field.length, (byte) -1);
+        }
+        return bits;
+    }
+}
