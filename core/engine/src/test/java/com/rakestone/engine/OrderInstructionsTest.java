@@ -90,7 +90,12 @@ class OrderInstructionsTest {
     }
 
     private OrderInstructions decodeVenueInstructions(Engine engine, long requestNumber) {
-        byte[] frame = RequestFrames.encodeRequest(engine.getVenueQueue(1), requestNumber, fixture.output.referenceData);
-        return OrderInstructions.decodeSuffix(new UnsafeBuffer(frame), Frame.HEADER_LENGTH, Frame.getBodyLength(frame, 0), VenueNewOrderDecoder.BLOCK_LENGTH);
+        byte[] frame =
+                RequestFrames.encodeRequest(engine.getVenueQueue(1), requestNumber, fixture.output.referenceData);
+        return OrderInstructions.decodeSuffix(
+                new UnsafeBuffer(frame),
+                Frame.HEADER_LENGTH,
+                Frame.getBodyLength(frame, 0),
+                VenueNewOrderDecoder.BLOCK_LENGTH);
     }
 }

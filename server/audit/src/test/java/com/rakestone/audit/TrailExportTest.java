@@ -1,6 +1,5 @@
 package com.rakestone.audit;
 
-import com.rakestone.protocol.OrderInstructions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import com.rakestone.audit.trail.TrailExport;
 import com.rakestone.config.csv.CsvWriter;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.TradingDays;
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.disk.DiskFile;
@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 
 /** The export, and through it the choice of replicas and checkpoints that every replay makes. */
 class TrailExportTest {
-static final String EMPTY_INSTRUCTIONS = ",".repeat(OrderInstructions.FIELDS.size());
+    static final String EMPTY_INSTRUCTIONS = ",".repeat(OrderInstructions.FIELDS.size());
 
     private static final int SECOND_DAY = JournalScript.FIRST_DAY + 1;
 
@@ -35,8 +35,8 @@ static final String EMPTY_INSTRUCTIONS = ",".repeat(OrderInstructions.FIELDS.siz
     void fillHasItsOrderAndInstrument() {
         venue.tradeOrderChain();
         assertThat(exportDay(journal.writeJournal(), JournalScript.FIRST_DAY))
-                .contains(
-                        ",2027-01-15T08:00:00Z,20270108,EVENT,FILLED,1,3,1,1,ALPHA,'=ACCOUNT,XYZ,BUY,,4,20,2,,,,,,,," + EMPTY_INSTRUCTIONS + "\n");
+                .contains(",2027-01-15T08:00:00Z,20270108,EVENT,FILLED,1,3,1,1,ALPHA,'=ACCOUNT,XYZ,BUY,,4,20,2,,,,,,,,"
+                        + EMPTY_INSTRUCTIONS + "\n");
     }
 
     @Test

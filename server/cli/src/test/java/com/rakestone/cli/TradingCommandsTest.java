@@ -52,11 +52,13 @@ class TradingCommandsTest extends ClusterTestBase {
     void optionalTermsReachTheVenueAndTheAuditTrail() {
         String order = "order submit --strategy 13 --venue ALPHA --symbol SYM2 --side SELL --quantity 1 --price 105";
         run(order, "--user-tag=0123456789abcdefg").expectErrorLine(ExitCodes.BAD_INPUT, "at most 16 printable");
-        run(order, "--wait=30", "--trader-tag=ana", "--algorithm-tag==1+1", "--user-tag=a,b").expectOutput("ACCEPTED");
+        run(order, "--wait=30", "--trader-tag=ana", "--algorithm-tag==1+1", "--user-tag=a,b")
+                .expectOutput("ACCEPTED");
         run("order explain --strategy 13 --id 1").expectOutput("trader_tag=ana algorithm_tag==1+1 user_tag=a,b");
         Path file = writeFile("audit.csv", "");
         run("audit export --strategy 13 --output", file).expectDone();
-        assertThat(TextFiles.read(file)).contains(",trader_tag,algorithm_tag,user_tag", ",SELL,DAY,1,105,", ",ana,'=1+1,\"a,b\"");
+        assertThat(TextFiles.read(file))
+                .contains(",trader_tag,algorithm_tag,user_tag", ",SELL,DAY,1,105,", ",ana,'=1+1,\"a,b\"");
     }
 
     @Test

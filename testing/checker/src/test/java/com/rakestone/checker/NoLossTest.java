@@ -1,6 +1,5 @@
 package com.rakestone.checker;
 
-import com.rakestone.protocol.OrderInstructions;
 import static com.rakestone.checker.HistoryRecorder.toPrice;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import com.rakestone.checker.history.TraceRow;
 import com.rakestone.checker.history.VenueRow;
 import com.rakestone.checker.history.VenueRowType;
 import com.rakestone.checker.result.Check;
+import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.Side;

@@ -79,10 +79,21 @@ final class VenueOperations {
         if (cluster.getVenues().stream().anyMatch(VenueNode::isRestored)) {
             cluster.runUntil(() -> {
                 resyncLostLedgers();
+                releaseRetiredSessions();
                 cluster.runFor(RESYNC_INTERVAL);
                 return areSessionsLoggedOn(
                         session -> !session.hasBreak() && !session.isDown() && session.unansweredCount() == 0);
             });
+        }
+    }
+
+    /** A removed session keeps its venue's old address. Its alarm asks for this command, which ends no break. */
+    private void releaseRetiredSessions() {
+        if (cluster.getGroups().stream()
+                .flatMap(group -> group.findPrimary().stream())
+                .anyMatch(primary ->
+                        !primary.getEngine().getSummary().retiredSessionIds().isEmpty())) {
+            operator.executeInEveryGroup(new Command.ClearBreaks());
         }
     }
 

@@ -17,7 +17,6 @@ import com.rakestone.simulation.cluster.ClusterOptions;
 import com.rakestone.simulation.cluster.GatewayNode;
 import com.rakestone.venue.ledger.LedgerRow;
 import com.rakestone.venue.ledger.LedgerRowType;
-import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -38,7 +37,9 @@ class OrderTermsScenarioTest extends ClusterScenario {
         primary.kill();
         awaitTakeover();
         awaitEvent(order, EventType.ACCEPTED);
-        assertThat(venue.listRows(LedgerRowType.NEW)).map(LedgerRow::getInstructions).containsExactly(TAGS);
+        assertThat(venue.listRows(LedgerRowType.NEW))
+                .map(LedgerRow::getInstructions)
+                .containsExactly(TAGS);
 
         assertThat(retryOrder(order, TAGS)).isEqualTo(EventType.ACKED);
         assertThat(retryOrder(order, TAGS.withText(Field.USER_TAG, "x"))).isEqualTo(EventType.ID_CONFLICT);
