@@ -26,7 +26,7 @@ public final class StartupTraining {
     private StartupTraining() {}
 
     public static void main(String[] arguments) throws IOException {
-        WarmUp.start(Duration.ofSeconds(1), Layout.SHARED, () -> false).join();
+        WarmUp.start(Duration.ofMillis(500), Layout.SHARED, () -> false).join();
         Path directory = Files.createTempDirectory("rakestone-training");
         try {
             Path file = ClusterDirectory.getConfigurationFile(directory);

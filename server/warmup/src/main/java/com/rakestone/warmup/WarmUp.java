@@ -7,7 +7,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 
 /**
  * Trades on a private cluster inside this JVM, so that the JIT compiler has compiled what a primary runs before this
@@ -19,13 +18,14 @@ public final class WarmUp {
     public static final String THREAD_NAME = "warm-up";
 
     private static final long FAULT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(400);
+    private static final long FIRST_ORDER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
     private static final long SUSPENSION_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private WarmUp() {}
 
     /**
-     * Runs on a daemon thread for a total of {@code duration}, but not while {@code isSuspended} is true. {@code layout}
-     * is that of the real cluster.
+     * Trades on a daemon thread for a total of {@code duration} after the first accepted order, but not while
+     * {@code isSuspended} is true. {@code layout} is that of the real cluster.
      */
     public static CompletableFuture<Void> start(Duration duration, Layout layout, BooleanSupplier isSuspended) {
         if (duration.isZero()) {
@@ -34,29 +34,43 @@ public final class WarmUp {
         return CompletableFuture.runAsync(() -> runFor(duration, layout, isSuspended), WarmUp::startThread);
     }
 
-    /** A suspension can last all day, so it closes the private cluster. */
-    private static void runFor(Duration duration, Layout layout, BooleanSupplier isSuspended) {
+    /** A suspension can last all day, so it closes the private cluster. Returns the number of accepted orders. */
+    static long runFor(Duration duration, Layout layout, BooleanSupplier isSuspended) {
         long remainingNs = duration.toNanos();
+        long orderCount = 0;
         while (remainingNs > 0) {
             if (isSuspended.getAsBoolean()) {
                 LockSupport.parkNanos(SUSPENSION_POLL_INTERVAL_NS);
-            } else {
+                continue;
+            }
+            try (WarmUpCluster cluster = new WarmUpCluster(layout)) {
+                awaitFirstOrder(cluster, isSuspended);
                 long deadlineNs = System.nanoTime() + remainingNs;
-                runUntil(layout, cluster -> System.nanoTime() - deadlineNs >= 0 || isSuspended.getAsBoolean());
+                runUntil(cluster, () -> System.nanoTime() - deadlineNs >= 0 || isSuspended.getAsBoolean());
                 remainingNs = deadlineNs - System.nanoTime();
+                orderCount += cluster.getAcceptedOrderCount();
+            }
+        }
+        return orderCount;
+    }
+
+    static void runUntil(WarmUpCluster cluster, BooleanSupplier isDone) {
+        IntervalTimer faultTimer = new IntervalTimer(FAULT_INTERVAL_NS, System.nanoTime());
+        while (!isDone.getAsBoolean()) {
+            cluster.runDutyCycle();
+            if (faultTimer.pollTick(System.nanoTime())) {
+                cluster.replacePrimary();
             }
         }
     }
 
-    static void runUntil(Layout layout, Predicate<WarmUpCluster> isDone) {
-        try (WarmUpCluster cluster = new WarmUpCluster(layout)) {
-            IntervalTimer faultTimer = new IntervalTimer(FAULT_INTERVAL_NS, System.nanoTime());
-            while (!isDone.test(cluster)) {
-                cluster.runDutyCycle();
-                if (faultTimer.pollTick(System.nanoTime())) {
-                    cluster.replacePrimary();
-                }
-            }
+    /** In a cold JVM the election and the initial commands take 0.5 to 2 s. See journal/catch-up.md. */
+    private static void awaitFirstOrder(WarmUpCluster cluster, BooleanSupplier isSuspended) {
+        long deadlineNs = System.nanoTime() + FIRST_ORDER_TIMEOUT_NS;
+        while (cluster.getAcceptedOrderCount() == 0
+                && System.nanoTime() - deadlineNs < 0
+                && !isSuspended.getAsBoolean()) {
+            cluster.runDutyCycle();
         }
     }
 

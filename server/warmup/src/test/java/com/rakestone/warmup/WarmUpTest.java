@@ -27,17 +27,25 @@ class WarmUpTest {
         assertThat(warmUp).succeedsWithin(Duration.ofMinutes(1));
     }
 
+    @Test
+    void clusterStartDoesNotCountTowardsDuration() {
+        assertThat(WarmUp.runFor(Duration.ofMillis(1), Layout.SHARED, () -> false))
+                .isPositive();
+    }
+
     @ParameterizedTest
     @EnumSource(Layout.class)
     @Timeout(value = 2, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void clusterStillTradesAfterEachKindOfTakeover(Layout layout) {
-        WarmUp.runUntil(layout, cluster -> {
-            if (cluster.getFaultCount() <= 3) {
-                acceptedAtLastFault = cluster.getAcceptedOrderCount();
-            }
-            acceptedSinceLastFault = cluster.getAcceptedOrderCount() - acceptedAtLastFault;
-            return acceptedSinceLastFault > 1000 || cluster.getFaultCount() == 100;
-        });
+        try (WarmUpCluster cluster = new WarmUpCluster(layout)) {
+            WarmUp.runUntil(cluster, () -> {
+                if (cluster.getFaultCount() <= 3) {
+                    acceptedAtLastFault = cluster.getAcceptedOrderCount();
+                }
+                acceptedSinceLastFault = cluster.getAcceptedOrderCount() - acceptedAtLastFault;
+                return acceptedSinceLastFault > 1000 || cluster.getFaultCount() == 100;
+            });
+        }
         assertThat(acceptedSinceLastFault).isGreaterThan(1000);
     }
 }

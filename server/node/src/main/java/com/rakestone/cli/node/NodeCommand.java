@@ -21,7 +21,7 @@ import picocli.CommandLine.Option;
 /** Runs one node in the foreground until it fails or the JVM gets SIGTERM or SIGINT. */
 abstract class NodeCommand extends BaseCommand {
     /** Compiles the engine while the snapshot loads, and ends before the replay. See journal/restart-time.md. */
-    private static final Duration STARTUP_WARM_UP_DURATION = Duration.ofSeconds(1);
+    private static final Duration STARTUP_WARM_UP_DURATION = Duration.ofMillis(300);
 
     /** A started node. {@code awaitTermination} throws if the node fails. */
     record RunningNode(Runnable awaitCatchUp, BooleanSupplier isUnderLoad, Runnable awaitTermination, Runnable close) {}
