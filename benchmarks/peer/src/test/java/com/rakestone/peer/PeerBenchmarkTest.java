@@ -26,7 +26,13 @@ class PeerBenchmarkTest {
     Path directory;
 
     @ParameterizedTest
-    @ValueSource(strings = {"floor --durability disk", "floor --durability memory", "aeron --term-length-mib 1"})
+    @ValueSource(
+            strings = {
+                "floor --durability disk",
+                "floor --durability memory",
+                "floor --strategy-processes 3",
+                "aeron --term-length-mib 1"
+            })
     void runDeliversEveryMessageAndLeavesNoProcessOrFile(String command) {
         assertThat(runCommand(command + " --rate 500 --warmup 0 --duration 1"))
                 .as("%s", output)
@@ -63,6 +69,7 @@ class PeerBenchmarkTest {
     @CsvSource({
         "aeron-orders --egress-streams 0,--egress-streams 0",
         "floor --sync-cpu first,--sync-cpu first",
+        "floor --strategy-processes 0,--strategy-processes 0",
         "floor --rate 0,--rate 0",
         "aeron --term-length-mib 3,power of two",
         "aeron --fault KILL --duration 1,--duration 1"

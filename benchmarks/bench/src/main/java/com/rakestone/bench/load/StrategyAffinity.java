@@ -1,6 +1,8 @@
 package com.rakestone.bench.load;
 
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.Executor;
 import net.openhft.affinity.Affinity;
@@ -11,6 +13,12 @@ import net.openhft.affinity.Affinity;
  */
 public record StrategyAffinity(OptionalInt journalCpu) implements Executor {
     private static final double CPU_SHARE = 0.45;
+
+    public List<Integer> listCpus() {
+        List<Integer> cpuIndexes = new ArrayList<>();
+        execute(() -> Affinity.getAffinity().stream().forEach(cpuIndexes::add));
+        return cpuIndexes;
+    }
 
     /** The threads and processes that {@code starter} starts inherit the subset, which avoids {@code journalCpu}. */
     @Override

@@ -6,7 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import org.agrona.concurrent.IdleStrategy;
 
-/** Replicates the client's bytes, and forwards them to the sink once any two of the three replicas hold them. */
+/** Replicates the clients' bytes, and forwards them to the sink once any two of the three replicas hold them. */
 final class FloorPrimary {
     private FloorPrimary() {}
 
@@ -19,11 +19,11 @@ final class FloorPrimary {
         StandbyLink first = new StandbyLink(settings.targetPorts().get(1));
         StandbyLink second = new StandbyLink(settings.targetPorts().get(2));
         IdleStrategy idleStrategy = settings.prepareNetworkThread();
-        SocketChannel client = LoopbackSockets.acceptConnection();
+        ClientSockets clients = new ClientSockets(settings.clientCount());
         long forwardedPosition = 0;
         while (true) {
             long retainedPosition = Math.min(forwardedPosition, Math.min(first.sentPosition, second.sentPosition));
-            int byteCount = log.receiveBytes(client, retainedPosition);
+            int byteCount = clients.receiveBytes(log, retainedPosition);
             byteCount += first.sendLog(log) + second.sendLog(log);
             byteCount += first.readAcknowledgements() + second.readAcknowledgements();
             long commitPosition = getMedian(log.getDurablePosition(), first.durablePosition, second.durablePosition);

@@ -11,7 +11,13 @@ import org.agrona.concurrent.IdleStrategy;
  * @param targetPorts for the client, the primary's port; for the primary, the sink's and then the standbys'
  */
 record FloorSettings(
-        LoadSettings load, Role role, Path dataDirectory, Path timestampDirectory, List<Integer> targetPorts) {
+        LoadSettings load,
+        Role role,
+        Path dataDirectory,
+        Path timestampDirectory,
+        List<Integer> targetPorts,
+        int clientIndex,
+        int clientCount) {
     /** Pins the calling thread as the process's network thread, and returns its idle strategy. */
     IdleStrategy prepareNetworkThread() {
         load.cpus().pinThread(role.name());

@@ -19,14 +19,14 @@ final class FloorSink {
         FloorSettings settings = ChildProcess.initializeChild(arguments, FloorSettings.class);
         StageTimestamps readTimes = settings.createTimestamps(Stage.VENUE_READ);
         IdleStrategy idleStrategy = settings.prepareNetworkThread();
-        SocketChannel primary = LoopbackSockets.acceptConnection();
+        SocketChannel primary = LoopbackSockets.acceptConnections(1).get(0);
         ByteBuffer received = ByteBuffer.allocateDirect(1024 * LoadSettings.MESSAGE_LENGTH);
         DirectBuffer messages = new UnsafeBuffer(received);
         while (received.position() < LoadSettings.MESSAGE_LENGTH) {
             idleStrategy.idle(readBytes(primary, received));
         }
-        LatencyRecorder recorder =
-                new LatencyRecorder(settings.load(), messages.getLong(SendSchedule.INTENDED_TIME_OFFSET));
+        LatencyRecorder recorder = new LatencyRecorder(
+                settings.load(), SendSchedule.decodeStartTimeNs(settings.load(), messages), settings.clientCount());
         long receivedPosition = received.position();
         while (!recorder.isComplete(System.nanoTime())) {
             int byteCount = readBytes(primary, received);

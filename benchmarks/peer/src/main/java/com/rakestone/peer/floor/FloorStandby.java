@@ -14,7 +14,7 @@ final class FloorStandby {
         FloorSettings settings = ChildProcess.initializeChild(arguments, FloorSettings.class);
         ReplicaLog log = ReplicaLog.openLog(settings);
         IdleStrategy idleStrategy = settings.prepareNetworkThread();
-        SocketChannel primary = LoopbackSockets.acceptConnection();
+        SocketChannel primary = LoopbackSockets.acceptConnections(1).get(0);
         ByteBuffer acknowledgement = ByteBuffer.allocateDirect(Long.BYTES).limit(0);
         long acknowledgedPosition = 0;
         while (true) {

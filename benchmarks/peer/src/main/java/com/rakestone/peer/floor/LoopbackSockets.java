@@ -7,16 +7,22 @@ import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Opens non-blocking loopback connections without Nagle's algorithm. */
 final class LoopbackSockets {
     private LoopbackSockets() {}
 
-    /** Listens on a free port, sends the port to the parent process, and waits for one connection. */
-    static SocketChannel acceptConnection() throws IOException {
-        try (ServerSocketChannel listener = ServerSocketChannel.open().bind(toAddress(0))) {
+    /** Listens on a free port, sends the port to the parent process, and waits for the connections. */
+    static List<SocketChannel> acceptConnections(int connectionCount) throws IOException {
+        try (ServerSocketChannel listener = ServerSocketChannel.open().bind(toAddress(0), connectionCount)) {
             ChildProcess.sendMessage(listener.socket().getLocalPort());
-            return configureChannel(listener.accept());
+            List<SocketChannel> channels = new ArrayList<>();
+            while (channels.size() < connectionCount) {
+                channels.add(configureChannel(listener.accept()));
+            }
+            return channels;
         }
     }
 

@@ -1,5 +1,6 @@
 package com.rakestone.peer.harness;
 
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.Histogram;
 import org.agrona.DirectBuffer;
@@ -12,12 +13,19 @@ public final class LatencyRecorder {
     private final Histogram latenciesNs = Percentiles.createHistogram();
     private final long measurementStartNs;
     private final long measurementEndNs;
-    private long lastIndex = -1;
+    private final long[] lastIndexes;
+    private int completeClientCount;
     private long lastReceiveTimeNs;
     private long maxGapNs;
 
     public LatencyRecorder(LoadSettings load, long startTimeNs) {
+        this(load, startTimeNs, 1);
+    }
+
+    public LatencyRecorder(LoadSettings load, long startTimeNs, int clientCount) {
         this.load = load;
+        lastIndexes = new long[clientCount];
+        Arrays.fill(lastIndexes, -1);
         measurementStartNs = startTimeNs + TimeUnit.SECONDS.toNanos(load.warmupSeconds());
         measurementEndNs = measurementStartNs + TimeUnit.SECONDS.toNanos(load.durationSeconds());
         lastReceiveTimeNs = measurementStartNs;
@@ -25,10 +33,15 @@ public final class LatencyRecorder {
 
     public void recordMessage(DirectBuffer buffer, int offset, long nowNs) {
         long index = buffer.getLong(offset + SendSchedule.INDEX_OFFSET);
+        int clientIndex = (int) (index % lastIndexes.length);
+        long lastIndex = lastIndexes[clientIndex];
         if (index <= lastIndex) {
             throw new IllegalStateException("message " + index + " was received after message " + lastIndex);
         }
-        lastIndex = index;
+        lastIndexes[clientIndex] = index;
+        if (index + lastIndexes.length >= load.countMessages()) {
+            completeClientCount++;
+        }
         if (index >= load.countWarmupMessages()) {
             latenciesNs.recordValue(nowNs - buffer.getLong(offset + SendSchedule.INTENDED_TIME_OFFSET));
             maxGapNs = Math.max(maxGapNs, nowNs - lastReceiveTimeNs);
@@ -56,6 +69,6 @@ public final class LatencyRecorder {
     }
 
     private boolean hasLastMessage() {
-        return lastIndex == load.countMessages() - 1;
+        return completeClientCount == lastIndexes.length;
     }
 }

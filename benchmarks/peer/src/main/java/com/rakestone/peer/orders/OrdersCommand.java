@@ -22,7 +22,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import net.openhft.affinity.Affinity;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -173,13 +172,9 @@ public final class OrdersCommand extends AeronCommand {
         Toggle spin = settings.load().cpus().threading() == Threading.SHARED ? Toggle.OFF : Toggle.AUTO;
         ProcessOptions options = new ProcessOptions(processCount, threadsPerProcess, spin, List.of("-Xmn192m"));
         int coreCount = Runtime.getRuntime().availableProcessors();
-        List<Integer> allowedCpus = new ArrayList<>();
-        if (options.isOversubscribed(coreCount)) {
-            new StrategyAffinity(findInterruptCpu())
-                    .execute(() -> Affinity.getAffinity().stream().forEach(allowedCpus::add));
-        } else {
-            allowedCpus.addAll(workspace.getDefaultCpus());
-        }
+        List<Integer> allowedCpus = options.isOversubscribed(coreCount)
+                ? new StrategyAffinity(findInterruptCpu()).listCpus()
+                : workspace.getDefaultCpus();
         List<TraceSummary.Strategy> strategies = IntStream.range(0, job.strategyCount())
                 .mapToObj(index ->
                         new TraceSummary.Strategy(index, job.requestCounts().get(index), List.of()))
