@@ -11,8 +11,8 @@ import com.rakestone.gateway.events.EventAgent;
 import com.rakestone.gateway.lookup.MemoryLookups;
 import com.rakestone.gateway.monitoring.CommitLatencyRecorder;
 import com.rakestone.gateway.monitoring.MonitoringOptions;
-import com.rakestone.gateway.pipeline.Pipeline;
 import com.rakestone.gateway.pipeline.Stage;
+import com.rakestone.gateway.pipeline.StageChannels;
 import com.rakestone.gateway.recovery.AutomaticJoinAgent;
 import com.rakestone.gateway.recovery.ComparisonAgent;
 import com.rakestone.gateway.sequencer.CommitPublisher;
@@ -70,7 +70,7 @@ public final class Gateway implements AutoCloseable {
     private final GatewayEnvironment environment;
     private final ReplicaDirectory directory;
     private final NanoClock clock;
-    private final Pipeline pipeline;
+    private final StageChannels channels;
     private final Storage storage;
     private final VenueStage venueStage;
     private final Engine engine;
@@ -93,7 +93,7 @@ public final class Gateway implements AutoCloseable {
         this.resources = resources;
         directory = new ReplicaDirectory(identity.configuration());
         clock = getTransport(Stage.SEQUENCER).clock();
-        pipeline = new Pipeline(
+        channels = StageChannels.create(
                 options.strategyStageCount(),
                 options.queueCapacity(),
                 options.storage().getMaxBatchLength(),
@@ -104,14 +104,14 @@ public final class Gateway implements AutoCloseable {
         engine = createEngineStage();
         replica = createSequencerStage();
         statusCollector = new StatusCollector(
-                pipeline,
+                channels,
                 replica,
                 engine,
                 venueStage,
                 storage,
                 options.replica().versions(),
                 options.state().heap());
-        control = new PipelineControl(pipeline, replica, statusCollector, createRecoveryAgents());
+        control = new PipelineControl(channels, replica, statusCollector, createRecoveryAgents());
         adminAgent = createAdminStage();
         createStrategyStages();
         createLookupStages();
@@ -164,8 +164,8 @@ public final class Gateway implements AutoCloseable {
         invalidation.recordFailure(failure);
     }
 
-    Pipeline getPipeline() {
-        return pipeline;
+    StageChannels getChannels() {
+        return channels;
     }
 
     /** Returns what the HTTP endpoints read. Its functions may be called on any thread. */
@@ -202,31 +202,32 @@ public final class Gateway implements AutoCloseable {
                 directory.redirectConnections(getTransport(Stage.VENUE)),
                 environment.wallClock(),
                 options.venueBuffers(),
-                pipeline.venueEntries,
+                channels.sequencer().venueEntries,
                 options.replica().maxUnappliedEntries(),
                 options.replica().failureTimeoutNs(),
                 identity.listRelayAddresses(),
                 this::onVenueRefusal);
-        VenueStage stage = addResource(new VenueStage(context, environment.venueProtocol(), pipeline));
+        VenueStage stage =
+                addResource(new VenueStage(context, environment.venueProtocol(), channels.venue(), channels.engine()));
         addAgent(Stage.VENUE, stage);
         return stage;
     }
 
     private Engine createEngineStage() {
         EventAgent eventStage =
-                new EventAgent(pipeline, options.queueCapacity() / QUEUE_BYTES_PER_EVENT_RECORD, environment.threads());
+                new EventAgent(channels, options.queueCapacity() / QUEUE_BYTES_PER_EVENT_RECORD, environment.threads());
         addAgent(Stage.EVENTS, eventStage);
         StateContext context = new StateContext(
-                pipeline,
+                channels,
                 eventStage,
                 storage,
                 clock,
                 options.replica().versions().max(),
                 this::onDigest);
-        VenueFeed venueFeed = new VenueFeed(venueStage, identity.createSessionEndpoints(), pipeline);
+        VenueFeed venueFeed = new VenueFeed(venueStage, identity.createSessionEndpoints(), channels.venue());
         EngineAgent agent = addResource(new EngineAgent(context, options.state(), venueFeed, commitLatency));
         addAgent(Stage.ENGINE, agent);
-        addAgent(Stage.HISTORY, new HistoryAgent(pipeline));
+        addAgent(Stage.HISTORY, new HistoryAgent(channels.history(), channels.engine()));
         return agent.getEngine();
     }
 
@@ -238,9 +239,11 @@ public final class Gateway implements AutoCloseable {
                 identity.toMembership(),
                 options.replica(),
                 new CommitPublisher(
-                        pipeline.commits, pipeline.appliedPosition, () -> pipeline.referenceData.activeVersion()),
+                        channels.engine().commits,
+                        channels.engine().appliedPosition,
+                        () -> channels.events().referenceData.activeVersion()),
                 engine.getAppliedIndex()));
-        addAgent(Stage.SEQUENCER, new SequencerAgent(created, options.replica(), pipeline, storage, clock));
+        addAgent(Stage.SEQUENCER, new SequencerAgent(created, options.replica(), channels, storage, clock));
         return created;
     }
 
@@ -248,14 +251,15 @@ public final class Gateway implements AutoCloseable {
         ComparisonAgent comparisons = addResource(new ComparisonAgent(
                 getTransport(Stage.ADMIN),
                 environment.venueProtocol().probeFactory(),
-                pipeline,
+                channels.sequencer(),
+                channels.engine(),
                 identity.replicaId(),
                 replica,
                 engine,
                 identity.createSessionEndpoints()));
         addAgent(Stage.ADMIN, comparisons);
         if (identity.configuration().gateway().trustDiskAfterReboot()) {
-            addAgent(Stage.ADMIN, new AutomaticJoinAgent(replica, pipeline.sequencerTasks, comparisons, clock));
+            addAgent(Stage.ADMIN, new AutomaticJoinAgent(replica, channels.sequencer().tasks, comparisons, clock));
         }
         return comparisons;
     }
@@ -272,15 +276,15 @@ public final class Gateway implements AutoCloseable {
         AdminAgent agent = new AdminAgent(getTransport(Stage.ADMIN), adminOptions, control, directory);
         resources.push(agent::onClose);
         addAgent(Stage.ADMIN, agent);
-        addAgent(Stage.ADMIN, pipeline.adminProgress.createAgent());
+        addAgent(Stage.ADMIN, channels.admin().progress.createAgent());
         return agent;
     }
 
     private void createStrategyStages() {
         for (int index = 0; index < options.strategyStageCount(); index++) {
             StrategyAgent agent = new StrategyAgent(
-                    StrategyContext.of(pipeline),
-                    pipeline.strategyChannels.get(index),
+                    StrategyContext.of(channels),
+                    channels.strategies().list().get(index),
                     environment.threads().getTransport(Stage.STRATEGY, index),
                     new AdmissionOptions(
                             options.strategyStageCount(),
@@ -290,14 +294,18 @@ public final class Gateway implements AutoCloseable {
         }
         InetSocketAddress address = identity.getBindAddress(ReplicaConfiguration::strategyAddress);
         StrategyAcceptor acceptor = addResource(new StrategyAcceptor(
-                getTransport(Stage.ACCEPTOR), address, identity.secret(), options.strategyBuffers(), pipeline));
+                getTransport(Stage.ACCEPTOR), address, identity.secret(), options.strategyBuffers(), channels));
         acceptor.setRelay(createRelayStage());
         addAgent(Stage.ACCEPTOR, acceptor);
     }
 
     private Relay createRelayStage() {
         RelayTargets targets = new RelayTargets(
-                identity.configuration().getGroup(identity.groupId()), identity.replicaId(), pipeline, venueStage);
+                identity.configuration().getGroup(identity.groupId()),
+                identity.replicaId(),
+                channels.sequencer(),
+                channels.events(),
+                venueStage);
         Relay relay = addResource(new Relay(
                 directory.redirectConnections(getTransport(Stage.RELAY)),
                 targets,
@@ -309,12 +317,13 @@ public final class Gateway implements AutoCloseable {
 
     private void createLookupStages() {
         for (int index = 0; index < options.strategyStageCount(); index++) {
-            MemoryLookups lookups = pipeline.strategyChannels.get(index).lookups;
-            agents.add(new StageAgent(Stage.LOOKUP, index, lookups.createAgent(pipeline.diskLookups)));
+            MemoryLookups lookups = channels.strategies().list().get(index).lookups;
+            agents.add(new StageAgent(Stage.LOOKUP, index, lookups.createAgent(channels.history().diskLookups)));
         }
         for (int index = 0; index < DISK_LOOKUP_STAGES_PER_STRATEGY_STAGE * options.strategyStageCount(); index++) {
             Runnable wakeup = environment.threads().getWakeup(Stage.DISK_LOOKUP, index);
-            agents.add(new StageAgent(Stage.DISK_LOOKUP, index, pipeline.diskLookups.createWorker(wakeup)));
+            agents.add(new StageAgent(
+                    Stage.DISK_LOOKUP, index, channels.history().diskLookups.createWorker(wakeup)));
         }
     }
 
@@ -323,7 +332,8 @@ public final class Gateway implements AutoCloseable {
                 directory.redirectConnections(getTransport(Stage.ENGINE)),
                 identity.deriveGroupCredential(),
                 identity.listPeerGroups(),
-                pipeline,
+                channels.sequencer(),
+                channels.engine(),
                 engine));
         replica.sharePort(identity::findPeerCredential, links::acceptConnection);
         directory.setMoveListener(links::onReplicaMoved);
@@ -331,11 +341,13 @@ public final class Gateway implements AutoCloseable {
     }
 
     private void onVenueRefusal(long venueEpoch) {
-        pipeline.sequencerTasks.execute(() -> replica.stepDown(venueEpoch + 1, "a venue has seen epoch " + venueEpoch));
+        channels.sequencer()
+                .tasks
+                .execute(() -> replica.stepDown(venueEpoch + 1, "a venue has seen epoch " + venueEpoch));
     }
 
     private void onDigest(long index, long digest) {
-        pipeline.sequencerTasks.execute(() -> replica.reportStateDigest(index, digest));
+        channels.sequencer().tasks.execute(() -> replica.reportStateDigest(index, digest));
     }
 
     private TransportContext getTransport(Stage stage) {

@@ -67,7 +67,7 @@ public final class GatewayProcess implements AutoCloseable {
                     identity, GatewayOptions.create(identity), openEnvironment(identity, threads, venueProtocol));
             monitoring = MonitoringServer.bindPort(gateway.createMonitoringOptions(LIVENESS_TIMEOUT));
             GatewayProcess process = new GatewayProcess(gateway, threads, monitoring);
-            threads.start(gateway.getAgents(), gateway.getPipeline(), process::onStageFailure);
+            threads.start(gateway.getAgents(), gateway.getChannels(), process::onStageFailure);
             // Last, so that loading its classes does not delay a restarted replica's recovery.
             monitoring.startServing();
             return process;
@@ -107,12 +107,12 @@ public final class GatewayProcess implements AutoCloseable {
 
     /** Any thread may call it. */
     public boolean isPrimary() {
-        return gateway.getPipeline().servingEpoch != 0;
+        return gateway.getChannels().engine().servingEpoch != 0;
     }
 
     /** Any thread may call it. */
     public long getAppliedIndex() {
-        return gateway.getPipeline().appliedPosition.getIndex();
+        return gateway.getChannels().engine().appliedPosition.getIndex();
     }
 
     /** Hands over if this replica is the primary, syncs the journal, and stops. */

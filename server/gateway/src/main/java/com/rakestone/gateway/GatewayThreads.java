@@ -2,8 +2,8 @@ package com.rakestone.gateway;
 
 import com.rakestone.config.GatewaySettings.ThreadLayout;
 import com.rakestone.config.NodeTuning;
-import com.rakestone.gateway.pipeline.Pipeline;
 import com.rakestone.gateway.pipeline.Stage;
+import com.rakestone.gateway.pipeline.StageChannels;
 import com.rakestone.storage.disk.DiskInterrupts;
 import com.rakestone.transport.AgentThread;
 import com.rakestone.transport.TransportContext;
@@ -67,22 +67,22 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
     }
 
     /** On a shared thread, agents run in the order of their stages, so an order crosses them in one duty cycle. */
-    void start(List<StageAgent> agents, Pipeline pipeline, ErrorHandler errorHandler) {
+    void start(List<StageAgent> agents, StageChannels channels, ErrorHandler errorHandler) {
         List<StageAgent> allAgents = new ArrayList<>(agents);
         if (!tuning.getSpinDuration().isZero()) {
-            allAgents.add(enableMerging(pipeline));
+            allAgents.add(enableMerging(channels));
         }
-        Map<String, Agent> pinningAgents = createPinningAgents(pipeline);
+        Map<String, Agent> pinningAgents = createPinningAgents(channels);
         workers.forEach((name, worker) -> {
             Stream<Agent> stageAgents = allAgents.stream()
                     .filter(agent ->
                             getThreadName(agent.stage(), agent.instanceIndex()).equals(name))
                     .sorted(Comparator.comparing(StageAgent::stage))
-                    .flatMap(agent -> applyTuning(agent, pipeline));
+                    .flatMap(agent -> applyTuning(agent, channels));
             List<Agent> ownAgents = Stream.concat(stageAgents, Stream.ofNullable(pinningAgents.get(name)))
                     .toList();
             if (worker.isIdleBackoffAllowed()) {
-                worker.thread().enableIdleBackoff(() -> !pipeline.hasResponsiveStrategy());
+                worker.thread().enableIdleBackoff(() -> !channels.strategies().hasResponsiveStrategy());
             }
             worker.thread().start(ownAgents, errorHandler);
         });
@@ -105,10 +105,10 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
     }
 
     /** Merges the order path into the sequencer's thread at a low load. Returns the agent that detects it. */
-    private StageAgent enableMerging(Pipeline pipeline) {
+    private StageAgent enableMerging(StageChannels channels) {
         LoadMonitor monitor = new LoadMonitor(
-                () -> pipeline.areOrdersExpected(Stage.ENGINE),
-                pipeline.appliedPosition::getIndex,
+                () -> channels.areOrdersExpected(Stage.ENGINE),
+                channels.engine().appliedPosition::getIndex,
                 SystemNanoClock.INSTANCE);
         AgentThread sequencer = getWorker(Stage.SEQUENCER, 0).thread();
         listOrderPathThreads().stream()
@@ -119,29 +119,29 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
     }
 
     /** A standby pins only its sequencer, so that the replicas of one host can share the other CPUs. */
-    private Map<String, Agent> createPinningAgents(Pipeline pipeline) {
+    private Map<String, Agent> createPinningAgents(StageChannels channels) {
         Map<String, Agent> agentsByThread = new HashMap<>();
         List<Integer> hostCpus = tuning.settings().orderPathCpus();
         if (!hostCpus.isEmpty()) {
             OrderPathCpus cpus = OrderPathCpus.reserveCpus(hostCpus, identity.selectOrderPathCpus());
             for (String name : listOrderPathThreads()) {
                 boolean isSequencer = name.equals(getThreadName(Stage.SEQUENCER, 0));
-                cpus.createPinningAgent(name, () -> isSequencer || pipeline.servingEpoch != 0)
+                cpus.createPinningAgent(name, () -> isSequencer || channels.engine().servingEpoch != 0)
                         .ifPresent(agent -> agentsByThread.put(name, agent));
             }
         }
         return agentsByThread;
     }
 
-    private Stream<Agent> applyTuning(StageAgent agent, Pipeline pipeline) {
-        Agent pinnedAgent = applyAffinity(agent, () -> pipeline.isLagging);
+    private Stream<Agent> applyTuning(StageAgent agent, StageChannels channels) {
+        Agent pinnedAgent = applyAffinity(agent, () -> channels.sequencer().isLagging);
         Duration spinDuration = getSpinDuration(agent.stage());
         return spinDuration.isZero()
                 ? Stream.of(pinnedAgent)
                 : Stream.of(
                         pinnedAgent,
                         new SpinKeepaliveAgent(
-                                () -> pipeline.areOrdersExpected(agent.stage()),
+                                () -> channels.areOrdersExpected(agent.stage()),
                                 SystemNanoClock.INSTANCE,
                                 spinDuration));
     }

@@ -6,7 +6,7 @@ import com.rakestone.engine.api.CommandResult;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.gateway.admin.GatewayControl;
 import com.rakestone.gateway.pipeline.ChunkQueue;
-import com.rakestone.gateway.pipeline.Pipeline;
+import com.rakestone.gateway.pipeline.StageChannels;
 import com.rakestone.gateway.recovery.ComparisonAgent;
 import com.rakestone.gateway.recovery.Finding;
 import com.rakestone.replication.CommandReply;
@@ -18,14 +18,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves the admin stage through the pipeline's queues, so that it touches no other stage's state. */
 final class PipelineControl implements GatewayControl {
-    private final Pipeline pipeline;
+    private final StageChannels channels;
     private final Replica replica;
     private final StatusCollector statusCollector;
     private final ComparisonAgent comparisons;
 
-    PipelineControl(Pipeline pipeline, Replica replica, StatusCollector statusCollector, ComparisonAgent comparisons) {
+    PipelineControl(
+            StageChannels channels, Replica replica, StatusCollector statusCollector, ComparisonAgent comparisons) {
         this.comparisons = comparisons;
-        this.pipeline = pipeline;
+        this.channels = channels;
         this.replica = replica;
         this.statusCollector = statusCollector;
     }
@@ -35,23 +36,23 @@ final class PipelineControl implements GatewayControl {
         // A client probes the role before every command, so a kill would otherwise wait for the admin thread's poll
         // timeout.
         CompletableFuture<ReplicaStatus> status = statusCollector.collectStatus();
-        var unused = status.thenRun(pipeline.adminWakeup);
+        var unused = status.thenRun(channels.admin().wakeup);
         return status;
     }
 
     @Override
     public long getPrimaryEpoch() {
-        return pipeline.adminEpoch;
+        return channels.events().adminEpoch;
     }
 
     @Override
     public ReferenceSnapshot getReferenceData() {
-        return pipeline.referenceData;
+        return channels.events().referenceData;
     }
 
     @Override
     public boolean offerEntry(long epoch, byte[] frame) {
-        ChunkQueue entries = pipeline.adminEntries;
+        ChunkQueue entries = channels.sequencer().adminEntries;
         entries.setEpoch(epoch);
         if (!entries.hasCapacity()) {
             return false;
@@ -64,8 +65,8 @@ final class PipelineControl implements GatewayControl {
     @Override
     public @Nullable CommandResult pollCommandResult() {
         // The admin agent calls this in every duty cycle, so an entry that overflowed the queue is published here.
-        pipeline.adminEntries.publish();
-        return pipeline.commandResults.poll();
+        channels.sequencer().adminEntries.publish();
+        return channels.admin().commandResults.poll();
     }
 
     @Override
@@ -99,6 +100,6 @@ final class PipelineControl implements GatewayControl {
     }
 
     <T> CompletableFuture<T> callReplica(Function<Replica, T> call) {
-        return pipeline.sequencerTasks.submitCall(() -> call.apply(replica));
+        return channels.sequencer().tasks.submitCall(() -> call.apply(replica));
     }
 }

@@ -1,7 +1,8 @@
 package com.rakestone.gateway;
 
 import com.rakestone.config.GroupConfiguration;
-import com.rakestone.gateway.pipeline.Pipeline;
+import com.rakestone.gateway.pipeline.EventChannel;
+import com.rakestone.gateway.pipeline.SequencerChannel;
 import com.rakestone.gateway.session.VenueStage;
 import com.rakestone.protocol.sbe.Role;
 import com.rakestone.replication.Replica;
@@ -15,29 +16,36 @@ import org.jspecify.annotations.Nullable;
 final class RelayTargets implements Relay.TargetSource {
     private final int replicaId;
     private final List<InetSocketAddress> strategyAddresses;
-    private final Pipeline pipeline;
+    private final SequencerChannel sequencerChannel;
+    private final EventChannel eventChannel;
     private final VenueStage venueStage;
 
-    RelayTargets(GroupConfiguration group, int replicaId, Pipeline pipeline, VenueStage venueStage) {
+    RelayTargets(
+            GroupConfiguration group,
+            int replicaId,
+            SequencerChannel sequencerChannel,
+            EventChannel eventChannel,
+            VenueStage venueStage) {
         this.replicaId = replicaId;
         strategyAddresses = group.replicas().stream()
                 .map(replica -> replica.strategyAddress().toSocketAddress())
                 .toList();
-        this.pipeline = pipeline;
+        this.sequencerChannel = sequencerChannel;
+        this.eventChannel = eventChannel;
         this.venueStage = venueStage;
     }
 
     @Override
     public @Nullable InetSocketAddress findTarget(Principal principal) {
         Role role = principal.role() == Role.OBSERVER ? Role.STRATEGY : principal.role();
-        if (principal.keyGeneration() < pipeline.referenceData.getMinKeyGeneration(role, principal.id())) {
+        if (principal.keyGeneration() < eventChannel.referenceData.getMinKeyGeneration(role, principal.id())) {
             return null;
         }
         return role == Role.STRATEGY ? findPrimaryAddress() : venueStage.findVenueAddress(principal);
     }
 
     private @Nullable InetSocketAddress findPrimaryAddress() {
-        int primaryId = pipeline.primaryId;
+        int primaryId = sequencerChannel.primaryId;
         return primaryId == Replica.NO_REPLICA || primaryId == replicaId ? null : strategyAddresses.get(primaryId);
     }
 }

@@ -14,7 +14,7 @@ import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.ExposureReport;
 import com.rakestone.gateway.monitoring.CommitLatencyRecorder;
 import com.rakestone.gateway.monitoring.Sample;
-import com.rakestone.gateway.pipeline.Pipeline;
+import com.rakestone.gateway.pipeline.StageChannels;
 import com.rakestone.gateway.session.VenueStage;
 import com.rakestone.gateway.state.HeapBudget;
 import com.rakestone.protocol.VersionRange;
@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds a replica's status on request, from parts that each stage reads on its own thread. */
 record StatusCollector(
-        Pipeline pipeline,
+        StageChannels channels,
         Replica replica,
         Engine engine,
         VenueStage venueStage,
@@ -45,11 +45,11 @@ record StatusCollector(
     private record VenueStatus(List<SessionStatus> sessions, List<TakeoverReport> takeovers) {}
 
     CompletableFuture<ReplicaStatus> collectStatus() {
-        return CompletableFuture.supplyAsync(this::readEngineStatus, pipeline.engineTasks)
+        return CompletableFuture.supplyAsync(this::readEngineStatus, channels.engine().tasks)
                 .thenCombineAsync(
-                        CompletableFuture.supplyAsync(this::readVenueStatus, pipeline.venueTasks),
+                        CompletableFuture.supplyAsync(this::readVenueStatus, channels.venue().tasks),
                         this::addReplicationStatus,
-                        pipeline.sequencerTasks);
+                        channels.sequencer().tasks);
     }
 
     /** A stage runs one task per duty cycle, so orders are processed between the parts of a sample. */
@@ -64,13 +64,13 @@ record StatusCollector(
                                 commitLatency.copyHistogram(),
                                 storage.getFreeDiskBytes(),
                                 storage.isDiskSpaceLow()),
-                        pipeline.engineTasks);
+                        channels.engine().tasks);
     }
 
     /** Each step of the scan is a task of its own. */
     CompletableFuture<ExposureReport> collectExposures() {
         CompletableFuture<ExposureReport> report = new CompletableFuture<>();
-        pipeline.engineTasks.execute(() -> runScanStep(engine.startExposureScan(), report));
+        channels.engine().tasks.execute(() -> runScanStep(engine.startExposureScan(), report));
         return report;
     }
 
@@ -78,7 +78,7 @@ record StatusCollector(
         try {
             scan.runStep()
                     .ifPresentOrElse(
-                            report::complete, () -> pipeline.engineTasks.execute(() -> runScanStep(scan, report)));
+                            report::complete, () -> channels.engine().tasks.execute(() -> runScanStep(scan, report)));
         } catch (RuntimeException failure) {
             // The scan changes no state, so its failure must not stop the replica.
             report.completeExceptionally(failure);

@@ -9,8 +9,8 @@ import com.rakestone.eventstore.EventStoreOptions;
 import com.rakestone.gateway.events.EventAgent;
 import com.rakestone.gateway.events.OutputMessage;
 import com.rakestone.gateway.events.OutputQueue;
-import com.rakestone.gateway.pipeline.Pipeline;
 import com.rakestone.gateway.pipeline.PipelineFixture;
+import com.rakestone.gateway.pipeline.StageChannels;
 import com.rakestone.protocol.NameTable;
 import com.rakestone.storage.memory.MemoryDisk;
 import java.util.List;
@@ -22,9 +22,9 @@ class PipelineControlTest {
 
     @Test
     void adminStageBecomesPrimaryOnlyAfterTheReplayedReferenceDataIsPublished() {
-        Pipeline pipeline = new PipelineFixture().pipeline;
-        PipelineControl control = new PipelineControl(pipeline, null, null, null);
-        EventAgent eventStage = new EventAgent(pipeline, 8, (stage, index) -> () -> {});
+        StageChannels channels = new PipelineFixture().channels;
+        PipelineControl control = new PipelineControl(channels, null, null, null);
+        EventAgent eventStage = new EventAgent(channels, 8, (stage, index) -> () -> {});
         OutputQueue queue = eventStage.getQueue();
         queue.appendMessage(new OutputMessage.SnapshotInstalled(EventStore.openEmpty(
                 new EventStoreContext(new MemoryDisk(), fileName -> {}, () -> 0, EventStoreOptions.small()))));
@@ -32,7 +32,7 @@ class PipelineControlTest {
         // The engine stage replays the journal and takes over before the event stage runs.
         queue.appendMessage(new OutputMessage.ReferenceDataChanged(new ReferenceSnapshot(
                 TRADING_DAY, new NameTable(), new NameTable(), List.of(), List.of(), List.of(), List.of())));
-        pipeline.servingEpoch = EPOCH;
+        channels.engine().servingEpoch = EPOCH;
         queue.appendMessage(new OutputMessage.BecamePrimary(EPOCH));
         assertThat(control.getPrimaryEpoch()).isZero();
 

@@ -65,7 +65,7 @@ final class SessionFixture {
                 environment.transport,
                 environment::getTimeNs,
                 BUFFER_SIZES,
-                environment.pipeline.venueEntries,
+                environment.channels.sequencer().venueEntries,
                 MAX_UNAPPLIED_REPORTS,
                 TimeUnit.MILLISECONDS.toNanos(100),
                 List.of(),
@@ -154,7 +154,7 @@ final class SessionFixture {
             session.adapter.sendRequests(getTimeNs());
             session.adapter.receiveReports(Integer.MAX_VALUE);
             session.journal.flushReports();
-            entries.addAll(PipelineFixture.drainEntries(environment.pipeline.venueEntries));
+            entries.addAll(PipelineFixture.drainEntries(environment.channels.sequencer().venueEntries));
             acceptor.poll((principal, connection) -> venue = connection);
             if (venue != null && isVenueReading) {
                 venue.poll(this::onVenueFrame);

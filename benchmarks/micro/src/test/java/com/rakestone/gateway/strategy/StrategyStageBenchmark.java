@@ -13,8 +13,8 @@ import com.rakestone.eventstore.EventStoreContext;
 import com.rakestone.eventstore.EventStoreOptions;
 import com.rakestone.gateway.pipeline.ChunkQueue;
 import com.rakestone.gateway.pipeline.Notification;
-import com.rakestone.gateway.pipeline.Pipeline;
 import com.rakestone.gateway.pipeline.RoleChange;
+import com.rakestone.gateway.pipeline.StageChannels;
 import com.rakestone.gateway.pipeline.StrategyChannel;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventCodec;
@@ -71,10 +71,11 @@ public class StrategyStageBenchmark {
             IntStream.range(0, 3000).mapToObj(index -> "SYM" + index).toList();
 
     private final TransportContext transport = TransportContext.createTcp();
-    private final Pipeline pipeline = new Pipeline(1, 1 << 19, 4096, (stageKind, instanceIndex) -> () -> {});
-    private final StrategyChannel channel = pipeline.getChannel(1);
+    private final StageChannels channels =
+            StageChannels.create(1, 1 << 19, 4096, (stageKind, instanceIndex) -> () -> {});
+    private final StrategyChannel channel = channels.strategies().getChannel(1);
     private final StrategyAgent stage = new StrategyAgent(
-            StrategyContext.of(pipeline), channel, transport, new AdmissionOptions(1, 4096, Duration.ofSeconds(1)));
+            StrategyContext.of(channels), channel, transport, new AdmissionOptions(1, 4096, Duration.ofSeconds(1)));
     private final ChunkQueue.Handler stateMachine = this::answerEntries;
     private final Event event = new Event();
     private final NewOrder order =
@@ -108,11 +109,11 @@ public class StrategyStageBenchmark {
         EventStore store = EventStore.openEmpty(new EventStoreContext(
                 new MemoryDisk(), fileName -> {}, System::nanoTime, EventStoreOptions.defaults()));
         store.startDay(TRADING_DAY);
-        pipeline.eventStore = store;
+        channels.engine().eventStore = store;
         NameTable names = new NameTable();
         names.intern("ACCOUNT1");
         SYMBOLS.forEach(names::intern);
-        pipeline.referenceData =
+        channels.events().referenceData =
                 new ReferenceSnapshot(TRADING_DAY, names, names, List.of(), List.of(1), List.of(), List.of());
         channel.sendRoleChange(new RoleChange.BecamePrimary(1, store));
         ClientOptions.Builder options = ClientOptions.builder(
@@ -120,7 +121,7 @@ public class StrategyStageBenchmark {
                 List.of(new GroupRoute(1, List.of(address), Map.of("ALPHA", 1))));
         client = GatewayClient.connect(options.replayFromStartOfDay().build(), (groupId, received) -> {});
         try (StrategyAcceptor acceptor =
-                new StrategyAcceptor(transport, address, SECRET, new BufferSizes(1 << 15, 1 << 17), pipeline)) {
+                new StrategyAcceptor(transport, address, SECRET, new BufferSizes(1 << 15, 1 << 17), channels)) {
             while (!client.isReady()) {
                 acceptor.doWork();
                 runCycle(0, new Totals());

@@ -1,7 +1,8 @@
 package com.rakestone.gateway.allocation;
 
 import com.rakestone.engine.Engine;
-import com.rakestone.gateway.pipeline.Pipeline;
+import com.rakestone.gateway.pipeline.EngineChannel;
+import com.rakestone.gateway.pipeline.SequencerChannel;
 import com.rakestone.replication.Membership;
 import com.rakestone.transport.BufferSizes;
 import com.rakestone.transport.Connection;
@@ -28,7 +29,8 @@ public final class AllocationLinks implements Agent, AutoCloseable {
     private static final int MAX_SENDERS_PER_GROUP = Membership.REPLICA_COUNT;
 
     private final TransportContext transport;
-    private final Pipeline pipeline;
+    private final SequencerChannel sequencerChannel;
+    private final EngineChannel engineChannel;
     private final Engine engine;
     private final int ownGroupId;
     private final IntervalTimer timer;
@@ -41,10 +43,12 @@ public final class AllocationLinks implements Agent, AutoCloseable {
             TransportContext transport,
             Credential credential,
             List<PeerGroup> peers,
-            Pipeline pipeline,
+            SequencerChannel sequencerChannel,
+            EngineChannel engineChannel,
             Engine engine) {
         this.transport = transport;
-        this.pipeline = pipeline;
+        this.sequencerChannel = sequencerChannel;
+        this.engineChannel = engineChannel;
         this.engine = engine;
         ownGroupId = credential.getPrincipal().id();
         timer = new IntervalTimer(TICK_INTERVAL_NS, transport.clock().nanoTime());
@@ -52,7 +56,7 @@ public final class AllocationLinks implements Agent, AutoCloseable {
             for (InetSocketAddress address : peer.addresses()) {
                 Dialer dialer = new Dialer(transport, address, credential, RECEIVER_BUFFERS, TICK_INTERVAL_NS);
                 receivers.add(new MessageReceiver(
-                        peer.groupId(), dialer, engine.getAllocationOutbox(), pipeline.engineEntries));
+                        peer.groupId(), dialer, engine.getAllocationOutbox(), sequencerChannel.engineEntries));
             }
         }
     }
@@ -60,18 +64,18 @@ public final class AllocationLinks implements Agent, AutoCloseable {
     /** Takes over an authenticated connection from another group. It is called on the thread that accepted it. */
     public void acceptConnection(Principal principal, Connection connection) {
         connection.detach();
-        pipeline.engineTasks.execute(() -> addSender(principal.id(), connection));
+        engineChannel.tasks.execute(() -> addSender(principal.id(), connection));
     }
 
     /** The old process of a moved replica may still send heartbeats, so its connection would never time out. */
     public void onReplicaMoved() {
-        pipeline.engineTasks.execute(() -> receivers.forEach(MessageReceiver::close));
+        engineChannel.tasks.execute(() -> receivers.forEach(MessageReceiver::close));
     }
 
     @Override
     public int doWork() {
         // A group without a trading day accepts no message yet.
-        long epoch = engine.getTradingDay() == 0 ? 0 : pipeline.servingEpoch;
+        long epoch = engine.getTradingDay() == 0 ? 0 : engineChannel.servingEpoch;
         if (epoch != servingEpoch) {
             // Entries of the previous epoch may have been lost, and a new connection has them sent again.
             receivers.forEach(MessageReceiver::close);
@@ -90,7 +94,7 @@ public final class AllocationLinks implements Agent, AutoCloseable {
         for (int index = 0; epoch != 0 && index < receivers.size(); index++) {
             workCount += receivers.get(index).poll(nowNs);
         }
-        pipeline.engineEntries.publish();
+        sequencerChannel.engineEntries.publish();
         return workCount;
     }
 

@@ -1,8 +1,8 @@
 package com.rakestone.gateway.events;
 
-import com.rakestone.gateway.pipeline.Pipeline;
 import com.rakestone.gateway.pipeline.ProgressFlag;
 import com.rakestone.gateway.pipeline.Stage;
+import com.rakestone.gateway.pipeline.StageChannels;
 import com.rakestone.gateway.pipeline.StageWakeups;
 import java.util.concurrent.locks.ReentrantLock;
 import org.agrona.concurrent.Agent;
@@ -30,12 +30,12 @@ public final class EventAgent implements Agent {
 
     private volatile boolean isBackPressured;
 
-    public EventAgent(Pipeline pipeline, int recordCapacity, StageWakeups wakeups) {
+    public EventAgent(StageChannels channels, int recordCapacity, StageWakeups wakeups) {
         queue = new OutputQueue(recordCapacity, wakeups.getWakeup(Stage.EVENTS, 0));
-        notifier = new StrategyNotifier(pipeline.strategyChannels);
-        dispatcher = new OutputDispatcher(pipeline, notifier);
+        notifier = new StrategyNotifier(channels.strategies().list());
+        dispatcher = new OutputDispatcher(channels.events(), channels.admin(), notifier);
         reader = queue.createReader(dispatcher);
-        progress = pipeline.eventProgress;
+        progress = channels.events().progress;
         engineWakeup = wakeups.getWakeup(Stage.ENGINE, 0);
     }
 

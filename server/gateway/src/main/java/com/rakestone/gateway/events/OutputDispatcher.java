@@ -1,7 +1,8 @@
 package com.rakestone.gateway.events;
 
 import com.rakestone.eventstore.EventStore;
-import com.rakestone.gateway.pipeline.Pipeline;
+import com.rakestone.gateway.pipeline.AdminStageChannel;
+import com.rakestone.gateway.pipeline.EventChannel;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -11,14 +12,16 @@ import org.jspecify.annotations.Nullable;
  * retry filter, a resuming strategy and the end of a trading day all rely on that.
  */
 final class OutputDispatcher implements OutputQueue.Handler {
-    private final Pipeline pipeline;
+    private final EventChannel eventChannel;
+    private final AdminStageChannel adminChannel;
     private final StrategyNotifier notifier;
     private @Nullable EventStore eventStore;
     private long primaryEpoch;
     private boolean isHistoryInDoubt;
 
-    OutputDispatcher(Pipeline pipeline, StrategyNotifier notifier) {
-        this.pipeline = pipeline;
+    OutputDispatcher(EventChannel eventChannel, AdminStageChannel adminChannel, StrategyNotifier notifier) {
+        this.eventChannel = eventChannel;
+        this.adminChannel = adminChannel;
         this.notifier = notifier;
     }
 
@@ -56,24 +59,24 @@ final class OutputDispatcher implements OutputQueue.Handler {
         } else if (message instanceof OutputMessage.DayStarted day) {
             getEventStore().startDay(day.tradingDay());
         } else if (message instanceof OutputMessage.ReferenceDataChanged change) {
-            pipeline.referenceData = change.referenceData();
+            eventChannel.referenceData = change.referenceData();
         } else if (message instanceof OutputMessage.LogonAccepted accepted) {
             notifier.sendLogonAccepted(accepted.logon());
         } else if (message instanceof OutputMessage.LoggedOut logout) {
             notifier.sendLogout(logout.connectionToken(), logout.reason(), logout.detail());
         } else if (message instanceof OutputMessage.CommandApplied command && primaryEpoch != 0) {
-            pipeline.commandResults.add(command.result());
-            pipeline.adminWakeup.run();
+            adminChannel.commandResults.add(command.result());
+            adminChannel.wakeup.run();
         }
         // A new group accepts no logon until its first trading day is journaled.
-        boolean acceptsLogons = pipeline.referenceData.tradingDay() != 0 && !isHistoryInDoubt;
+        boolean acceptsLogons = eventChannel.referenceData.tradingDay() != 0 && !isHistoryInDoubt;
         notifier.setServingEpoch(acceptsLogons ? primaryEpoch : 0, this::getEventStore);
     }
 
     private void setPrimaryEpoch(long epoch) {
         primaryEpoch = epoch;
-        pipeline.adminEpoch = epoch;
-        pipeline.adminWakeup.run();
+        eventChannel.adminEpoch = epoch;
+        adminChannel.wakeup.run();
     }
 
     private EventStore getEventStore() {

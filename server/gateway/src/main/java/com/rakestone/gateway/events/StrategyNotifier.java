@@ -5,9 +5,9 @@ import com.rakestone.eventstore.EventStore;
 import com.rakestone.gateway.pipeline.ChunkQueue;
 import com.rakestone.gateway.pipeline.LogoutFrames;
 import com.rakestone.gateway.pipeline.Notification;
-import com.rakestone.gateway.pipeline.Pipeline;
 import com.rakestone.gateway.pipeline.RoleChange;
 import com.rakestone.gateway.pipeline.StrategyChannel;
+import com.rakestone.gateway.pipeline.StrategyChannels;
 import com.rakestone.protocol.EventCodec;
 import com.rakestone.protocol.EventRecord;
 import com.rakestone.protocol.Frame;
@@ -96,7 +96,7 @@ final class StrategyNotifier {
     }
 
     private ChunkQueue getQueue(int strategyId) {
-        return queues[Pipeline.getChannelIndex(strategyId, queues.length)];
+        return queues[StrategyChannels.getChannelIndex(strategyId, queues.length)];
     }
 
     private static int claimNotification(ChunkQueue queue, long token, int logonNumber, int frameLength) {

@@ -2,7 +2,8 @@ package com.rakestone.gateway.recovery;
 
 import com.rakestone.engine.Engine;
 import com.rakestone.engine.api.VenueQueue;
-import com.rakestone.gateway.pipeline.Pipeline;
+import com.rakestone.gateway.pipeline.EngineChannel;
+import com.rakestone.gateway.pipeline.SequencerChannel;
 import com.rakestone.gateway.recovery.SessionCheck.JournaledSession;
 import com.rakestone.gateway.session.SessionEndpoints;
 import com.rakestone.gateway.session.SessionProbe;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 public final class ComparisonAgent implements Agent, AutoCloseable {
     private final TransportContext transport;
     private final SessionProbe.Factory probeFactory;
-    private final Pipeline pipeline;
+    private final SequencerChannel sequencerChannel;
+    private final EngineChannel engineChannel;
     private final int replicaId;
     private final Replica replica;
     private final Engine engine;
@@ -31,14 +33,16 @@ public final class ComparisonAgent implements Agent, AutoCloseable {
     public ComparisonAgent(
             TransportContext transport,
             SessionProbe.Factory probeFactory,
-            Pipeline pipeline,
+            SequencerChannel sequencerChannel,
+            EngineChannel engineChannel,
             int replicaId,
             Replica replica,
             Engine engine,
             SessionEndpoints endpoints) {
         this.transport = transport;
         this.probeFactory = probeFactory;
-        this.pipeline = pipeline;
+        this.sequencerChannel = sequencerChannel;
+        this.engineChannel = engineChannel;
         this.replicaId = replicaId;
         this.replica = replica;
         this.engine = engine;
@@ -53,8 +57,8 @@ public final class ComparisonAgent implements Agent, AutoCloseable {
                     transport,
                     probeFactory,
                     replicaId,
-                    pipeline.sequencerTasks.submitCall(replica::compareDisks),
-                    disks -> pipeline.engineTasks.submitCall(() -> readSessions(disks)));
+                    sequencerChannel.tasks.submitCall(replica::compareDisks),
+                    disks -> engineChannel.tasks.submitCall(() -> readSessions(disks)));
         }
         return result;
     }
@@ -83,7 +87,7 @@ public final class ComparisonAgent implements Agent, AutoCloseable {
         comparison = null;
     }
 
-    /** Runs on the engine's thread. The pipeline's reference data can be older than the engine's, and lack a session. */
+    /** Runs on the engine's thread. The event stage's reference data can be older than the engine's, and lack a session. */
     private Optional<List<JournaledSession>> readSessions(DiskComparison disks) {
         if (engine.getAppliedIndex() < disks.commitIndex()) {
             return Optional.empty();

@@ -1,7 +1,7 @@
 package com.rakestone.gateway.sequencer;
 
-import com.rakestone.gateway.pipeline.Pipeline;
 import com.rakestone.gateway.pipeline.ProgressFlag;
+import com.rakestone.gateway.pipeline.StageChannels;
 import com.rakestone.replication.Replica;
 import com.rakestone.replication.ReplicaOptions;
 import com.rakestone.storage.Storage;
@@ -25,7 +25,7 @@ final class HealthMonitor {
     private static final long SLOW_LOOKUP_HOLD_DOWN_NS = TimeUnit.SECONDS.toNanos(5);
 
     private final Replica replica;
-    private final Pipeline pipeline;
+    private final StageChannels channels;
     private final Storage storage;
     private final NanoClock clock;
     private final IntervalTimer timer;
@@ -38,16 +38,16 @@ final class HealthMonitor {
     private long acceptorIdleTickCount;
     private long holdDownEndTimeNs;
 
-    HealthMonitor(Replica replica, ReplicaOptions options, Pipeline pipeline, Storage storage, NanoClock clock) {
+    HealthMonitor(Replica replica, ReplicaOptions options, StageChannels channels, Storage storage, NanoClock clock) {
         this.storage = storage;
         this.replica = replica;
-        this.pipeline = pipeline;
+        this.channels = channels;
         this.clock = clock;
         holdDownEndTimeNs = clock.nanoTime();
         timer = new IntervalTimer(options.heartbeatIntervalNs(), clock.nanoTime());
         progressFlags = Stream.concat(
-                        Stream.of(pipeline.engineProgress, pipeline.venueProgress, pipeline.eventProgress),
-                        pipeline.strategyChannels.stream().map(channel -> channel.progress))
+                        Stream.of(channels.engine().progress, channels.venue().progress, channels.events().progress),
+                        channels.strategies().list().stream().map(channel -> channel.progress))
                 .toArray(ProgressFlag[]::new);
         idleTickCounts = new long[progressFlags.length];
         adminStallTickCount = ADMIN_STALL_TIMEOUT_NS / options.heartbeatIntervalNs();
@@ -59,17 +59,17 @@ final class HealthMonitor {
         long nowNs = clock.nanoTime();
         if (timer.pollTick(nowNs)) {
             replica.setPipelineStalled(updateIdleTickCounts() > stalledTickCount);
-            replica.setReachability(pipeline.reachableVenueCount, pipeline.areStrategiesReachable());
-            pipeline.appliedPosition.setConfirmedIndex(replica.getConfirmedIndex());
-            if (pipeline.isLagging != replica.isLagging()) {
-                pipeline.isLagging = replica.isLagging();
+            replica.setReachability(channels.venue().reachableVenueCount, channels.areStrategiesReachable());
+            channels.engine().appliedPosition.setConfirmedIndex(replica.getConfirmedIndex());
+            if (channels.sequencer().isLagging != replica.isLagging()) {
+                channels.sequencer().isLagging = replica.isLagging();
             }
-            if (pipeline.primaryId != replica.getPrimaryId()) {
-                pipeline.primaryId = replica.getPrimaryId();
+            if (channels.sequencer().primaryId != replica.getPrimaryId()) {
+                channels.sequencer().primaryId = replica.getPrimaryId();
             }
-            historyStall.pollProgress(pipeline.historyProgress, nowNs);
-            adminIdleTickCount = pipeline.adminProgress.consumeProgress() ? 0 : adminIdleTickCount + 1;
-            acceptorIdleTickCount = pipeline.acceptorProgress.consumeProgress() ? 0 : acceptorIdleTickCount + 1;
+            historyStall.pollProgress(channels.history().progress, nowNs);
+            adminIdleTickCount = channels.admin().progress.consumeProgress() ? 0 : adminIdleTickCount + 1;
+            acceptorIdleTickCount = channels.admin().acceptorProgress.consumeProgress() ? 0 : acceptorIdleTickCount + 1;
             replica.setImpaired(updateLookupHealth(nowNs)
                     || historyStall.isStalled()
                     || Math.max(adminIdleTickCount, acceptorIdleTickCount) > adminStallTickCount
@@ -79,11 +79,11 @@ final class HealthMonitor {
 
     /** Returns whether a lookup is slow or, on a standby, was recently. A new primary's cold cache is soon filled. */
     private boolean updateLookupHealth(long nowNs) {
-        if (pipeline.hasSlowLookup()) {
+        if (channels.strategies().hasSlowLookup()) {
             holdDownEndTimeNs = nowNs + SLOW_LOOKUP_HOLD_DOWN_NS;
             return true;
         }
-        return pipeline.servingEpoch == 0 && nowNs - holdDownEndTimeNs < 0;
+        return channels.engine().servingEpoch == 0 && nowNs - holdDownEndTimeNs < 0;
     }
 
     /** Returns the highest count. */

@@ -1,7 +1,7 @@
 package com.rakestone.gateway.sequencer;
 
 import com.rakestone.gateway.pipeline.ChunkQueue;
-import com.rakestone.gateway.pipeline.Pipeline;
+import com.rakestone.gateway.pipeline.StageChannels;
 import com.rakestone.gateway.pipeline.StrategyChannel;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.VersionEntryEncoder;
@@ -24,7 +24,7 @@ public final class SequencerAgent implements Agent {
     private static final int ENTRIES_TYPE = 0;
 
     private final Replica replica;
-    private final Pipeline pipeline;
+    private final StageChannels channels;
     private final Journal journal;
     private final HealthMonitor healthMonitor;
     private final ChunkQueue.Handler urgentAppender;
@@ -36,16 +36,16 @@ public final class SequencerAgent implements Agent {
     private long requestReadTimeNs;
 
     public SequencerAgent(
-            Replica replica, ReplicaOptions options, Pipeline pipeline, Storage storage, NanoClock clock) {
+            Replica replica, ReplicaOptions options, StageChannels channels, Storage storage, NanoClock clock) {
         this.replica = replica;
-        this.pipeline = pipeline;
+        this.channels = channels;
         journal = storage.getJournal();
         int bodyOffset =
                 Frame.putHeader(versionFrame, 0, VersionEntryEncoder.TEMPLATE_ID, VersionEntryEncoder.BLOCK_LENGTH);
         new VersionEntryEncoder()
                 .wrap(versionFrame, bodyOffset)
                 .version(options.versions().min());
-        healthMonitor = new HealthMonitor(replica, options, pipeline, storage, clock);
+        healthMonitor = new HealthMonitor(replica, options, channels, storage, clock);
         // Requests leave part of the window free, so that a flood delays no admin command or venue report.
         long reservedEntryCount = options.maxUnappliedEntries() / 4;
         urgentAppender = (epoch, buffer, offset, endOffset) -> appendEntries(epoch, buffer, offset, endOffset, 0);
@@ -57,15 +57,15 @@ public final class SequencerAgent implements Agent {
     public int doWork() {
         int workCount = replica.doWork();
         if (tryAppendVersionEntry()) {
-            workCount += pipeline.adminEntries.poll(urgentAppender, CHUNK_LIMIT);
-            workCount += pipeline.engineEntries.poll(urgentAppender, CHUNK_LIMIT);
-            workCount += pipeline.venueEntries.poll(urgentAppender, CHUNK_LIMIT);
+            workCount += channels.sequencer().adminEntries.poll(urgentAppender, CHUNK_LIMIT);
+            workCount += channels.sequencer().engineEntries.poll(urgentAppender, CHUNK_LIMIT);
+            workCount += channels.sequencer().venueEntries.poll(urgentAppender, CHUNK_LIMIT);
             workCount += pollStrategyStages();
         }
         workCount += replica.sealBatch();
         Probe.REQUEST_READ.recordIndex(journal.getLastIndex(), requestReadTimeNs);
         requestReadTimeNs = ProbeTimes.NO_TIME;
-        pipeline.sequencerTasks.runNextTask();
+        channels.sequencer().tasks.runNextTask();
         healthMonitor.poll();
         return workCount;
     }
@@ -86,12 +86,12 @@ public final class SequencerAgent implements Agent {
 
     /** Starts after the last stage that was served, so that none starves while the window is nearly full. */
     private int pollStrategyStages() {
-        List<StrategyChannel> channels = pipeline.strategyChannels;
+        List<StrategyChannel> strategyChannels = channels.strategies().list();
         int workCount = 0;
         int index = firstChannelIndex;
-        for (int remainingCount = channels.size(); remainingCount > 0; remainingCount--) {
-            int chunkCount = pollRequests(channels.get(index).entries);
-            index = BitUtil.next(index, channels.size());
+        for (int remainingCount = strategyChannels.size(); remainingCount > 0; remainingCount--) {
+            int chunkCount = pollRequests(strategyChannels.get(index).entries);
+            index = BitUtil.next(index, strategyChannels.size());
             if (chunkCount > 0) {
                 firstChannelIndex = index;
                 workCount += chunkCount;
@@ -119,7 +119,7 @@ public final class SequencerAgent implements Agent {
         }
         int offset = replica.appendFrames(buffer, startOffset, endOffset, reservedEntryCount);
         if (offset > startOffset) {
-            pipeline.uncommittedEntries.offer(ENTRIES_TYPE, buffer, startOffset, offset - startOffset);
+            channels.engine().uncommittedEntries.offer(ENTRIES_TYPE, buffer, startOffset, offset - startOffset);
         }
         return offset;
     }

@@ -3,7 +3,7 @@ package com.rakestone.gateway.session;
 import com.rakestone.engine.Engine;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.engine.api.Topology;
-import com.rakestone.gateway.pipeline.Pipeline;
+import com.rakestone.gateway.pipeline.VenueChannel;
 import com.rakestone.replication.Takeover;
 import java.util.Arrays;
 import java.util.List;
@@ -15,24 +15,24 @@ import org.jspecify.annotations.Nullable;
 public final class VenueFeed {
     private final VenueStage stage;
     private final SessionEndpoints endpoints;
-    private final Pipeline pipeline;
+    private final VenueChannel venueChannel;
     private final Map<Integer, SessionFeed> feedsBySession = new TreeMap<>();
     private SessionFeed[] feeds = {};
     private @Nullable ReferenceSnapshot pendingReferenceData;
     private @Nullable Takeover pendingTakeover;
     private boolean isServing;
 
-    public VenueFeed(VenueStage stage, SessionEndpoints endpoints, Pipeline pipeline) {
+    public VenueFeed(VenueStage stage, SessionEndpoints endpoints, VenueChannel venueChannel) {
         this.stage = stage;
         this.endpoints = endpoints;
-        this.pipeline = pipeline;
+        this.venueChannel = venueChannel;
     }
 
     /** Starts to serve the epoch of {@code takeover}, or stops serving if it is null. */
     public void setTakeover(@Nullable Takeover takeover) {
         if (isServing) {
             isServing = false;
-            pipeline.venueTasks.execute(stage::onSteppedDown);
+            venueChannel.tasks.execute(stage::onSteppedDown);
         }
         pendingTakeover = takeover;
     }
@@ -43,7 +43,7 @@ public final class VenueFeed {
 
     public void onSessionReconciled(int sessionId, long epoch, long logonNumber, long lastReceivedNumber) {
         if (isServing) {
-            pipeline.venueTasks.execute(
+            venueChannel.tasks.execute(
                     () -> stage.onSessionReconciled(sessionId, epoch, logonNumber, lastReceivedNumber));
         }
     }
@@ -74,7 +74,7 @@ public final class VenueFeed {
         long inDoubtCount = Arrays.stream(feeds)
                 .mapToLong(feed -> feed.queue.getUnansweredCount())
                 .sum();
-        pipeline.venueTasks.execute(() -> stage.onBecamePrimary(takeover, inDoubtCount));
+        venueChannel.tasks.execute(() -> stage.onBecamePrimary(takeover, inDoubtCount));
     }
 
     private void updateSessions(ReferenceSnapshot referenceData, Engine engine) {
@@ -82,7 +82,7 @@ public final class VenueFeed {
                 .map(Topology.Session::sessionId)
                 .toList();
         feedsBySession.keySet().retainAll(sessionIds);
-        pipeline.venueTasks.execute(() -> stage.retainSessions(sessionIds));
+        venueChannel.tasks.execute(() -> stage.retainSessions(sessionIds));
         referenceData.sessions().forEach(session -> updateSession(session, referenceData, engine));
         feeds = feedsBySession.values().toArray(SessionFeed[]::new);
     }
@@ -92,10 +92,10 @@ public final class VenueFeed {
                 session.sessionId(),
                 sessionId -> new SessionFeed(
                         engine.getVenueQueue(sessionId),
-                        state -> pipeline.venueTasks.execute(() -> stage.onStateChanged(sessionId, state)),
-                        pipeline.venueWakeup));
+                        state -> venueChannel.tasks.execute(() -> stage.onStateChanged(sessionId, state)),
+                        venueChannel.wakeup));
         feed.channel.referenceData = referenceData;
         SessionEndpoint endpoint = endpoints.resolveEndpoint(session, feed.queue.isAddressChanged());
-        pipeline.venueTasks.execute(() -> stage.putSession(endpoint, feed.channel));
+        venueChannel.tasks.execute(() -> stage.putSession(endpoint, feed.channel));
     }
 }

@@ -2,7 +2,8 @@ package com.rakestone.gateway.session;
 
 import com.rakestone.admin.status.SessionStatus;
 import com.rakestone.admin.status.TakeoverReport;
-import com.rakestone.gateway.pipeline.Pipeline;
+import com.rakestone.gateway.pipeline.EngineChannel;
+import com.rakestone.gateway.pipeline.VenueChannel;
 import com.rakestone.replication.Takeover;
 import com.rakestone.transport.Principal;
 import java.net.InetSocketAddress;
@@ -27,7 +28,8 @@ public final class VenueStage implements Agent, AutoCloseable {
 
     private final SessionContext context;
     private final VenueProtocol protocol;
-    private final Pipeline pipeline;
+    private final VenueChannel venueChannel;
+    private final EngineChannel engineChannel;
     private final NanoClock clock;
     private final TakeoverLog takeoverLog;
     private final Map<Integer, VenueSession> sessionsById = new TreeMap<>();
@@ -39,18 +41,20 @@ public final class VenueStage implements Agent, AutoCloseable {
     private volatile Map<Principal, InetSocketAddress> addressesByPrincipal = Map.of();
     private long servingEpoch;
 
-    public VenueStage(SessionContext context, VenueProtocol protocol, Pipeline pipeline) {
+    public VenueStage(
+            SessionContext context, VenueProtocol protocol, VenueChannel venueChannel, EngineChannel engineChannel) {
         this.context = context;
         this.protocol = protocol;
-        this.pipeline = pipeline;
+        this.venueChannel = venueChannel;
+        this.engineChannel = engineChannel;
         clock = context.transport().clock();
         takeoverLog = new TakeoverLog(() -> sessions, context.wallClock());
     }
 
     @Override
     public int doWork() {
-        pipeline.venueProgress.recordProgress();
-        while (pipeline.venueTasks.runNextTask() > 0) {
+        venueChannel.progress.recordProgress();
+        while (venueChannel.tasks.runNextTask() > 0) {
             // No request may be sent before an earlier message is handled.
         }
         long nowNs = clock.nanoTime();
@@ -148,7 +152,7 @@ public final class VenueStage implements Agent, AutoCloseable {
                 sessionId,
                 context,
                 protocol,
-                pipeline.engineWakeup,
+                engineChannel.wakeup,
                 channel,
                 () -> logonCountsBySession.merge(sessionId, 1L, Long::sum));
         VenueAdapter adapter = protocol.adapterFactory().createAdapter(context, endpoint, journal);
@@ -171,8 +175,8 @@ public final class VenueStage implements Agent, AutoCloseable {
             session.pollConnection(nowNs);
             reachableCount += session.adapter.isDirectlyReachable() ? 1 : 0;
         }
-        if (pipeline.reachableVenueCount != reachableCount) {
-            pipeline.reachableVenueCount = reachableCount;
+        if (venueChannel.reachableVenueCount != reachableCount) {
+            venueChannel.reachableVenueCount = reachableCount;
         }
     }
 

@@ -1,6 +1,6 @@
 package com.rakestone.gateway.state;
 
-import com.rakestone.gateway.pipeline.Pipeline;
+import com.rakestone.gateway.pipeline.EngineChannel;
 import org.agrona.concurrent.NanoClock;
 
 /**
@@ -16,13 +16,13 @@ final class CycleBudget {
 
     private static final int MAX_STANDBY_ENTRIES_PER_CYCLE = 8192;
 
-    private final Pipeline pipeline;
+    private final EngineChannel engineChannel;
     private final NanoClock clock;
     private int entryCount;
     private int entryLimit = MAX_ENTRIES_PER_CYCLE;
 
-    CycleBudget(Pipeline pipeline, NanoClock clock) {
-        this.pipeline = pipeline;
+    CycleBudget(EngineChannel engineChannel, NanoClock clock) {
+        this.engineChannel = engineChannel;
         this.clock = clock;
     }
 
@@ -43,11 +43,11 @@ final class CycleBudget {
         return entryCount >= entryLimit;
     }
 
-    /** Writes {@link Pipeline#backlogStartTimeNs} only when a backlog starts or ends. */
+    /** Writes {@link EngineChannel#backlogStartTimeNs} only when a backlog starts or ends. */
     void publishBacklog(boolean isOutputBlocked) {
         boolean hasBacklog = isExhausted() || isOutputBlocked;
-        if (hasBacklog != (pipeline.backlogStartTimeNs != Pipeline.NO_BACKLOG)) {
-            pipeline.backlogStartTimeNs = hasBacklog ? clock.nanoTime() : Pipeline.NO_BACKLOG;
+        if (hasBacklog != (engineChannel.backlogStartTimeNs != EngineChannel.NO_BACKLOG)) {
+            engineChannel.backlogStartTimeNs = hasBacklog ? clock.nanoTime() : EngineChannel.NO_BACKLOG;
         }
     }
 

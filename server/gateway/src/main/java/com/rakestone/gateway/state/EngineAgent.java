@@ -5,8 +5,8 @@ import com.rakestone.gateway.events.EventAgent;
 import com.rakestone.gateway.events.OutputMessage;
 import com.rakestone.gateway.events.OutputQueue;
 import com.rakestone.gateway.monitoring.CommitLatencyRecorder;
-import com.rakestone.gateway.pipeline.Pipeline;
 import com.rakestone.gateway.pipeline.ReplicaMessage;
+import com.rakestone.gateway.pipeline.StageChannels;
 import com.rakestone.gateway.session.VenueFeed;
 import com.rakestone.protocol.timing.Probe;
 import com.rakestone.replication.Takeover;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies committed batches and, on the primary, passes what they produce to the venue and event stages. */
 public final class EngineAgent implements Agent, AutoCloseable {
-    private final Pipeline pipeline;
+    private final StageChannels channels;
     private final ReplicatedState state;
     private final OutputRouter outputRouter;
     private final EventAgent eventStage;
@@ -42,19 +42,20 @@ public final class EngineAgent implements Agent, AutoCloseable {
             StateContext context, StateOptions options, VenueFeed venueFeed, CommitLatencyRecorder commitLatency) {
         this.venueFeed = venueFeed;
         this.commitLatency = commitLatency;
-        pipeline = context.pipeline();
+        channels = context.channels();
         clock = context.clock();
         window = new BatchWindow(context.storage().getJournal().getMaxBatchLength());
-        budget = new CycleBudget(pipeline, clock);
+        budget = new CycleBudget(channels.engine(), clock);
         eventStage = context.eventStage();
         outputQueue = eventStage.getQueue();
         outputRouter = new OutputRouter(outputQueue, venueFeed);
         state = new ReplicatedState(context, options, outputRouter);
-        earlyPrefetch =
-                new EarlyPrefetch(pipeline.uncommittedEntries, state.getEngine().getPrefetcher());
-        imageProducer = new ImageProducer(pipeline.strategyChannels, getEngine().getImageSource(), eventStage);
-        coldStartGate = new ColdStartGate(pipeline.engineEntries, outputQueue, state.getEngine());
-        localInputs = new LocalInputs(state, context.storage(), pipeline.engineEntries, clock.nanoTime());
+        earlyPrefetch = new EarlyPrefetch(
+                channels.engine().uncommittedEntries, state.getEngine().getPrefetcher());
+        imageProducer =
+                new ImageProducer(channels.strategies().list(), getEngine().getImageSource(), eventStage);
+        coldStartGate = new ColdStartGate(channels.sequencer().engineEntries, outputQueue, state.getEngine());
+        localInputs = new LocalInputs(state, context.storage(), channels.sequencer().engineEntries, clock.nanoTime());
     }
 
     public Engine getEngine() {
@@ -63,7 +64,7 @@ public final class EngineAgent implements Agent, AutoCloseable {
 
     @Override
     public int doWork() {
-        pipeline.engineProgress.recordProgress();
+        channels.engine().progress.recordProgress();
         pollMessages();
         updateServingEpoch();
         if (state.pollInstallation()) {
@@ -78,12 +79,14 @@ public final class EngineAgent implements Agent, AutoCloseable {
             localInputs.poll(nowNs);
             workCount += imageProducer.pollRequests();
         }
-        pipeline.engineEntries.publish();
+        channels.sequencer().engineEntries.publish();
         earlyPrefetch.pollHints();
         commitLatency.endCycle();
         state.pollDigest(nowNs);
-        pipeline.appliedPosition.publishPosition(state.getEngine().getAppliedIndex(), state.getJournalTimeNs());
-        pipeline.engineTasks.runNextTask();
+        channels.engine()
+                .appliedPosition
+                .publishPosition(state.getEngine().getAppliedIndex(), state.getJournalTimeNs());
+        channels.engine().tasks.runNextTask();
         return workCount + pollSnapshot();
     }
 
@@ -98,7 +101,7 @@ public final class EngineAgent implements Agent, AutoCloseable {
     }
 
     private void pollMessages() {
-        for (ReplicaMessage message; (message = pipeline.commits.pollMessage()) != null; ) {
+        for (ReplicaMessage message; (message = channels.engine().commits.pollMessage()) != null; ) {
             if (message instanceof ReplicaMessage.SnapshotInstalled installed) {
                 state.beginInstallation(installed.snapshot());
             } else {
@@ -110,7 +113,7 @@ public final class EngineAgent implements Agent, AutoCloseable {
     /** Returns the work count. A standby that has no backlog reports none, so that its thread does not spin. */
     private int applyCommittedBatches() {
         budget.beginCycle(servingEpoch != 0);
-        while (!budget.isExhausted() && eventStage.hasCapacity() && window.fillFrom(pipeline.commits)) {
+        while (!budget.isExhausted() && eventStage.hasCapacity() && window.fillFrom(channels.engine().commits)) {
             if (!earlyPrefetch.consumeEntries(window.getEntriesLength())) {
                 window.prefetchEntries(state.getEngine().getPrefetcher());
             }
@@ -149,7 +152,7 @@ public final class EngineAgent implements Agent, AutoCloseable {
         int workCount = state.pollSnapshot();
         if (servingEpoch == 0 && workCount > 0) {
             // Another duty cycle follows at once, but no spin follows the snapshot's last step.
-            pipeline.commits.wakeConsumer();
+            channels.engine().commits.wakeConsumer();
             return 0;
         }
         return workCount;
@@ -164,10 +167,10 @@ public final class EngineAgent implements Agent, AutoCloseable {
             if (activeTakeover != null) {
                 coldStartGate.onTakeover(activeTakeover);
             }
-            pipeline.servingEpoch = epoch;
+            channels.engine().servingEpoch = epoch;
             earlyPrefetch.discardHints();
             getEngine().getImageSource().setEnabled(epoch != 0);
-            pipeline.engineEntries.setEpoch(epoch);
+            channels.sequencer().engineEntries.setEpoch(epoch);
             outputQueue.appendMessage(
                     epoch == 0 ? new OutputMessage.SteppedDown() : new OutputMessage.BecamePrimary(epoch));
             venueFeed.setTakeover(activeTakeover);

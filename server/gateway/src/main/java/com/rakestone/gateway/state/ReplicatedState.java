@@ -9,7 +9,7 @@ import com.rakestone.eventstore.EventStoreVerifier;
 import com.rakestone.gateway.events.EventAgent;
 import com.rakestone.gateway.events.OutputMessage;
 import com.rakestone.gateway.events.OutputQueue;
-import com.rakestone.gateway.pipeline.Pipeline;
+import com.rakestone.gateway.pipeline.StageChannels;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventHistory;
 import com.rakestone.protocol.EventRecord;
@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The state machine and its event history, at one applied position. Only the engine stage uses it. */
 final class ReplicatedState implements AutoCloseable {
-    private final Pipeline pipeline;
+    private final StageChannels channels;
     private final Storage storage;
     private final SnapshotStore snapshots;
     private final StateOptions options;
@@ -52,7 +52,7 @@ final class ReplicatedState implements AutoCloseable {
     /** Loads the latest snapshot, if there is one. */
     ReplicatedState(StateContext context, StateOptions options, EngineOutput output) {
         this.options = options;
-        pipeline = context.pipeline();
+        channels = context.channels();
         eventStage = context.eventStage();
         outputQueue = eventStage.getQueue();
         storage = context.storage();
@@ -73,7 +73,7 @@ final class ReplicatedState implements AutoCloseable {
 
     @Override
     public void close() {
-        CloseHelper.closeAll(capture, pipeline.eventStore);
+        CloseHelper.closeAll(capture, channels.engine().eventStore);
     }
 
     long getAppliedEpoch() {
@@ -143,8 +143,8 @@ final class ReplicatedState implements AutoCloseable {
                 writer,
                 engine.startSnapshot(),
                 eventCapture,
-                () -> pipeline.appliedPosition.getConfirmedIndex() >= index,
-                pipeline.historyTasks);
+                () -> channels.engine().appliedPosition.getConfirmedIndex() >= index,
+                channels.history().tasks);
         return 1;
     }
 
@@ -162,8 +162,8 @@ final class ReplicatedState implements AutoCloseable {
         if (eventStoreClosure == null) {
             eventStage.drainOutput();
             closeCapture();
-            pipeline.eventStore = null;
-            eventStoreClosure = CompletableFuture.runAsync(eventStore::close, pipeline.historyTasks);
+            channels.engine().eventStore = null;
+            eventStoreClosure = CompletableFuture.runAsync(eventStore::close, channels.history().tasks);
         } else if (eventStoreClosure.isDone()) {
             eventStoreClosure.join();
             eventStoreClosure = null;
@@ -179,7 +179,7 @@ final class ReplicatedState implements AutoCloseable {
      * snapshots let segments be pruned, so a replica that stays behind must not defer them until its disk is full.
      */
     private boolean isSnapshotDeferred() {
-        return (pipeline.isLagging && !storage.isDiskSpaceLow()) || !eventStore.isReadyForCapture();
+        return (channels.sequencer().isLagging && !storage.isDiskSpaceLow()) || !eventStore.isReadyForCapture();
     }
 
     private void reportDigest(long index) {
@@ -193,7 +193,7 @@ final class ReplicatedState implements AutoCloseable {
     private void publishEventStore() {
         outputQueue.appendMessage(new OutputMessage.SnapshotInstalled(eventStore));
         eventStage.drainOutput();
-        pipeline.eventStore = eventStore;
+        channels.engine().eventStore = eventStore;
     }
 
     private void closeCapture() {

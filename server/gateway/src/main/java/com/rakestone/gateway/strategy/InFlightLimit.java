@@ -1,5 +1,6 @@
 package com.rakestone.gateway.strategy;
 
+import com.rakestone.gateway.pipeline.EngineChannel;
 import com.rakestone.transport.IntervalTimer;
 import java.util.concurrent.TimeUnit;
 
@@ -50,7 +51,7 @@ final class InFlightLimit {
         burstDurationNs = 2 * excessLatencyNs;
     }
 
-    /** {@code backlogStartTimeNs} is {@link Pipeline#backlogStartTimeNs}. */
+    /** {@code backlogStartTimeNs} is {@link EngineChannel#backlogStartTimeNs}. */
     void adjustLimit(long backlogStartTimeNs, long nowNs) {
         if (timer.pollTick(nowNs)) {
             boolean isSaturated = backlogStartTimeNs <= nowNs - ADJUSTMENT_INTERVAL_NS - burstDurationNs

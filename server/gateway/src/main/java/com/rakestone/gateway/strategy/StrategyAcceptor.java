@@ -1,8 +1,8 @@
 package com.rakestone.gateway.strategy;
 
 import com.rakestone.config.ClusterConfiguration;
-import com.rakestone.gateway.pipeline.Pipeline;
 import com.rakestone.gateway.pipeline.ProgressFlag;
+import com.rakestone.gateway.pipeline.StageChannels;
 import com.rakestone.gateway.pipeline.StrategyChannel;
 import com.rakestone.protocol.WireProtocol;
 import com.rakestone.protocol.sbe.Role;
@@ -31,9 +31,9 @@ public final class StrategyAcceptor implements Agent, AutoCloseable {
             InetSocketAddress address,
             ClusterSecret secret,
             BufferSizes bufferSizes,
-            Pipeline pipeline) {
+            StageChannels channels) {
         this.secret = secret;
-        stageProgress = pipeline.acceptorProgress;
+        stageProgress = channels.admin().acceptorProgress;
         // Whether the strategy exists and its key is current is decided by the state machine, at the logon.
         strategyKeys = principal -> WireProtocol.ofRole(principal.role()) == WireProtocol.STRATEGY
                         && principal.id() > 0
@@ -42,7 +42,7 @@ public final class StrategyAcceptor implements Agent, AutoCloseable {
                 : null;
         acceptor = new Acceptor(transport, address, secret.getClusterId(), strategyKeys, bufferSizes);
         dispatcher = (principal, connection) -> {
-            StrategyChannel channel = pipeline.getChannel(principal.id());
+            StrategyChannel channel = channels.strategies().getChannel(principal.id());
             connection.detach();
             if (!channel.arrivals.offer(new StrategyChannel.Arrival(principal, connection))) {
                 connection.close("the arrival queue of the strategy stage is full");

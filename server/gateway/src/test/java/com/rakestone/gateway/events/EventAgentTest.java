@@ -7,9 +7,9 @@ import com.rakestone.eventstore.EventStore;
 import com.rakestone.eventstore.EventStoreContext;
 import com.rakestone.eventstore.EventStoreOptions;
 import com.rakestone.gateway.pipeline.Notification;
-import com.rakestone.gateway.pipeline.Pipeline;
 import com.rakestone.gateway.pipeline.PipelineFixture;
 import com.rakestone.gateway.pipeline.RoleChange;
+import com.rakestone.gateway.pipeline.StageChannels;
 import com.rakestone.gateway.pipeline.StrategyChannel;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventCodec;
@@ -31,9 +31,9 @@ class EventAgentTest {
     private static final int STRATEGY_ID = 1;
     private static final int TRADING_DAY = 2027_01_08;
 
-    private final Pipeline pipeline = new PipelineFixture().pipeline;
-    private final StrategyChannel channel = pipeline.getChannel(STRATEGY_ID);
-    private final EventAgent agent = new EventAgent(pipeline, RING_RECORD_COUNT, (stage, index) -> () -> {});
+    private final StageChannels channels = new PipelineFixture().channels;
+    private final StrategyChannel channel = channels.strategies().getChannel(STRATEGY_ID);
+    private final EventAgent agent = new EventAgent(channels, RING_RECORD_COUNT, (stage, index) -> () -> {});
     private final OutputQueue queue = agent.getQueue();
     private final EventStore store = EventStore.openEmpty(
             new EventStoreContext(new MemoryDisk(), fileName -> {}, () -> 0, EventStoreOptions.small()));

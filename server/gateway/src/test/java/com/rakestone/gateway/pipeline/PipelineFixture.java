@@ -18,7 +18,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageDecoderFlyweight;
 
-/** A pipeline without stages, a simulated network and a manual clock. */
+/** The channels of a gateway without its stages, a simulated network and a manual clock. */
 public final class PipelineFixture {
     /** A copy of a received frame. */
     public record Message(int type, DirectBuffer body) {
@@ -51,7 +51,7 @@ public final class PipelineFixture {
     public static final InetSocketAddress ADDRESS = InetSocketAddress.createUnresolved("server", 1);
     public static final ClusterSecret SECRET = ClusterSecret.generate(1, new Random(1));
 
-    public final Pipeline pipeline = new Pipeline(1, 4096, 4096, (stage, instanceIndex) -> () -> {});
+    public final StageChannels channels = StageChannels.create(1, 4096, 4096, (stage, instanceIndex) -> () -> {});
     public final TransportContext transport =
             new MemoryNetwork(this::getTimeNs, BUFFER_CAPACITY).createContext("host", new Random(2));
 

@@ -2,15 +2,16 @@ package com.rakestone.gateway.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rakestone.gateway.pipeline.Pipeline;
+import com.rakestone.gateway.pipeline.EngineChannel;
 import com.rakestone.gateway.pipeline.PipelineFixture;
+import com.rakestone.gateway.pipeline.StageChannels;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CycleBudgetTest {
-    private final Pipeline pipeline = new PipelineFixture().pipeline;
+    private final StageChannels channels = new PipelineFixture().channels;
     private long timeNs;
-    private final CycleBudget budget = new CycleBudget(pipeline, () -> timeNs);
+    private final CycleBudget budget = new CycleBudget(channels.engine(), () -> timeNs);
 
     @Test
     void limitGrowsWhileCyclesAreFullAndResetsAfterOneThatIsNot() {
@@ -29,11 +30,11 @@ class CycleBudgetTest {
         runFullCycle();
         timeNs = 20;
         runFullCycle();
-        assertThat(pipeline.backlogStartTimeNs).isEqualTo(10);
+        assertThat(channels.engine().backlogStartTimeNs).isEqualTo(10);
 
         runEmptyCycle();
 
-        assertThat(pipeline.backlogStartTimeNs).isEqualTo(Pipeline.NO_BACKLOG);
+        assertThat(channels.engine().backlogStartTimeNs).isEqualTo(EngineChannel.NO_BACKLOG);
     }
 
     /** Returns the cycle's entry count. */

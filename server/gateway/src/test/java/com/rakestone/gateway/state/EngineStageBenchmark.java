@@ -8,7 +8,7 @@ import com.rakestone.eventstore.EventStoreContext;
 import com.rakestone.eventstore.EventStoreOptions;
 import com.rakestone.gateway.events.EventAgent;
 import com.rakestone.gateway.events.OutputMessage;
-import com.rakestone.gateway.pipeline.Pipeline;
+import com.rakestone.gateway.pipeline.StageChannels;
 import com.rakestone.protocol.RequestRecord;
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.disk.FileSystemDisk;
@@ -46,9 +46,10 @@ final class EngineStageBenchmark {
     private static final int PASS_COUNT = Integer.getInteger("passCount", 8);
     private static final int SESSION_COUNT = 4;
 
-    private final Pipeline pipeline = new Pipeline(2, QUEUE_CAPACITY, Batch.MAX_LENGTH, (stage, index) -> () -> {});
+    private final StageChannels channels =
+            StageChannels.create(2, QUEUE_CAPACITY, Batch.MAX_LENGTH, (stage, index) -> () -> {});
     private final EventStore eventStore;
-    private final EventAgent eventStage = new EventAgent(pipeline, 16_384, (stage, index) -> () -> {});
+    private final EventAgent eventStage = new EventAgent(channels, 16_384, (stage, index) -> () -> {});
     private final Engine engine;
     private final VenueQueue[] venueQueues;
     private final long[] lastSentNumbers = new long[SESSION_COUNT];
@@ -60,7 +61,7 @@ final class EngineStageBenchmark {
     private EngineStageBenchmark(EventStore eventStore, TransportContext transport) {
         this.eventStore = eventStore;
 
-        OutputRouter router = new OutputRouter(eventStage.getQueue(), TestVenueFeeds.createFeed(transport, pipeline));
+        OutputRouter router = new OutputRouter(eventStage.getQueue(), TestVenueFeeds.createFeed(transport, channels));
         eventStage.getQueue().appendMessage(new OutputMessage.SnapshotInstalled(eventStore));
         eventStage.getQueue().appendMessage(new OutputMessage.BecamePrimary(1));
         engine = new Engine(Capacities.DEFAULTS, eventStore, router);
@@ -141,7 +142,7 @@ final class EngineStageBenchmark {
 
     /** Reads the journal in place of the queue, whose producer is another thread. Returns the next offset. */
     private int fillWindow(UnsafeBuffer journal, int firstOffset) {
-        window.fillFrom(pipeline.commits);
+        window.fillFrom(channels.engine().commits);
         int offset = firstOffset;
         while (offset < journal.capacity()
                 && window.onFrame(
@@ -168,8 +169,11 @@ final class EngineStageBenchmark {
             }
         }
         eventStage.drainOutput();
-        for (int index = 0; index < pipeline.strategyChannels.size(); index++) {
-            pipeline.getChannel(index).notifications.poll((epoch, buffer, start, end) -> end, Integer.MAX_VALUE);
+        for (int index = 0; index < channels.strategies().list().size(); index++) {
+            channels.strategies()
+                    .getChannel(index)
+                    .notifications
+                    .poll((epoch, buffer, start, end) -> end, Integer.MAX_VALUE);
         }
         for (int index = 0; index < SESSION_COUNT; index++) {
             encodeRequests(index);

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.eventstore.EventStoreOptions;
 import com.rakestone.gateway.events.EventAgent;
-import com.rakestone.gateway.pipeline.Pipeline;
 import com.rakestone.gateway.pipeline.PipelineFixture;
+import com.rakestone.gateway.pipeline.StageChannels;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.TickEntryEncoder;
 import com.rakestone.storage.ReplicaIdentity;
@@ -27,25 +27,25 @@ class ReplicatedStateTest {
     private static final long EPOCH = 3;
 
     private final PipelineFixture environment = new PipelineFixture();
-    private final Pipeline pipeline = environment.pipeline;
+    private final StageChannels channels = environment.channels;
     private final MemoryDisk disk = new MemoryDisk();
     private final Storage storage = Storage.open(
             StorageContext.of(disk, environment::getTimeNs), new ReplicaIdentity(1, 1, 0), StorageOptions.small());
-    private final EventAgent eventStage = new EventAgent(pipeline, 16, (stage, index) -> () -> {});
+    private final EventAgent eventStage = new EventAgent(channels, 16, (stage, index) -> () -> {});
     private final ReplicatedState state = createState();
 
     @BeforeEach
     void confirmEveryIndex() {
-        pipeline.appliedPosition.setConfirmedIndex(Long.MAX_VALUE);
+        channels.engine().appliedPosition.setConfirmedIndex(Long.MAX_VALUE);
     }
 
     @Test
     void snapshotCompletesOnlyAfterPeerHasConfirmedItsState() throws Exception {
-        pipeline.appliedPosition.setConfirmedIndex(SNAPSHOT_INTERVAL_ENTRIES - 1);
+        channels.engine().appliedPosition.setConfirmedIndex(SNAPSHOT_INTERVAL_ENTRIES - 1);
         applyEntries(SNAPSHOT_INTERVAL_ENTRIES);
         assertThat(listSnapshotIndexes()).isEmpty();
 
-        pipeline.appliedPosition.setConfirmedIndex(SNAPSHOT_INTERVAL_ENTRIES);
+        channels.engine().appliedPosition.setConfirmedIndex(SNAPSHOT_INTERVAL_ENTRIES);
         runSnapshotAgents();
 
         assertThat(listSnapshotIndexes()).containsExactly(10L);
@@ -63,12 +63,12 @@ class ReplicatedStateTest {
 
     @Test
     void laggingReplicaDefersItsSnapshotUntilItHasCaughtUp() throws Exception {
-        pipeline.isLagging = true;
+        channels.sequencer().isLagging = true;
         applyEntries(15);
         applyEntries(10);
         assertThat(listSnapshotIndexes()).isEmpty();
 
-        pipeline.isLagging = false;
+        channels.sequencer().isLagging = false;
         runSnapshotAgents();
 
         assertThat(listSnapshotIndexes()).containsExactly(25L);
@@ -76,7 +76,7 @@ class ReplicatedStateTest {
 
     @Test
     void laggingReplicaWithLowDiskSpaceTakesTheSnapshotsThatLetItPruneItsJournal() throws Exception {
-        pipeline.isLagging = true;
+        channels.sequencer().isLagging = true;
         disk.setCapacityBytes(disk.getUsedBytes() + StorageOptions.small().getLowDiskSpaceBytes() - 1);
         environment.runCycles(100, state::pollSnapshot);
         new CompositeAgent(storage.getBackgroundAgents()).doWork();
@@ -98,7 +98,7 @@ class ReplicatedStateTest {
     }
 
     private void runSnapshotAgents() throws Exception {
-        Agent history = new HistoryAgent(pipeline);
+        Agent history = new HistoryAgent(channels.history(), channels.engine());
         for (int cycle = 0; cycle < 100; cycle++) {
             environment.runCycles(1, state::pollSnapshot);
             eventStage.doWork();
@@ -117,7 +117,7 @@ class ReplicatedStateTest {
 
         return new ReplicatedState(
                 new StateContext(
-                        pipeline,
+                        channels,
                         eventStage,
                         storage,
                         environment::getTimeNs,
@@ -125,6 +125,6 @@ class ReplicatedStateTest {
                         (index, digest) -> {}),
                 new StateOptions(
                         HeapBudget.UNCHECKED, EventStoreOptions.small(), Long.MAX_VALUE, SNAPSHOT_INTERVAL_ENTRIES, 0),
-                new OutputRouter(eventStage.getQueue(), TestVenueFeeds.createFeed(environment.transport, pipeline)));
+                new OutputRouter(eventStage.getQueue(), TestVenueFeeds.createFeed(environment.transport, channels)));
     }
 }

@@ -1,7 +1,7 @@
 package com.rakestone.gateway.state;
 
-import com.rakestone.gateway.pipeline.Pipeline;
 import com.rakestone.gateway.pipeline.PipelineFixture;
+import com.rakestone.gateway.pipeline.StageChannels;
 import com.rakestone.gateway.session.SessionContext;
 import com.rakestone.gateway.session.SessionEndpoints;
 import com.rakestone.gateway.session.VenueFeed;
@@ -13,12 +13,19 @@ final class TestVenueFeeds {
     private TestVenueFeeds() {}
 
     /** Returns a feed whose venue stage never runs. */
-    static VenueFeed createFeed(TransportContext transport, Pipeline pipeline) {
+    static VenueFeed createFeed(TransportContext transport, StageChannels channels) {
         SessionContext context = new SessionContext(
-                transport, () -> 0, PipelineFixture.BUFFER_SIZES, pipeline.venueEntries, 1, 1, List.of(), epoch -> {});
+                transport,
+                () -> 0,
+                PipelineFixture.BUFFER_SIZES,
+                channels.sequencer().venueEntries,
+                1,
+                1,
+                List.of(),
+                epoch -> {});
         return new VenueFeed(
-                new VenueStage(context, PipelineFixture.UNUSED_VENUE_PROTOCOL, pipeline),
+                new VenueStage(context, PipelineFixture.UNUSED_VENUE_PROTOCOL, channels.venue(), channels.engine()),
                 new SessionEndpoints(List.of(), PipelineFixture.SECRET),
-                pipeline);
+                channels.venue());
     }
 }

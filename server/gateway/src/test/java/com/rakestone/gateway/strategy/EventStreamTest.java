@@ -35,7 +35,7 @@ class EventStreamTest {
         fixture.requestsExecutionHistory = true;
         fixture.logOn(0);
         fixture.publishOutcomes(2);
-        fixture.runCycles(100);
+        fixture.runCycles(2_000);
 
         assertReceivedRange(5_000, 5_002);
     }

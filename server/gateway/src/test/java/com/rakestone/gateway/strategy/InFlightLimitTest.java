@@ -2,7 +2,7 @@ package com.rakestone.gateway.strategy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rakestone.gateway.pipeline.Pipeline;
+import com.rakestone.gateway.pipeline.EngineChannel;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -31,7 +31,7 @@ class InFlightLimitTest {
         runIntervals(30, 0);
         assertThat(limit.getLimit()).isEqualTo(InFlightLimit.MIN_LIMIT);
 
-        runIntervals(20, Pipeline.NO_BACKLOG);
+        runIntervals(20, EngineChannel.NO_BACKLOG);
         assertThat(limit.getLimit()).isEqualTo(MAX_LIMIT);
     }
 

@@ -15,10 +15,10 @@ import com.rakestone.eventstore.EventStoreContext;
 import com.rakestone.eventstore.EventStoreOptions;
 import com.rakestone.gateway.pipeline.ChunkQueue;
 import com.rakestone.gateway.pipeline.Notification;
-import com.rakestone.gateway.pipeline.Pipeline;
 import com.rakestone.gateway.pipeline.PipelineFixture;
 import com.rakestone.gateway.pipeline.PipelineFixture.Message;
 import com.rakestone.gateway.pipeline.RoleChange;
+import com.rakestone.gateway.pipeline.StageChannels;
 import com.rakestone.gateway.pipeline.StrategyChannel;
 import com.rakestone.gateway.state.HistoryAgent;
 import com.rakestone.protocol.Event;
@@ -65,9 +65,9 @@ final class StrategyFixture {
     private static final long EPOCH = 3;
 
     private final PipelineFixture environment = new PipelineFixture();
-    private final Pipeline pipeline = environment.pipeline;
+    private final StageChannels channels = environment.channels;
 
-    final StrategyChannel channel = pipeline.getChannel(STRATEGY_ID);
+    final StrategyChannel channel = channels.strategies().getChannel(STRATEGY_ID);
     final List<Long> receivedSequences = new ArrayList<>();
     final List<LogoutReason> logoutReasons = new ArrayList<>();
     final List<Event> receivedEvents = new ArrayList<>();
@@ -85,21 +85,21 @@ final class StrategyFixture {
     private final EventCodec codec = new EventCodec();
     private final EventStore eventStore = EventStore.openEmpty(new EventStoreContext(
             new MemoryDisk(), fileName -> {}, environment::getTimeNs, new EventStoreOptions(4096, 16, 1, 4, 4, 32)));
-    private final HistoryAgent history = new HistoryAgent(pipeline);
-    private final Executable memoryLookups = channel.lookups.createAgent(pipeline.diskLookups)::doWork;
-    private final Executable diskLookups = pipeline.diskLookups.createWorker(() -> {})::doWork;
+    private final HistoryAgent history = new HistoryAgent(channels.history(), channels.engine());
+    private final Executable memoryLookups = channel.lookups.createAgent(channels.history().diskLookups)::doWork;
+    private final Executable diskLookups = channels.history().diskLookups.createWorker(() -> {})::doWork;
     private final StrategyAgent stage = new StrategyAgent(
-            StrategyContext.of(pipeline),
+            StrategyContext.of(channels),
             channel,
             environment.transport,
             new AdmissionOptions(1, MAX_IN_FLIGHT_REQUESTS, Duration.ofSeconds(1)));
     private final StrategyAcceptor acceptor =
-            new StrategyAcceptor(environment.transport, ADDRESS, SECRET, BUFFER_SIZES, pipeline);
+            new StrategyAcceptor(environment.transport, ADDRESS, SECRET, BUFFER_SIZES, channels);
     private long lastSequence;
 
     StrategyFixture() {
         eventStore.startDay(TRADING_DAY);
-        pipeline.eventStore = eventStore;
+        channels.engine().eventStore = eventStore;
         publishAccess(List.of(STRATEGY_ID), 1);
         channel.sendRoleChange(new RoleChange.BecamePrimary(EPOCH, eventStore));
         channel.notifications.publish();
@@ -112,7 +112,7 @@ final class StrategyFixture {
                 List.of(new Command.RevokeKeys(Role.STRATEGY, STRATEGY_ID, minKeyGeneration));
         NameTable names = new NameTable();
         names.intern(NAME);
-        pipeline.referenceData =
+        channels.events().referenceData =
                 new ReferenceSnapshot(TRADING_DAY, names, names, List.of(), strategyIds, revocations, List.of());
     }
 

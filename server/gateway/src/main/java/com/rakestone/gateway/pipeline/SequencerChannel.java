@@ -1,0 +1,28 @@
+package com.rakestone.gateway.pipeline;
+
+import com.rakestone.replication.Replica;
+
+/** The queues to the sequencer, apart from the strategy stages', and the state that it publishes. */
+public final class SequencerChannel {
+    /** Timer ticks and other local inputs of the engine stage. */
+    public final ChunkQueue engineEntries;
+
+    /** Venue reports and session changes. */
+    public final ChunkQueue venueEntries;
+
+    public final ChunkQueue adminEntries;
+    public final TaskQueue tasks;
+
+    /** The replica that the sequencer knows as primary, or {@link Replica#NO_REPLICA}. */
+    public volatile int primaryId = Replica.NO_REPLICA;
+
+    /** Set while the engine stage's lag exceeds the limit. */
+    public volatile boolean isLagging;
+
+    SequencerChannel(int queueCapacity, int batchQueueCapacity, Runnable wakeup) {
+        engineEntries = new ChunkQueue(queueCapacity, wakeup);
+        venueEntries = new ChunkQueue(queueCapacity, wakeup);
+        adminEntries = new ChunkQueue(batchQueueCapacity, wakeup);
+        tasks = new TaskQueue(wakeup);
+    }
+}
