@@ -59,6 +59,7 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [The strategy stage above a million requests a second](strategy-stage.md)
 - [Denying old orders without a common clock](overload.md)
 - [Thread layout](thread-layout.md)
+- [Reserving CPUs for the order path](cpu-placement.md)
 - [The event stage, and applying before the commit](event-stage.md)
 - [JIT warm-up](warm-up.md)
 - [Throughput](throughput.md)

@@ -75,7 +75,17 @@ Four clusters at once on that machine, JDK 25, with about 800 scrapes per gatewa
 gateway relies on allocating little. Shenandoah's cost to the state machine was not measured.
 
 That is not enough. In 30 minutes at 2,000 requests/s with a scrape every 5 s, on JDK 17 and an overloaded machine, each gateway had one
-young collection after its start: 11.6, 13.7 and 26.8 ms, after 21 to 29 minutes. It had no other safepoint. Shenandoah is the next candidate.
+young collection after its start: 11.6, 13.7 and 26.8 ms, after 21 to 29 minutes. It had no other safepoint.
+
+Shenandoah against G1 on an idle machine with JDK 25, alternately. The first pair had 260 and 840 ms/s of steal, the others at most 50:
+
+| Collector | 200,000 requests/s from 60 processes: p50 / p99 / p99.9, µs | Violations in 6 s at 1,300,000 requests/s, which is past capacity |
+|---|---|---|
+| G1 | 752 / 2,712 / 5,219; 681 / 1,526 / 3,946; 691 / 1,806 / 12,000 | 29,273; 23,261; 9,882 |
+| Shenandoah | 952 / 4,387 / 7,277; 700 / 1,477 / 3,677; 687 / 1,454 / 3,830 | 78,277; 37,010; 44,029 |
+
+Its barriers cost nothing visible at the peak, and a little capacity. Oracle's JDK does not include it, so G1 stays the default, and
+`conf/gateway.jvm.options` has the switch.
 
 ## Applying before the commit
 
@@ -93,6 +103,9 @@ The p99 gain is large but weakly supported: two noisy runs each, and the experim
 threads' load. In a quiet run, an earlier build had a p99 of 686 µs without it. A safe version must also hold events, session state,
 allocation messages, queries, digests and snapshots, and reload a deposed primary. The next commit reverts the experiment. Repeat
 it on a quiet host, with events held, before building that.
+
+Stage timestamps on a quiet host later bounded the gain instead. With 60 processes, a request spends a mean of 19 µs in the engine's queue and 6 µs
+being applied, of about 700. Only those 25 µs can overlap the sync, so the safe version was not built.
 
 In one 8 s run each, p99 during snapshots was 1.21 times the steady p99 (826 and 681 µs) with encoding on the engine thread, and 1.03
 times (1,798 and 1,739 µs) on the history thread. The second run had 540 ms/s of steal, which can hide the difference.

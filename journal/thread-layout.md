@@ -95,3 +95,39 @@ by more than the noise, so none was kept. p50 / p99 to the venue in µs:
 Each gateway was restricted to four CPUs with `taskset`, with `journal_affinity=off` and the tuning of a four-core share. The other
 processes could still use those CPUs. Three runs of 20 s held 200,000 requests/s and passed the checker. Their p50 / p99 to the venue were
 728 / 9,465, 692 / 2,193 and 1,035 / 4,713 µs.
+
+## Merging threads at a low load
+
+One silent strategy kept nine threads spinning. Blocking instead costs a wakeup in each stage, so the stages now move between threads:
+after a second below 5,000 entries/s, the sequencer's thread runs the whole order path, and the others block. `LoadMonitor` ends that within 20 ms
+of a higher load.
+
+| Primary's cores | Before | Merged |
+|---|---|---|
+| One silent strategy | 9.07 | 2.12 |
+| 100 requests/s | | 1.48 |
+| 200,000 requests/s | 8.5 | 8.2 to 8.5 |
+
+Two threads still spin: that one and the journal's.
+
+**Merging at the peak was built and rejected.** With one thread for the sequencer, engine, venue and event stages, and two for the strategies, the primary
+used 3.5 cores, which meets the target of 4. But p99 did not improve and the median got worse. p50 / p99 / p99.9 to the venue in µs:
+
+| Layout | Load | Three runs |
+|---|---|---|
+| Merged | Disk, 60 processes | 792 / 1,423 / 2,395; 735 / 2,469 / 7,270; 727 / 1,526 / 3,000 |
+| Pipelined | | 613 / 1,674 / 4,963; 621 / 1,402 / 3,939; 584 / 1,757 / 7,014 |
+| Merged | Memory mode | p50 224 to 237, p99 504 to 612 |
+| Pipelined | | p50 81 to 100, p99 218 to 272 |
+
+The pipelined rows are from another series. Latency matters more than cores, so the default stays. `threads = "split"` with `strategy_threads = 2`
+selects the smaller layout. Two strategy threads against four, both pipelined, showed no clear difference.
+
+## One channel for each stage
+
+`Pipeline` had 28 public fields, and every stage held all of them. Each stage now has a channel with the queues to it and the state that only it
+writes. Eight classes take just the channels that they use.
+
+**One ring with in-band control records was not built.** The hops need different orders. A role change must overtake the committed batches, so that a
+deposed primary stops at once. It must not overtake events, which have to be stored first. Reference data must overtake events, or a strategy stage
+would deny a symbol whose addition was confirmed. One ring would need a priority lane for two of the three.

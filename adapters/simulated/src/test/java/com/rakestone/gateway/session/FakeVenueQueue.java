@@ -1,7 +1,10 @@
 package com.rakestone.gateway.session;
 
 import com.rakestone.engine.api.VenueQueue;
+import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.RequestRecord;
+import com.rakestone.protocol.sbe.Side;
+import com.rakestone.protocol.sbe.TimeInForce;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -32,6 +35,7 @@ final class FakeVenueQueue implements VenueQueue {
                 1,
                 orderHandlesByNumber.getOrDefault(number, (int) number));
         RequestRecord.putIds(words, offset, number, number, 0, 1);
+        RequestRecord.putTerms(words, offset, 1, 1, OrderTerms.createAttributes(1, 1, Side.BUY, TimeInForce.DAY));
         RequestRecord.putSendDeadline(words, offset, sendDeadlinesByNumber.getOrDefault(number, 0L));
         if (withheldNumbers.contains(number)) {
             RequestRecord.markWithheld(words, offset);
