@@ -19,3 +19,6 @@ its alarm. A bust after that, or after the whole group has been stopped, has no 
 
 Seed 575 of `shared` at commit a90b6923 ended with a break that no command could end. A ledger loss had reset a retired session's report sequence to 0.
 The next `config apply` took it for a session without reports, and removed it with its alarm still active. A retired session now stays retired.
+
+About 1 seed in 2,000 ended with a retired session down, because its venue's address had changed. Copying the address from another session of that venue
+fails in `per-venue`, where the group may have none. So `config apply` sends the address and key generation with the topology.

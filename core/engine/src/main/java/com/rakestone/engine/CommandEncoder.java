@@ -131,6 +131,7 @@ public final class CommandEncoder {
     private CommandType encodeArguments(Command command) {
         if (command instanceof Command.ApplyTopology apply) {
             rows.stageTopology(apply.topology());
+            apply.omittedSessions().forEach(rows::stageSessionAddress);
             return CommandType.APPLY_TOPOLOGY;
         } else if (command instanceof Command.ApplyKeys apply) {
             apply.keys().forEach(rows::stageKey);

@@ -104,13 +104,17 @@ final class StagedRows {
                 .sessionId(requireId("sessionId", session.sessionId()))
                 .venueId(requireId("venueId", session.venueId()))
                 .venueName(requireName("venue", session.venue())));
+        stageSessionAddress(session);
+    }
+
+    void stageSessionAddress(Topology.Session session) {
         String address = session.address();
         for (int offset = 0; offset < address.length(); offset += Names.LENGTH) {
             stageRow(new StagedSessionAddressEncoder()
                     .wrap(buffer, 0)
                     .addressPart(address.substring(offset, Math.min(address.length(), offset + Names.LENGTH)))
                     .keyGeneration(session.keyGeneration())
-                    .sessionId(session.sessionId()));
+                    .sessionId(requireId("sessionId", session.sessionId())));
         }
     }
 

@@ -140,8 +140,11 @@ public final class GroupCommands {
     }
 
     private Topology.Session buildSession(SessionConfiguration session) {
-        VenueConfiguration venue = configuration.getVenue(session.venue());
+        return buildSession(session.id(), configuration.getVenue(session.venue()));
+    }
+
+    public static Topology.Session buildSession(int sessionId, VenueConfiguration venue) {
         return new Topology.Session(
-                session.id(), venue.id(), venue.name(), venue.address().toString(), venue.keyGeneration());
+                sessionId, venue.id(), venue.name(), venue.address().toString(), venue.keyGeneration());
     }
 }

@@ -9,6 +9,7 @@ import com.rakestone.engine.state.State;
 import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.StagedSessionAddressDecoder;
 import com.rakestone.protocol.sbe.StagedSessionDecoder;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,14 +38,32 @@ final class SessionChanges {
     private SessionChanges() {}
 
     static List<Topology.Session> decodeSessions(StagingTable staging) {
-        Map<Integer, AddressPart> addresses = staging
+        Map<Integer, AddressPart> addresses = decodeAddresses(staging);
+        return staging.decodeRows(
+                new StagedSessionDecoder(),
+                row -> addAddress(decodeSession(row), addresses.get(row.sessionId())));
+    }
+
+    /** Returns the omitted sessions that have a staged address, with that address. */
+    static List<Topology.Session> decodeOmittedSessions(State state, List<Topology.Session> plannedSessions) {
+        if (!state.group.isActive(Rule.RETIRED_SESSIONS)) {
+            return List.of();
+        }
+        Map<Integer, AddressPart> addresses = new HashMap<>(decodeAddresses(state.staging));
+        plannedSessions.forEach(session -> addresses.remove(session.sessionId()));
+        return state.sessions.listSessions().stream()
+                .filter(session -> addresses.containsKey(session.sessionId()))
+                .map(session -> addAddress(session, addresses.get(session.sessionId())))
+                .toList();
+    }
+
+    private static Map<Integer, AddressPart> decodeAddresses(StagingTable staging) {
+        return staging
                 .decodeRows(
                         new StagedSessionAddressDecoder(),
                         row -> new AddressPart(row.sessionId(), row.addressPart(), row.keyGeneration()))
                 .stream()
                 .collect(Collectors.toMap(AddressPart::sessionId, part -> part, AddressPart::appendPart));
-        return staging.decodeRows(
-                new StagedSessionDecoder(), row -> decodeSession(row, addresses.get(row.sessionId())));
     }
 
     static void validateChange(State state, Topology current, Topology planned) {
@@ -103,19 +122,23 @@ final class SessionChanges {
         }
     }
 
-    private static Topology.Session decodeSession(StagedSessionDecoder row, @Nullable AddressPart address) {
+    private static Topology.Session decodeSession(StagedSessionDecoder row) {
         int sessionId = Validation.requireId("sessionId", row.sessionId());
         int venueId = Validation.requireId("venueId", row.venueId());
         String venue = Validation.requireName("venue", row.venueName());
+        return new Topology.Session(sessionId, venueId, venue);
+    }
+
+    private static Topology.Session addAddress(Topology.Session session, @Nullable AddressPart address) {
         if (address == null) {
-            return new Topology.Session(sessionId, venueId, venue);
+            return session;
         }
         Matcher matcher = ADDRESS_SYNTAX.matcher(address.text());
         if (!matcher.matches()) {
-            throw new CommandRefusal("address '" + address.text() + "' of venue " + venue + " is not host:port");
+            throw new CommandRefusal("address '" + address.text() + "' of venue " + session.venue() + " is not host:port");
         }
         Validation.requireRange("port", Integer.parseInt(matcher.group(1)), 1, MAX_PORT);
         Validation.requireRange("keyGeneration", address.keyGeneration(), 1, Integer.MAX_VALUE);
-        return new Topology.Session(sessionId, venueId, venue, address.text(), address.keyGeneration());
+        return new Topology.Session(session.sessionId(), session.venueId(), session.venue(), address.text(), address.keyGeneration());
     }
 }

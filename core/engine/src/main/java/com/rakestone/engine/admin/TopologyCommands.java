@@ -51,6 +51,7 @@ final class TopologyCommands {
 
     long applyTopology(boolean isDryRun) {
         List<Topology.Session> sessions = SessionChanges.decodeSessions(state.staging);
+        List<Topology.Session> omittedSessions = SessionChanges.decodeOmittedSessions(state, sessions);
         List<Topology.Route> routes = decodeRoutes();
         List<Topology.Strategy> strategies = decodeStrategies();
         Topology.Sharing sharing = decodeSharing();
@@ -63,6 +64,7 @@ final class TopologyCommands {
         validator.validateChange(current);
         if (!isDryRun) {
             BitSet oldRoutedAccountIds = state.routes.findRoutedAccountIds();
+            omittedSessions.forEach(session -> state.sessions.addresses.storeAddress(session, false));
             replaceTopology(topologies.get(0));
             recordMoves(current, oldRoutedAccountIds);
         }

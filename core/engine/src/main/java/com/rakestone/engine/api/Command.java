@@ -10,8 +10,16 @@ import java.util.Map;
 
 /** An admin command or query. Each takes effect at one journal index, completely or not at all. */
 public sealed interface Command {
-    /** Replaces the topology. Sessions, routes and strategies can be removed only while the trading day is closed. */
-    record ApplyTopology(Topology topology) implements Command {}
+    /**
+     * Replaces the topology. Sessions, routes and strategies can be removed only while the trading day is closed.
+     *
+     * @param omittedSessions the current addresses and key generations for the sessions that are or become retired
+     */
+    record ApplyTopology(Topology topology, List<Topology.Session> omittedSessions) implements Command {
+        public ApplyTopology(Topology topology) {
+            this(topology, List.of());
+        }
+    }
 
     /** Invalidates the generations of a key below {@code minGeneration}. A minimum is never lowered. */
     record RevokeKeys(Role role, int principalId, int minGeneration) implements Command {}

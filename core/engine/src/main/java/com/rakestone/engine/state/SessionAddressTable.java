@@ -26,7 +26,7 @@ public final class SessionAddressTable extends KeyedTable {
     }
 
     /** A session without an address keeps its previous one. */
-    void storeAddress(Topology.Session session, boolean isInitialTopology) {
+    public void storeAddress(Topology.Session session, boolean isInitialTopology) {
         if (session.address().isEmpty()) {
             return;
         }

@@ -6,11 +6,13 @@ import com.rakestone.admin.GroupCommands;
 import com.rakestone.admin.GroupRequests;
 import com.rakestone.admin.GroupResult;
 import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.Topology;
 import com.rakestone.engine.api.ResultData.GroupState;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Gives every group the topology of the configuration file. What a group gains cannot trade there until its halts, limits
@@ -92,8 +94,21 @@ public final class ConfigurationChange {
     private List<GroupResult> applyPlannedTopologies(CommandOrigin origin) {
         Map<Integer, Command> commands = new TreeMap<>();
         changesByGroupId.forEach(
-                (groupId, change) -> commands.put(groupId, new Command.ApplyTopology(change.planned())));
+                (groupId, change) -> commands.put(groupId, new Command.ApplyTopology(change.planned(), listOmittedSessions(groupId, change))));
         return requests.executeCommands(commands, origin);
+    }
+
+    /** A retired session follows its venue's address and key for as long as the file has that venue. */
+    private List<Topology.Session> listOmittedSessions(int groupId, TopologyChange change) {
+        return Stream.concat(
+                        change.current().sessions().stream(),
+                        initialStates.getState(groupId).retiredSessions().stream())
+                .filter(session -> change.planned().sessions().stream()
+                        .noneMatch(planned -> planned.sessionId() == session.sessionId()))
+                .flatMap(session -> requests.configuration().venues().stream()
+                        .filter(venue -> venue.id() == session.venueId() && venue.name().equals(session.venue()))
+                        .map(venue -> GroupCommands.buildSession(session.sessionId(), venue)))
+                .toList();
     }
 
     private void removeMovedState(GroupStates states) {

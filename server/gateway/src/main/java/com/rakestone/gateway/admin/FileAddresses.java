@@ -13,7 +13,7 @@ import java.util.List;
 record FileAddresses(List<Topology.Session> configuredSessions, List<Topology.Session> journaledSessions) {
     Command omitUnchangedAddresses(Command command) {
         if (command instanceof Command.ApplyTopology apply) {
-            return new Command.ApplyTopology(omitUnchangedAddresses(apply.topology()));
+            return new Command.ApplyTopology(omitUnchangedAddresses(apply.topology()), apply.omittedSessions());
         }
         return command instanceof Command.QueryTopologyChange query
                 ? new Command.QueryTopologyChange(omitUnchangedAddresses(query.topology()))

@@ -9,7 +9,9 @@ import com.rakestone.admin.change.ConfigurationChange;
 import com.rakestone.admin.change.DayRoll;
 import com.rakestone.admin.status.TradingState;
 import com.rakestone.checker.history.TraceRow;
+import com.rakestone.config.Address;
 import com.rakestone.config.ClusterConfiguration;
+import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.config.Layout;
 import com.rakestone.engine.api.Command;
 import com.rakestone.protocol.sbe.EventType;
@@ -91,6 +93,27 @@ class TopologyRemovalScenarioTest extends GroupChangeScenario {
 
         cluster.runUntil(() -> primary.getEngine().getSummary().alarms().isEmpty());
         invariants.settleAndCheck();
+    }
+
+    /** After the exchange, each group has a retired session at a venue that only the other group trades with. */
+    @Test
+    void retiredSessionFollowsItsVenueToANewAddress() {
+        options.builder.layout(Layout.PER_VENUE);
+        startCluster();
+        applyEdit(ConfigurationEdit.ADD_VENUE);
+        fillOrder(venue);
+        closeDay();
+        applyEdit(ConfigurationEdit.MOVE_VENUES);
+        Address oldAddress = cluster.getConfiguration().getVenue(venue.getName()).address();
+
+        applyConfiguration(cluster.getConfiguration()
+                .mapAddresses(address -> address.equals(oldAddress) ? Address.ofLoopback(40_000) : address));
+        cluster.runFor(Duration.ofSeconds(3));
+
+        invariants.settleAndCheck();
+        EngineSummary summary = group.findPrimary().orElseThrow().getEngine().getSummary();
+        assertThat(summary.retiredSessionIds()).contains(1);
+        assertThat(summary.alarms()).isEmpty();
     }
 
     @Test
