@@ -8,13 +8,6 @@ Each was seen once. None lost or repeated an order.
   median to the venue was 200 ms. The takeover after the kill was reported after 11,254 ms, and 451 waits exceeded one second, by up to
   2,469 ms. Lack of CPU or disk capacity is the likely cause, but the logs were not kept.
 
-## Old clients and clocks
-
-- A client of 0.1.0 that replays the previous day from several groups stops at the first group's logout. In `per-venue` with two groups,
-  its Java client received only one group's events, and its Python client none. With one group, and with clients of 0.2.0, all arrived.
-- With a client of 0.1.0 or 0.2.0, an order from before a suspension of its host looks fresh after a reconnect. Only the client can see that time.
-- A step of the primary's own wall clock shifts the send deadlines of the requests that are queued at that moment.
-
 ## Found on separate machines
 
 [packet-loss.md](packet-loss.md#every-run) has the runs.

@@ -52,7 +52,11 @@ With wall clocks alone, a new primary whose clock was ahead ended orders in doub
 | **Each standby measures its offset from the primary's heartbeats, and journals it with `EpochStarted`** | One column shifts every deadline. Tested with 60 s in both directions, and with paused standbys. |
 
 A new primary that has not followed the last one for a second has no measurement, and uses its own clock. After a restart of the whole group nothing
-else can show the elapsed time. A step of a primary's own clock, or of a standby's within 2 s of its takeover, still shifts the queued requests.
+else can show the elapsed time. A step of a standby's clock within 2 s of its takeover still shifts the queued requests.
+
+A primary compares its wall clock with its monotonic clock in each duty cycle, and journals a backward step with the same entry. A forward step is left
+alone: a suspension of a host with all three replicas looks the same, and correcting that would send stale orders. The step ends queued requests early,
+each with a final event. The cost of the two clock reads was not measured.
 
 A reducing replace is exempt, but the admission compares it with the newest pending version. If 10 at 95 is replaced by 500 at 100.10
 and then by 400 at 100.10, and the first replace is withheld, the second is a stale increase. So the exemption is decided at the send:

@@ -275,9 +275,9 @@
     <field name="sessionId" id="6" type="uint16"/>
   </sbe:message>
 
-  <!-- Version 3. Follows EpochStarted in its batch, and converts the send deadlines to the new primary's wall clock. -->
+  <!-- Version 3. Shifts the send deadlines: in the batch of EpochStarted, or after a backward step of the primary's wall clock. -->
   <sbe:message name="ClockOffsetEntry" id="61">
-    <field name="offsetNs" id="1" type="int64" description="This primary's wall clock minus the previous one's"/>
+    <field name="offsetNs" id="1" type="int64" description="The new wall clock minus the previous one"/>
   </sbe:message>
 
   <!-- Denies new orders for the session until its next SessionReconciledEntry. -->

@@ -87,7 +87,7 @@ public enum Rule {
     BOUNDED_SHARE_EXCLUSIONS(Versions.V2),
     /** New orders and replaces have a send deadline by default, which starts when they are journaled. */
     DEFAULT_SEND_DEADLINE(Versions.V3),
-    /** A takeover shifts the send deadlines by the measured offset between the two primaries' wall clocks. */
+    /** Send deadlines follow the offset between two primaries' wall clocks, and a backward step of a primary's. */
     CLOCK_OFFSET_CORRECTION(Versions.V3),
     /** SESSION_UP is withheld while the session has a break, and sent when the break ends. */
     SESSION_UP_AFTER_BREAK(Versions.V3),

@@ -12,7 +12,7 @@ final class ClockOffsetMeter {
     private static final long WINDOW_NS = TimeUnit.SECONDS.toNanos(1);
 
     /** A lower value may be network delay, which would accumulate over takeovers. */
-    private static final long MIN_OFFSET_NS = TimeUnit.MILLISECONDS.toNanos(10);
+    static final long MIN_OFFSET_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private final JournalEditor journalEditor;
     private final EpochNanoClock wallClock;

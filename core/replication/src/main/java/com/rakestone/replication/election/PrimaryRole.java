@@ -24,6 +24,7 @@ public final class PrimaryRole extends VotingRole {
     public final Handover handover;
     private final Application application;
     private final EpochNanoClock wallClock;
+    private final ClockStepDetector clockSteps;
     private final BatchBuilder batchBuilder;
     private final long epochStartIndex;
     private final Deadline quorumDeadline;
@@ -40,6 +41,7 @@ public final class PrimaryRole extends VotingRole {
         this.application = application;
         this.wallClock = wallClock;
         this.takeover = takeover;
+        clockSteps = new ClockStepDetector(wallClock, context.clock()::readMonotonicNs);
         batchBuilder = log.batchBuilder;
         epochStartIndex = takeover.epochStartIndex();
         handover = new Handover(context.options(), context.clock(), peers, log, context.health(), takeover);
@@ -119,7 +121,10 @@ public final class PrimaryRole extends VotingRole {
     public void doWork() {
         if (!hasStartedEpoch() && log.journal.hasCapacity(MAX_FIRST_BATCH_LENGTH)) {
             batchBuilder.append(Replica.EPOCH_STARTED_TYPE, new UnsafeBuffer(), 0, 0);
-            appendClockOffset();
+            appendClockOffset(roles.clockOffset.getOffsetNs());
+            sealBatch();
+        } else if (canAppendClockStep()) {
+            appendClockOffset(clockSteps.pollBackwardStepNs());
             sealBatch();
         }
         advanceCommitIndex();
@@ -138,8 +143,15 @@ public final class PrimaryRole extends VotingRole {
         }
     }
 
-    private void appendClockOffset() {
-        long offsetNs = roles.clockOffset.getOffsetNs();
+    /** The entry must precede the requests that are stamped with the stepped clock. */
+    private boolean canAppendClockStep() {
+        return batchBuilder.isEmpty()
+                && !handover.isInProgress()
+                && log.getWindowSpace() > 0
+                && log.journal.hasCapacity(MAX_FIRST_BATCH_LENGTH);
+    }
+
+    private void appendClockOffset(long offsetNs) {
         if (offsetNs != 0 && application.isRuleActive(Rule.CLOCK_OFFSET_CORRECTION)) {
             UnsafeBuffer body = new UnsafeBuffer(new byte[ClockOffsetEntryEncoder.BLOCK_LENGTH]);
             new ClockOffsetEntryEncoder().wrap(body, 0).offsetNs(offsetNs);

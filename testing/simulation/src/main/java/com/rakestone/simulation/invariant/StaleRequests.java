@@ -132,11 +132,12 @@ final class StaleRequests implements Invariant {
                 offset += Frame.getFrameLength(buffer, offset)) {
             int type = Frame.getType(buffer, offset);
             if (type == ClockOffsetEntryDecoder.TEMPLATE_ID) {
-                journaledOffsetsByEpoch.put(
+                journaledOffsetsByEpoch.merge(
                         epoch,
                         new ClockOffsetEntryDecoder()
                                 .wrap(buffer, offset + Frame.HEADER_LENGTH, 0, 0)
-                                .offsetNs());
+                                .offsetNs(),
+                        Math::max);
             } else if (type == NewOrderEntryDecoder.TEMPLATE_ID
                     || type == DeadlineOrderEntryDecoder.TEMPLATE_ID
                     || type == ReplaceEntryDecoder.TEMPLATE_ID

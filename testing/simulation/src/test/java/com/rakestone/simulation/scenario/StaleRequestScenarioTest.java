@@ -133,6 +133,24 @@ class StaleRequestScenarioTest extends ClusterScenario {
         assertThat(listEventTypes(order)).contains(expectedType);
     }
 
+    @ParameterizedTest
+    @CsvSource({"500, FILLED", "3500, CANCELED"})
+    void backwardStepOfThePrimaryClockDoesNotChangeADeadline(int outageMs, EventType expectedType) {
+        startCluster();
+        long startTimeNs = cluster.getTimeNs();
+        venue.kill();
+        TraceRow order = sendOrder(strategy, venue, CROSSING_PRICE);
+        awaitEvent(order, EventType.ACKED);
+
+        primary.setWallClockOffset(Duration.ofSeconds(-60));
+        cluster.runFor(Duration.ofMillis(outageMs));
+        venue.start();
+
+        settleAfterOutage(startTimeNs);
+        assertThat(listEventTypes(order)).contains(expectedType);
+        awaitEvent(sendOrder(strategy, venue, CROSSING_PRICE), EventType.FILLED);
+    }
+
     @Test
     void pauseOfTheStandbysIsNoClockOffset() {
         startCluster();
