@@ -26,5 +26,18 @@ before the stage knew the logon, and never again. The same held for the removal 
 ## Limit
 
 A replica learns a revocation from the journal. One that is cut off or rebuilding still answers that key's status requests until it catches up.
-`RevocationScenarioTest` shows that the key then gets no journaled command and no later state. The requests that need no primary stay open to an
-`operate` key there: `move-replica`, `force-join` and the announcements. They exist for a replica without a quorum, which cannot know of the revocation.
+`RevocationScenarioTest` shows that the key then gets no journaled command and no later state.
+
+`move-replica` and `force-join` exist for a replica without a quorum, which cannot know of a revocation. A revoked `operate` key could send them there.
+
+| Option | Assessment |
+|---|---|
+| Refuse them without a quorum | Removes their purpose. |
+| Read the gateway's file again | Helps only if the new file has reached the host that nothing could reach. |
+| **A replica that is not caught up demands the cluster secret** | Built. Its holder can derive any key, so no revocation applies to it. The operator needs a gateway's host, or a copy of the secret. |
+
+The proof is a connection with the highest key generation, so no message changed. The client uses it only after that refusal: a revoked key beside the secret
+is still refused by a replica that knows of the revocation.
+
+An announced revocation lasts until the process ends. The simulator's check ignored that, and failed about 1 seed in 5,000, in which the replica restarted
+between the announcement and the status request. It now applies to the process that confirmed the announcement.

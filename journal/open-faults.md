@@ -15,13 +15,6 @@ Each was seen once. None lost or repeated an order.
 - One wait of 655 ms had no injected fault and no takeover. A frozen primary had resumed 3 s earlier. It did not recur in 12 more freezes.
 - Before Linux 6.15, packet loss still costs TCP's 200 ms for each timeout, unless the operator lowers `rto_min`.
 
-## Recovery commands
-
-See [operator-recovery.md](operator-recovery.md) and [exclusion.md](exclusion.md).
-
-- A replica that neither its peers nor the revoking command can reach accepts a revoked admin key until it catches up.
-  An `operate` key can then still send it `move-replica` and `force-join`.
-
 ## Slow lookups and shedding
 
 See [retries.md](retries.md#slow-lookups) and [overload.md](overload.md).

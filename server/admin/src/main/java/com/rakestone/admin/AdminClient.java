@@ -9,7 +9,9 @@ import com.rakestone.config.GroupConfiguration;
 import com.rakestone.config.KeyDirectory;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.ResultData;
+import com.rakestone.transport.ClusterSecret;
 import com.rakestone.transport.Credential;
+import com.rakestone.transport.Principal;
 import com.rakestone.transport.TransportContext;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,7 +20,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -28,10 +32,23 @@ public final class AdminClient implements AutoCloseable {
 
     private final ClusterConfiguration configuration;
     private final TransportContext context;
+    private final Principal principal;
+    private final Supplier<Optional<ClusterSecret>> secretSource;
     private final Map<Integer, List<AdminLink>> linksByGroupId = new LinkedHashMap<>();
 
     /** Creates a client that owns the poller of {@code context}. It connects when a request is made. */
     public AdminClient(ClusterConfiguration configuration, Credential credential, TransportContext context) {
+        this(configuration, credential, context, Optional::empty);
+    }
+
+    /** {@code secretSource} is used only to repeat a request that gets {@link AdminReply#SECRET_REQUIRED}. */
+    public AdminClient(
+            ClusterConfiguration configuration,
+            Credential credential,
+            TransportContext context,
+            Supplier<Optional<ClusterSecret>> secretSource) {
+        principal = credential.getPrincipal();
+        this.secretSource = secretSource;
         this.configuration = configuration;
         this.context = context;
         // Building the codecs takes hundreds of milliseconds in a new JVM, which must not count against a timeout.
@@ -72,7 +89,7 @@ public final class AdminClient implements AutoCloseable {
 
     /** Sends {@code request} once to one replica, whatever its role. */
     public GroupResult sendToReplica(int groupId, int replicaId, AdminRequest request, Duration timeout) {
-        return GroupResult.fromReply(groupId, callReplica(groupId, replicaId, request, timeout));
+        return completeRequest(groupId, replicaId, request, callReplica(groupId, replicaId, request, timeout), timeout);
     }
 
     /** Sends {@code request} once to every replica, concurrently. Returns each group's results by replica ID. */
@@ -81,10 +98,28 @@ public final class AdminClient implements AutoCloseable {
         callEveryReplica(request, timeout)
                 .forEach((groupId, calls) -> results.put(
                         groupId,
-                        calls.stream()
-                                .map(call -> GroupResult.fromReply(groupId, call.getReply()))
+                        IntStream.range(0, calls.size())
+                                .mapToObj(replicaId -> completeRequest(
+                                        groupId, replicaId, request, calls.get(replicaId).getReply(), timeout))
                                 .toList()));
         return results;
+    }
+
+    private GroupResult completeRequest(
+            int groupId, int replicaId, AdminRequest request, AdminReply reply, Duration timeout) {
+        Optional<ClusterSecret> secret =
+                reply.equals(AdminReply.SECRET_REQUIRED) ? secretSource.get() : Optional.empty();
+        if (secret.isEmpty()) {
+            return GroupResult.fromReply(groupId, reply);
+        }
+        Credential credential = secret.get()
+                .deriveCredential(new Principal(principal.role(), principal.id(), Principal.SECRET_HOLDER_GENERATION));
+        try (AdminLink link = new AdminLink(
+                context, configuration.getGroup(groupId).getReplica(replicaId).adminAddress(), credential)) {
+            Call call = new ReplicaCall(link, request);
+            awaitCalls(List.of(call), timeout);
+            return GroupResult.fromReply(groupId, call.getReply());
+        }
     }
 
     private Map<Integer, List<Call>> callEveryReplica(AdminRequest request, Duration timeout) {

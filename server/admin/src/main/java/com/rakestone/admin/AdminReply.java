@@ -12,6 +12,10 @@ import java.util.Optional;
 public record AdminReply(
         Outcome outcome, String message, Optional<ReplicaStatus> status, Optional<CommandResult> result) {
 
+    /** The answer to a request whose {@link AdminRequest#changesMembership} is true, if its key may have been revoked. */
+    public static final AdminReply SECRET_REQUIRED = ofRefusal(
+            "the replica is not caught up, so it cannot tell whether the key is revoked; run the command on a host with cluster.secret");
+
     public static AdminReply ofStatus(ReplicaStatus status) {
         return new AdminReply(Outcome.DONE, "", Optional.of(status), Optional.empty());
     }

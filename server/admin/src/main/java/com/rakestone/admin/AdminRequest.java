@@ -85,6 +85,13 @@ public sealed interface AdminRequest {
     /** Makes one replica archive its committed entries. It answers UNKNOWN until {@code index} is archived. */
     record ArchiveJournal(long index) implements AdminRequest {}
 
+    /** Such a request takes effect without a journal entry, in which the state machine would check its key. */
+    default boolean changesMembership() {
+        return this instanceof SetPeerAddress
+                || this instanceof AnnounceMove
+                || (this instanceof ForceJoin forceJoin && forceJoin.isConfirmed());
+    }
+
     default AdminRole getRequiredRole() {
         return AdminRole.OPERATE;
     }

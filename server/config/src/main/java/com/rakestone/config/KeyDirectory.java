@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
@@ -61,6 +62,10 @@ public final class KeyDirectory {
             }
         });
         return writtenFiles;
+    }
+
+    public Optional<ClusterSecret> findClusterSecret() {
+        return Files.isReadable(getClusterSecretFile()) ? Optional.of(loadClusterSecret()) : Optional.empty();
     }
 
     public ClusterSecret loadClusterSecret() {

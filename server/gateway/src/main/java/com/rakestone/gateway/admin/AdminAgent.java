@@ -104,6 +104,16 @@ public final class AdminAgent implements Agent {
     }
 
     private CompletableFuture<AdminReply> answerRequest(Principal principal, AdminRequest request) {
+        if (!request.changesMembership() || principal.keyGeneration() == Principal.SECRET_HOLDER_GENERATION) {
+            return answerIfAuthorized(principal, request);
+        }
+        return authorizer
+                .findRefusal(principal, request)
+                .map(refusal -> CompletableFuture.completedFuture(AdminReply.ofRefusal(refusal)))
+                .orElseGet(() -> requestHandler.runIfCaughtUp(() -> answerIfAuthorized(principal, request)));
+    }
+
+    private CompletableFuture<AdminReply> answerIfAuthorized(Principal principal, AdminRequest request) {
         // The key is read first, because the engine stage may remove it between the two calls.
         Optional<KeyIdentity> key = authorizer.findKey(principal);
         Optional<String> refusal = authorizer.findRefusal(principal, request);

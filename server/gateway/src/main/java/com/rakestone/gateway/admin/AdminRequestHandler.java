@@ -85,6 +85,18 @@ final class AdminRequestHandler {
         return collection.thenApply(status -> AdminReply.ofStatus(addBootstrapFailure(status)));
     }
 
+    /** A replica that is not caught up may lack a revocation. {@code action} runs on the admin thread. */
+    CompletableFuture<AdminReply> runIfCaughtUp(Supplier<CompletableFuture<AdminReply>> action) {
+        return collectStatus()
+                .thenComposeAsync(
+                        reply -> reply.status()
+                                .map(status -> status.replication().isCaughtUp()
+                                        ? action.get()
+                                        : completedFuture(AdminReply.SECRET_REQUIRED))
+                                .orElseGet(() -> completedFuture(reply)),
+                        continuations);
+    }
+
     /** Returns the work count. */
     int continueRequests() {
         return continuations.runNextTask();

@@ -179,7 +179,10 @@ class AdminAgentTest {
         gateway.replicaReply = new CommandReply(true, "entries after index 9 may be lost");
 
         assertRefused(operator.sendRequest(new AdminRequest.ForceJoin(fixture.createOrigin(), false)), "after index 9");
-        assertThat(operator.sendRequest(new AdminRequest.ForceJoin(fixture.createOrigin(), true))
+        AdminRequest confirmed = new AdminRequest.ForceJoin(fixture.createOrigin(), true);
+        assertThat(operator.sendRequest(confirmed)).isEqualTo(AdminReply.SECRET_REQUIRED);
+        assertThat(fixture.connect(new Principal(Role.ADMIN_OPERATE, 3, Principal.SECRET_HOLDER_GENERATION))
+                        .sendRequest(confirmed)
                         .outcome())
                 .isEqualTo(Outcome.DONE);
         assertThat(gateway.replicaCalls).containsExactly("forceJoin isDryRun=true", "forceJoin isDryRun=false");

@@ -14,10 +14,12 @@ import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.gateway.Backup;
 import com.rakestone.transport.Poller;
+import com.rakestone.transport.ClusterSecret;
 import com.rakestone.transport.Principal;
 import com.rakestone.transport.TransportContext;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The production admin client. While one of its calls waits, the cluster runs. */
@@ -36,17 +38,26 @@ public final class Operator {
                 new SteppingPoller(cluster),
                 cluster::getTimeNs,
                 cluster.getRandom());
-        client = openClient(cluster.getConfiguration().getAdminKey("operate"));
+        client = openOwnClient();
     }
 
+    /** Opens a client on a host without the cluster secret. */
     public AdminClient openClient(AdminKeyConfiguration key) {
+        return openClient(key, Optional.empty());
+    }
+
+    private AdminClient openOwnClient() {
+        return openClient(cluster.getConfiguration().getAdminKey("operate"), Optional.of(cluster.getSecret()));
+    }
+
+    private AdminClient openClient(AdminKeyConfiguration key, Optional<ClusterSecret> secret) {
         Principal principal = new Principal(key.role().getConnectionRole(), key.id(), key.keyGeneration());
-        return new AdminClient(cluster.getConfiguration(), cluster.deriveCredential(principal), transport);
+        return new AdminClient(cluster.getConfiguration(), cluster.deriveCredential(principal), transport, () -> secret);
     }
 
     void reloadConfiguration() {
         client.close();
-        client = openClient(cluster.getConfiguration().getAdminKey("operate"));
+        client = openOwnClient();
     }
 
     public CommandOrigin createOrigin() {

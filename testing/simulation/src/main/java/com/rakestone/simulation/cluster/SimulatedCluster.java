@@ -229,6 +229,10 @@ public final class SimulatedCluster {
                 .getValue();
     }
 
+    ClusterSecret getSecret() {
+        return secret;
+    }
+
     int getTradingDay() {
         return configurationsByDay.lastKey();
     }

@@ -20,6 +20,10 @@ import com.rakestone.transport.Principal;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import com.rakestone.replication.Replica;
+import com.rakestone.simulation.cluster.GatewayNode;
 import java.util.random.RandomGenerator;
 
 /** Revokes keys that have open connections. */
@@ -90,16 +94,23 @@ final class KeyOperations {
         }
     }
 
-    /** A replica that confirms the announcement refuses the key, whether or not it receives the journal. */
+    /** A process that confirms the announcement refuses the key, whether or not it receives the journal. */
     private void announceRevocation(AdminKeyConfiguration admin, AdminClient revokedClient) {
         AdminRequest request = new AdminRequest.AnnounceRevocations(
                 List.of(new Command.RevokeKeys(Role.ADMIN_RISK, admin.id(), admin.keyGeneration() + 1)));
+        Map<GatewayNode, Replica> initialProcesses = cluster.getGroups().stream()
+                .flatMap(group -> group.replicas().stream())
+                .filter(GatewayNode::isRunning)
+                .collect(Collectors.toMap(gateway -> gateway, GatewayNode::getReplica));
         operator.getClient().sendToEveryReplica(request, REVOKED_KEY_TIMEOUT).forEach((groupId, results) -> {
             for (int replicaId = 0; replicaId < results.size(); replicaId++) {
+                GatewayNode gateway = cluster.getGroup(groupId).replicas().get(replicaId);
                 if (results.get(replicaId).outcome() == Outcome.DONE
                         && revokedClient
                                 .getReplicaStatus(groupId, replicaId, REVOKED_KEY_TIMEOUT)
-                                .isReachable()) {
+                                .isReachable()
+                        && gateway.isRunning()
+                        && gateway.getReplica().equals(initialProcesses.get(gateway))) {
                     throw new AssertionError(
                             "REVOKED_KEY: replica " + replicaId + " of group " + groupId + " answered " + admin);
                 }

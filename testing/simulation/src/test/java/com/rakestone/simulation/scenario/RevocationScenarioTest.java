@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.admin.AdminChannel;
 import com.rakestone.admin.AdminClient;
+import com.rakestone.admin.AdminReply;
 import com.rakestone.admin.AdminRequest;
 import com.rakestone.admin.GroupCommands;
 import com.rakestone.admin.Outcome;
@@ -104,6 +105,35 @@ class RevocationScenarioTest extends ClusterScenario {
             assertThat(client.getReplicaStatus(1, replicaId, timeout).engine()).isEmpty();
         }
         assertThat(primary.getEngine().getSummary().halts()).hasSize(1);
+    }
+
+    @Test
+    void partitionedReplicaAcceptsAMembershipChangeOnlyWithTheClusterSecret() {
+        startCluster();
+        ReplicaConfiguration peer = standbyA.getIdentity().getReplica();
+        int peerId = standbyA.getIdentity().replicaId();
+        int targetId = standbyB.getIdentity().replicaId();
+        AdminRequest move =
+                new AdminRequest.SetPeerAddress(cluster.getOperator().createOrigin(), peerId, peer.replicationAddress());
+        AdminRequest announcement = new AdminRequest.AnnounceMove(1, peerId, peer.getAddresses());
+        AdminRequest forceJoin = new AdminRequest.ForceJoin(cluster.getOperator().createOrigin(), true);
+        Duration timeout = Duration.ofSeconds(1);
+
+        try (AdminClient client =
+                cluster.getOperator().openClient(cluster.getConfiguration().getAdminKey("operate"))) {
+            assertThat(client.sendToReplica(1, targetId, move, timeout).outcome()).isEqualTo(Outcome.DONE);
+            cluster.setPartitioned(standbyB, group.listPeers(standbyB), true);
+            cluster.runFor(Duration.ofSeconds(1));
+
+            for (AdminRequest request : List.of(move, announcement, forceJoin)) {
+                assertThat(client.sendToReplica(1, targetId, request, timeout).message())
+                        .isEqualTo(AdminReply.SECRET_REQUIRED.message());
+            }
+        }
+        AdminClient secretHolder = cluster.getOperator().getClient();
+        assertThat(secretHolder.sendToReplica(1, targetId, move, timeout).outcome()).isEqualTo(Outcome.DONE);
+        assertThat(secretHolder.sendToEveryReplica(announcement, timeout).get(1))
+                .allMatch(result -> result.outcome() == Outcome.DONE);
     }
 
     private boolean canHoldConnection(Address address, Principal principal) {
