@@ -39,5 +39,6 @@ A replica learns a revocation from the journal. One that is cut off or rebuildin
 The proof is a connection with the highest key generation, so no message changed. The client uses it only after that refusal: a revoked key beside the secret
 is still refused by a replica that knows of the revocation.
 
-An announced revocation lasts until the process ends. The simulator's check ignored that, and failed about 1 seed in 5,000, in which the replica restarted
-between the announcement and the status request. It now applies to the process that confirmed the announcement.
+About 1 seed in 5,000 failed with `REVOKED_KEY`. The first guess was a restart after the announcement, which lasts only until the process ends; the check
+now exempts that case, but the seed still failed. The replica had restarted before it, and ignored the announcement because it did not list that key yet.
+It now records the revocation of any admin key.

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides which keys may connect to the admin port, and which requests they may make. Thread-safe. */
 public final class AdminAuthorizer implements CredentialSource {
+    /** Bounds {@link #announcedMinGenerations}. */
+    private static final int MAX_KEY_ID = 0xFFFF;
+
     private final ClusterSecret secret;
     private final Supplier<ReferenceSnapshot> referenceData;
     /** They apply until a list is journaled: a replica with an empty disk still accepts a force-join. */
@@ -93,10 +96,11 @@ public final class AdminAuthorizer implements CredentialSource {
                 : Optional.of("the request needs role " + requiredRole + ", but the key is of " + principal);
     }
 
-    /** Returns false if the revocation is known, or is not of a listed admin key. */
+    /** Returns false if the revocation is known, or cannot be of an admin key. A lagging replica may not list the key yet. */
     boolean recordRevocation(Command.RevokeKeys revocation) {
         Principal owner = new Principal(revocation.role(), revocation.principalId(), 0);
-        boolean isNew = findKey(owner).isPresent() && revocation.minGeneration() > getMinGeneration(owner);
+        boolean isNew = AdminRole.VIEW.isGrantedTo(owner.role())
+ && owner.id() >= 0 && owner.id() <= MAX_KEY_ID && revocation.minGeneration() > getMinGeneration(owner);
         if (isNew) {
             announcedMinGenerations.put(owner, revocation.minGeneration());
         }

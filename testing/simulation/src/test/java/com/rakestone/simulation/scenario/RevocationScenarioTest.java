@@ -18,6 +18,7 @@ import com.rakestone.transport.Connection;
 import com.rakestone.transport.Dialer;
 import com.rakestone.transport.Principal;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -73,6 +74,26 @@ class RevocationScenarioTest extends ClusterScenario {
                 .isFalse();
         assertThat(canHoldConnection(address, new Principal(Role.ADMIN_RISK, 2, 2)))
                 .isTrue();
+    }
+
+    /** The standby applies the key's addition only after the announcement, and never its revocation. */
+    @Test
+    void announcementAppliesToAKeyThatTheReplicaListsOnlyLater() {
+        startCluster();
+        cluster.getOperator()
+                .getClient()
+                .sendToEveryReplica(
+                        new AdminRequest.AnnounceRevocations(List.of(new Command.RevokeKeys(Role.ADMIN_RISK, 9, 2))),
+                        Duration.ofSeconds(1));
+
+        List<KeyIdentity> keys = new ArrayList<>(GroupCommands.listKeys(cluster.getConfiguration()));
+        keys.add(new KeyIdentity(Role.ADMIN_RISK, 9, 1, "added"));
+        executeCommand(new Command.ApplyKeys(keys));
+        cluster.runUntilSettled();
+
+        Address address = standbyB.getIdentity().getReplica().adminAddress();
+        assertThat(canHoldConnection(address, new Principal(Role.ADMIN_RISK, 9, 1))).isFalse();
+        assertThat(canHoldConnection(address, new Principal(Role.ADMIN_RISK, 9, 2))).isTrue();
     }
 
     @Test
