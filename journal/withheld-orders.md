@@ -71,3 +71,6 @@ The simulator's check first failed 7 of 400 `per-venue` seeds. It took the wall 
 request waited for an allocation; the engine was right. It now allows the epoch's highest clock offset.
 
 The request record grew from eight words to nine. The effect on throughput was not measured.
+
+Two further failures were the check's. It blamed a new primary for the fenced frames that it still relayed for the old one, and a primary for completing a partly
+written frame after a halt. It now tells a relayed connection by its logon's epoch, and times a frame from its first byte, without the former tolerance of 50 ms.

@@ -4,9 +4,11 @@ import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.RelayNoticeDecoder;
 import com.rakestone.protocol.sbe.RelayRequestDecoder;
 import com.rakestone.transport.memory.StreamObserver;
+import com.rakestone.protocol.sbe.VenueLogonDecoder;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 
 /** Splits one direction of a connection into frames, for the cluster's listeners. */
@@ -14,6 +16,7 @@ final class FrameObserver implements StreamObserver {
     private final Node source;
     private final Node destination;
     private final List<ClusterListener> listeners;
+    private final NanoClock clock;
     private final ExpandableArrayBuffer stream = new ExpandableArrayBuffer();
     private WireFrame.Schema schema;
     private @Nullable FrameObserver reverseObserver;
@@ -21,8 +24,12 @@ final class FrameObserver implements StreamObserver {
     private int readLength;
     private int nextSentOffset;
     private int nextReceivedOffset;
+    private long sendStartTimeNs;
+    private boolean hasVenueLogon;
+    private boolean isRelayed;
 
-    FrameObserver(Node source, Node destination, List<ClusterListener> listeners) {
+    FrameObserver(Node source, Node destination, List<ClusterListener> listeners, NanoClock clock) {
+        this.clock = clock;
         this.source = source;
         this.destination = destination;
         this.listeners = listeners;
@@ -31,21 +38,24 @@ final class FrameObserver implements StreamObserver {
 
     @Override
     public StreamObserver createReverseObserver() {
-        reverseObserver = new FrameObserver(/* source= */ destination, /* destination= */ source, listeners);
+        reverseObserver = new FrameObserver(/* source= */ destination, /* destination= */ source, listeners, clock);
         return reverseObserver;
     }
 
     @Override
     public void onWrite(byte[] bytes) {
+        int startOffset = nextSentOffset;
+        sendStartTimeNs = startOffset == writtenLength ? clock.nanoTime() : sendStartTimeNs;
         stream.putBytes(writtenLength, bytes);
         writtenLength += bytes.length;
-        nextSentOffset = publishFrames(nextSentOffset, writtenLength, ClusterListener::onFrameSent);
+        nextSentOffset = publishFrames(startOffset, writtenLength, sendStartTimeNs, ClusterListener::onFrameSent);
+        sendStartTimeNs = nextSentOffset == startOffset ? sendStartTimeNs : clock.nanoTime();
     }
 
     @Override
     public void onRead(int byteCount) {
         readLength += byteCount;
-        nextReceivedOffset = publishFrames(nextReceivedOffset, readLength, ClusterListener::onFrameReceived);
+        nextReceivedOffset = publishFrames(nextReceivedOffset, readLength, clock.nanoTime(), ClusterListener::onFrameReceived);
         if (nextReceivedOffset == writtenLength) {
             writtenLength = 0;
             readLength = 0;
@@ -55,7 +65,7 @@ final class FrameObserver implements StreamObserver {
     }
 
     /** Returns the offset of the first incomplete frame. */
-    private int publishFrames(int startOffset, int endOffset, BiConsumer<ClusterListener, WireFrame> callback) {
+    private int publishFrames(int startOffset, int endOffset, long firstStartTimeNs, BiConsumer<ClusterListener, WireFrame> callback) {
         int offset = startOffset;
         while (offset + Frame.HEADER_LENGTH <= endOffset
                 && offset + Frame.getFrameLength(stream, offset) <= endOffset) {
@@ -67,7 +77,15 @@ final class FrameObserver implements StreamObserver {
                     Frame.getType(stream, offset),
                     stream,
                     offset + Frame.HEADER_LENGTH,
-                    Frame.getBodyLength(stream, offset));
+                    Frame.getBodyLength(stream, offset),
+                    offset == startOffset ? firstStartTimeNs : clock.nanoTime(),
+                    isRelayed);
+            if (source instanceof GatewayNode gateway
+                    && !hasVenueLogon
+                    && frame.hasType(WireFrame.Schema.VENUE, VenueLogonDecoder.TEMPLATE_ID)) {
+                hasVenueLogon = true;
+                isRelayed = frame.decodeBody(new VenueLogonDecoder()).epoch() != gateway.getPrimaryEpoch();
+            }
             listeners.forEach(listener -> callback.accept(listener, frame));
             offset = frame.offset() + frame.length();
         }

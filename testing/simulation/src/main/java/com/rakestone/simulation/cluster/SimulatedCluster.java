@@ -343,7 +343,7 @@ public final class SimulatedCluster {
         Node destination = nodesByHost.get(destinationHost);
         return source == null || destination == null
                 ? StreamObserver.NONE
-                : new FrameObserver(source, destination, listeners);
+                : new FrameObserver(source, destination, listeners, this::getTimeNs);
     }
 
     private void setLogContext(String host) {

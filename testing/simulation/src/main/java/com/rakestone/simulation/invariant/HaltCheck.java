@@ -28,7 +28,7 @@ import java.util.stream.Stream;
  * order after a direct cancel.
  */
 public final class HaltCheck implements Invariant {
-    private record Halt(HaltTarget target, boolean isKill, JournalIndexes start, JournalIndexes end) {}
+    private record Halt(HaltTarget target, boolean isKill, JournalIndexes start, JournalIndexes end, long resultTimeNs) {}
 
     private final SimulatedCluster cluster;
     private final VenueResets resets;
@@ -45,7 +45,7 @@ public final class HaltCheck implements Invariant {
     }
 
     public void recordHalt(HaltTarget target, boolean isKill, List<GroupResult> results) {
-        Halt halt = new Halt(target, isKill, addOtherGroups(results), JournalIndexes.NONE);
+        Halt halt = new Halt(target, isKill, addOtherGroups(results), JournalIndexes.NONE, cluster.getTimeNs());
         halts.add(halt);
         confirmedHalts.add(halt);
     }
@@ -60,7 +60,7 @@ public final class HaltCheck implements Invariant {
         confirmedHalts.removeIf(halt -> halt.target().equals(target));
         JournalIndexes end = addOtherGroups(resume.get());
         halts.replaceAll(halt -> halt.target().equals(target) && halt.end().equals(JournalIndexes.NONE)
-                ? new Halt(target, halt.isKill(), halt.start(), end)
+                ? new Halt(target, halt.isKill(), halt.start(), end, halt.resultTimeNs())
                 : halt);
     }
 
@@ -86,10 +86,11 @@ public final class HaltCheck implements Invariant {
     }
 
     /** A deposed primary may not have applied the halt. The venue has fenced it. */
-    void checkSentRequest(GatewayNode gateway, int strategyId, long orderId) {
+    void checkSentRequest(GatewayNode gateway, long startTimeNs, int strategyId, long orderId) {
         for (Halt halt : confirmedHalts) {
             long haltIndex = halt.start().indexesByGroupId().getOrDefault(gateway.getGroupId(), Long.MAX_VALUE);
             if (gateway.getEngine().getAppliedIndex() >= haltIndex
+                    && startTimeNs >= halt.resultTimeNs()
                     && cluster.getStrategies().stream()
                             .filter(strategy -> strategy.getStrategyId() == strategyId)
                             .flatMap(strategy -> strategy.getLog().findRequest(orderId).stream())

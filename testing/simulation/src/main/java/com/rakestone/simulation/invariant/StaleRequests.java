@@ -36,9 +36,6 @@ import org.agrona.DirectBuffer;
 final class StaleRequests implements Invariant {
     private static final int DEFAULT_DEADLINE_MS = 3000;
 
-    /** Covers the rest of a partly written frame. */
-    private static final long TOLERANCE_NS = MILLISECONDS.toNanos(50);
-
     /** The default wait for an allocation, and the tick that ends it. */
     private static final long MAX_ADMISSION_WAIT_NS = MILLISECONDS.toNanos(250);
 
@@ -75,7 +72,7 @@ final class StaleRequests implements Invariant {
 
     @Override
     public void onFrameSent(WireFrame frame) {
-        if (!(frame.source() instanceof GatewayNode gateway)) {
+        if (!(frame.source() instanceof GatewayNode gateway) || frame.isRelayed()) {
             return;
         }
         if (frame.hasType(WireFrame.Schema.REPLICATION, StreamBatchDecoder.TEMPLATE_ID)) {
@@ -85,6 +82,7 @@ final class StaleRequests implements Invariant {
             VenueNewOrderDecoder order = frame.decodeBody(new VenueNewOrderDecoder());
             checkRequest(
                     gateway,
+                    frame.startTimeNs(),
                     new RequestId(gateway.getGroupId(), order.strategyId(), order.clientOrderId()),
                     order.clientOrderId(),
                     new Version(order.requestNumber(), order.quantity(), order.price()));
@@ -92,14 +90,15 @@ final class StaleRequests implements Invariant {
             VenueReplaceOrderDecoder replace = frame.decodeBody(new VenueReplaceOrderDecoder());
             checkRequest(
                     gateway,
+                    frame.startTimeNs(),
                     new RequestId(gateway.getGroupId(), replace.strategyId(), replace.clientOrderId()),
                     replace.orderId(),
                     new Version(replace.requestNumber(), replace.quantity(), replace.price()));
         }
     }
 
-    /** A standby only relays frames that have left a primary. */
-    private void checkRequest(GatewayNode gateway, RequestId id, long orderId, Version version) {
+    /** The rest of a partly written frame cannot be withheld, so a request counts as sent at {@code startTimeNs}. */
+    private void checkRequest(GatewayNode gateway, long startTimeNs, RequestId id, long orderId, Version version) {
         Set<Version> sentVersions = sentVersionsByOrderId.computeIfAbsent(
                 new RequestId(id.groupId(), id.strategyId(), orderId), key -> new HashSet<>());
         sentVersions.add(version);
@@ -109,15 +108,16 @@ final class StaleRequests implements Invariant {
             return;
         }
         long delayNs = gateway.getWallClockTimeNs()
+                - (cluster.getTimeNs() - startTimeNs)
                 - deadlinesById.getOrDefault(id, List.of()).stream()
                         .mapToLong(LongSupplier::getAsLong)
                         .max()
                         .orElse(Long.MAX_VALUE);
-        if (delayNs > TOLERANCE_NS) {
+        if (delayNs > 0) {
             throw new AssertionError(
                     "STALE_REQUEST: " + gateway + " sent " + id + " " + delayNs / 1e6 + " ms after its deadline");
         }
-        halts.checkSentRequest(gateway, id.strategyId(), orderId);
+        halts.checkSentRequest(gateway, startTimeNs, id.strategyId(), orderId);
     }
 
     /** A resent request is journaled again if its first entry is lost, so its latest deadline counts. */
