@@ -4,7 +4,6 @@ import com.rakestone.checker.history.EventRow;
 import com.rakestone.checker.history.TraceRow;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.sbe.EventType;
-import com.rakestone.protocol.sbe.Reason;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -26,7 +25,6 @@ public final class StrategyLog {
 
     private final Set<Long> discardedIds = new HashSet<>();
     private final Set<Long> duplicatedIds = new HashSet<>();
-    private final Set<Long> possibleShedRunEndIds = new HashSet<>();
     private final Map<Long, Long> sendDeadlinesById = new HashMap<>();
     private final Map<Long, TraceRow> firstRequestsById = new HashMap<>();
     private final int tradingDay;
@@ -98,11 +96,6 @@ public final class StrategyLog {
         return duplicatedIds.contains(clientOrderId);
     }
 
-    /** Returns whether {@code clientOrderId} has a sequenced denial with one of the reasons that a shed run ends with. */
-    public boolean mayEndShedRun(long clientOrderId) {
-        return possibleShedRunEndIds.contains(clientOrderId);
-    }
-
     /** Returns the deadline that was first assigned to the ID, because a retry must repeat every field. */
     long assignSendDeadline(long clientOrderId, long deadlineNs) {
         return sendDeadlinesById.computeIfAbsent(clientOrderId, id -> deadlineNs);
@@ -119,11 +112,6 @@ public final class StrategyLog {
             return false;
         }
         events.add(row);
-        if (event.sequence != 0
-                && event.type == EventType.DENIED
-                && (event.reason == Reason.ORDER_TOO_OLD || event.reason == Reason.UNKNOWN_ORDER)) {
-            possibleShedRunEndIds.add(event.clientOrderId);
-        }
         boolean isAnswer = event.isOutcome() || event.type == EventType.ID_CONFLICT;
         if (isAnswer
                 && unansweredRequests.remove(new RequestKey(row.groupId, event.clientOrderId)) == null

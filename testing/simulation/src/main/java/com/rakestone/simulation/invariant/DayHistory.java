@@ -33,10 +33,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/**
- * Builds the history of one trading day. It omits the orders at the venues of {@link VenueResets}, except the denied
- * requests that may end a shed run, which also covers the orders for other venues.
- */
+/** Builds the history of one trading day. It omits the orders at the venues of {@link VenueResets}. */
 record DayHistory(
         SimulatedCluster cluster,
         VenueResets resets,
@@ -133,7 +130,7 @@ record DayHistory(
     private boolean isSelected(StrategyLog log, TraceRow request) {
         return request.action == Action.CANCEL_ALL
                 ? !log.isDiscarded(request.clientOrderId)
-                : !resets.containsVenue(request.venue) || log.mayEndShedRun(request.clientOrderId);
+                : !resets.containsVenue(request.venue);
     }
 
     /** Each sequence falls by the number of omitted events before it, so a gap remains a gap. */
