@@ -15,6 +15,22 @@ from pathlib import Path
 from check_upgrade.build import TIMEOUT_S, VENUES_BY_LAYOUT, Build, require, require_fields, wait_until
 
 Request = tuple[str, dict[str, object]]
+ORDER_COLUMNS = ("venue", "account", "symbol", "side")
+
+
+def require_audit_trail(actual_rows: list[dict], released_rows: list[dict]) -> None:
+    """Require the released rows. A column of ORDER_COLUMNS that a release left empty may have its order's value."""
+    orders_by_id: dict[tuple[str, ...], dict] = {}
+    for actual, expected in zip(actual_rows, released_rows, strict=False):
+        scope = (expected["group"], expected["trading_day"], expected["strategy"])
+        request_id = (*scope, expected["client_order_id"])
+        if expected["category"] == "REQUEST":
+            target = orders_by_id.get((*scope, expected["orig_client_order_id"]), {})
+            orders_by_id.setdefault(request_id, expected if expected["type"] == "NEW" else target)
+        for column in ORDER_COLUMNS:
+            if actual[column] and not expected[column]:
+                expected[column] = orders_by_id.get(request_id, {}).get(column, "")
+    require_fields(actual_rows, released_rows, "audit export ")
 
 
 class Strategy:
@@ -150,7 +166,7 @@ class RestartCheck:
             self.write_golden_file(golden_path, {"offline": offline_answers, "online": online_answers, "halts": halts})
 
         self.current.require_answers(offline_answers)
-        require_fields(self.current.read_audit_trail(), self.released.read_audit_trail(), "audit export ")
+        require_audit_trail(self.current.read_audit_trail(), self.released.read_audit_trail())
         self.current.run_command("cluster start --dir {directory}")
         self.current.require_answers(online_answers)
         require_fields(self.strategy.send_requests(self.strategy.requests), outcomes, "retries before the activation")

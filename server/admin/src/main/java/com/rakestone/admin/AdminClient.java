@@ -100,7 +100,11 @@ public final class AdminClient implements AutoCloseable {
                         groupId,
                         IntStream.range(0, calls.size())
                                 .mapToObj(replicaId -> completeRequest(
-                                        groupId, replicaId, request, calls.get(replicaId).getReply(), timeout))
+                                        groupId,
+                                        replicaId,
+                                        request,
+                                        calls.get(replicaId).getReply(),
+                                        timeout))
                                 .toList()));
         return results;
     }

@@ -40,8 +40,7 @@ final class SessionChanges {
     static List<Topology.Session> decodeSessions(StagingTable staging) {
         Map<Integer, AddressPart> addresses = decodeAddresses(staging);
         return staging.decodeRows(
-                new StagedSessionDecoder(),
-                row -> addAddress(decodeSession(row), addresses.get(row.sessionId())));
+                new StagedSessionDecoder(), row -> addAddress(decodeSession(row), addresses.get(row.sessionId())));
     }
 
     /** Returns the omitted sessions that have a staged address, with that address. */
@@ -135,10 +134,12 @@ final class SessionChanges {
         }
         Matcher matcher = ADDRESS_SYNTAX.matcher(address.text());
         if (!matcher.matches()) {
-            throw new CommandRefusal("address '" + address.text() + "' of venue " + session.venue() + " is not host:port");
+            throw new CommandRefusal(
+                    "address '" + address.text() + "' of venue " + session.venue() + " is not host:port");
         }
         Validation.requireRange("port", Integer.parseInt(matcher.group(1)), 1, MAX_PORT);
         Validation.requireRange("keyGeneration", address.keyGeneration(), 1, Integer.MAX_VALUE);
-        return new Topology.Session(session.sessionId(), session.venueId(), session.venue(), address.text(), address.keyGeneration());
+        return new Topology.Session(
+                session.sessionId(), session.venueId(), session.venue(), address.text(), address.keyGeneration());
     }
 }

@@ -6,8 +6,8 @@ import com.rakestone.admin.GroupCommands;
 import com.rakestone.admin.GroupRequests;
 import com.rakestone.admin.GroupResult;
 import com.rakestone.engine.api.Command;
-import com.rakestone.engine.api.Topology;
 import com.rakestone.engine.api.ResultData.GroupState;
+import com.rakestone.engine.api.Topology;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -93,8 +93,8 @@ public final class ConfigurationChange {
 
     private List<GroupResult> applyPlannedTopologies(CommandOrigin origin) {
         Map<Integer, Command> commands = new TreeMap<>();
-        changesByGroupId.forEach(
-                (groupId, change) -> commands.put(groupId, new Command.ApplyTopology(change.planned(), listOmittedSessions(groupId, change))));
+        changesByGroupId.forEach((groupId, change) -> commands.put(
+                groupId, new Command.ApplyTopology(change.planned(), listOmittedSessions(groupId, change))));
         return requests.executeCommands(commands, origin);
     }
 
@@ -106,7 +106,8 @@ public final class ConfigurationChange {
                 .filter(session -> change.planned().sessions().stream()
                         .noneMatch(planned -> planned.sessionId() == session.sessionId()))
                 .flatMap(session -> requests.configuration().venues().stream()
-                        .filter(venue -> venue.id() == session.venueId() && venue.name().equals(session.venue()))
+                        .filter(venue ->
+                                venue.id() == session.venueId() && venue.name().equals(session.venue()))
                         .map(venue -> GroupCommands.buildSession(session.sessionId(), venue)))
                 .toList();
     }

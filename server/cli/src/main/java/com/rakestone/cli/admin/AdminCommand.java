@@ -45,7 +45,8 @@ public abstract class AdminCommand extends ReportingCommand {
     protected final int buildReport(Report report) {
         KeyDirectory keys = new KeyDirectory(configuration.get());
         Credential credential = keyFile == null ? keys.loadAdminKey(requiredRole) : keys.loadKey(keyFile);
-        try (AdminClient client = new AdminClient(configuration.get(), credential, TransportContext.createTcp(), keys::findClusterSecret)) {
+        try (AdminClient client = new AdminClient(
+                configuration.get(), credential, TransportContext.createTcp(), keys::findClusterSecret)) {
             return runRequests(new AdminSession(configuration.get(), client, timeout), report);
         }
     }

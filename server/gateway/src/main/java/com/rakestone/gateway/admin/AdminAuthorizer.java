@@ -100,7 +100,9 @@ public final class AdminAuthorizer implements CredentialSource {
     boolean recordRevocation(Command.RevokeKeys revocation) {
         Principal owner = new Principal(revocation.role(), revocation.principalId(), 0);
         boolean isNew = AdminRole.VIEW.isGrantedTo(owner.role())
- && owner.id() >= 0 && owner.id() <= MAX_KEY_ID && revocation.minGeneration() > getMinGeneration(owner);
+                && owner.id() >= 0
+                && owner.id() <= MAX_KEY_ID
+                && revocation.minGeneration() > getMinGeneration(owner);
         if (isNew) {
             announcedMinGenerations.put(owner, revocation.minGeneration());
         }

@@ -3,8 +3,8 @@ package com.rakestone.simulation.cluster;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.RelayNoticeDecoder;
 import com.rakestone.protocol.sbe.RelayRequestDecoder;
-import com.rakestone.transport.memory.StreamObserver;
 import com.rakestone.protocol.sbe.VenueLogonDecoder;
+import com.rakestone.transport.memory.StreamObserver;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.agrona.ExpandableArrayBuffer;
@@ -55,7 +55,8 @@ final class FrameObserver implements StreamObserver {
     @Override
     public void onRead(int byteCount) {
         readLength += byteCount;
-        nextReceivedOffset = publishFrames(nextReceivedOffset, readLength, clock.nanoTime(), ClusterListener::onFrameReceived);
+        nextReceivedOffset =
+                publishFrames(nextReceivedOffset, readLength, clock.nanoTime(), ClusterListener::onFrameReceived);
         if (nextReceivedOffset == writtenLength) {
             writtenLength = 0;
             readLength = 0;
@@ -65,7 +66,8 @@ final class FrameObserver implements StreamObserver {
     }
 
     /** Returns the offset of the first incomplete frame. */
-    private int publishFrames(int startOffset, int endOffset, long firstStartTimeNs, BiConsumer<ClusterListener, WireFrame> callback) {
+    private int publishFrames(
+            int startOffset, int endOffset, long firstStartTimeNs, BiConsumer<ClusterListener, WireFrame> callback) {
         int offset = startOffset;
         while (offset + Frame.HEADER_LENGTH <= endOffset
                 && offset + Frame.getFrameLength(stream, offset) <= endOffset) {

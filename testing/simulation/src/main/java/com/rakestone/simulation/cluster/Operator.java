@@ -13,8 +13,8 @@ import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.gateway.Backup;
-import com.rakestone.transport.Poller;
 import com.rakestone.transport.ClusterSecret;
+import com.rakestone.transport.Poller;
 import com.rakestone.transport.Principal;
 import com.rakestone.transport.TransportContext;
 import java.time.Duration;
@@ -52,7 +52,8 @@ public final class Operator {
 
     private AdminClient openClient(AdminKeyConfiguration key, Optional<ClusterSecret> secret) {
         Principal principal = new Principal(key.role().getConnectionRole(), key.id(), key.keyGeneration());
-        return new AdminClient(cluster.getConfiguration(), cluster.deriveCredential(principal), transport, () -> secret);
+        return new AdminClient(
+                cluster.getConfiguration(), cluster.deriveCredential(principal), transport, () -> secret);
     }
 
     void reloadConfiguration() {

@@ -10,7 +10,15 @@ import org.agrona.sbe.MessageDecoderFlyweight;
  * @param isRelayed whether the source only forwards the venue connection of another primary
  */
 public record WireFrame(
-        Node source, Node destination, Schema schema, int type, DirectBuffer buffer, int offset, int length, long startTimeNs, boolean isRelayed) {
+        Node source,
+        Node destination,
+        Schema schema,
+        int type,
+        DirectBuffer buffer,
+        int offset,
+        int length,
+        long startTimeNs,
+        boolean isRelayed) {
     /** Frame types are unique only within a schema. */
     public enum Schema {
         STRATEGY,

@@ -28,7 +28,8 @@ import java.util.stream.Stream;
  * order after a direct cancel.
  */
 public final class HaltCheck implements Invariant {
-    private record Halt(HaltTarget target, boolean isKill, JournalIndexes start, JournalIndexes end, long resultTimeNs) {}
+    private record Halt(
+            HaltTarget target, boolean isKill, JournalIndexes start, JournalIndexes end, long resultTimeNs) {}
 
     private final SimulatedCluster cluster;
     private final VenueResets resets;

@@ -11,6 +11,8 @@ import com.rakestone.config.StrategyConfiguration;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.KeyIdentity;
 import com.rakestone.protocol.sbe.Role;
+import com.rakestone.replication.Replica;
+import com.rakestone.simulation.cluster.GatewayNode;
 import com.rakestone.simulation.cluster.Operator;
 import com.rakestone.simulation.cluster.SimulatedCluster;
 import com.rakestone.simulation.fault.Choices;
@@ -21,10 +23,8 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
-import com.rakestone.replication.Replica;
-import com.rakestone.simulation.cluster.GatewayNode;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 
 /** Revokes keys that have open connections. */
 final class KeyOperations {

@@ -92,8 +92,10 @@ class RevocationScenarioTest extends ClusterScenario {
         cluster.runUntilSettled();
 
         Address address = standbyB.getIdentity().getReplica().adminAddress();
-        assertThat(canHoldConnection(address, new Principal(Role.ADMIN_RISK, 9, 1))).isFalse();
-        assertThat(canHoldConnection(address, new Principal(Role.ADMIN_RISK, 9, 2))).isTrue();
+        assertThat(canHoldConnection(address, new Principal(Role.ADMIN_RISK, 9, 1)))
+                .isFalse();
+        assertThat(canHoldConnection(address, new Principal(Role.ADMIN_RISK, 9, 2)))
+                .isTrue();
     }
 
     @Test
@@ -134,15 +136,17 @@ class RevocationScenarioTest extends ClusterScenario {
         ReplicaConfiguration peer = standbyA.getIdentity().getReplica();
         int peerId = standbyA.getIdentity().replicaId();
         int targetId = standbyB.getIdentity().replicaId();
-        AdminRequest move =
-                new AdminRequest.SetPeerAddress(cluster.getOperator().createOrigin(), peerId, peer.replicationAddress());
+        AdminRequest move = new AdminRequest.SetPeerAddress(
+                cluster.getOperator().createOrigin(), peerId, peer.replicationAddress());
         AdminRequest announcement = new AdminRequest.AnnounceMove(1, peerId, peer.getAddresses());
-        AdminRequest forceJoin = new AdminRequest.ForceJoin(cluster.getOperator().createOrigin(), true);
+        AdminRequest forceJoin =
+                new AdminRequest.ForceJoin(cluster.getOperator().createOrigin(), true);
         Duration timeout = Duration.ofSeconds(1);
 
         try (AdminClient client =
                 cluster.getOperator().openClient(cluster.getConfiguration().getAdminKey("operate"))) {
-            assertThat(client.sendToReplica(1, targetId, move, timeout).outcome()).isEqualTo(Outcome.DONE);
+            assertThat(client.sendToReplica(1, targetId, move, timeout).outcome())
+                    .isEqualTo(Outcome.DONE);
             cluster.setPartitioned(standbyB, group.listPeers(standbyB), true);
             cluster.runFor(Duration.ofSeconds(1));
 
@@ -152,7 +156,8 @@ class RevocationScenarioTest extends ClusterScenario {
             }
         }
         AdminClient secretHolder = cluster.getOperator().getClient();
-        assertThat(secretHolder.sendToReplica(1, targetId, move, timeout).outcome()).isEqualTo(Outcome.DONE);
+        assertThat(secretHolder.sendToReplica(1, targetId, move, timeout).outcome())
+                .isEqualTo(Outcome.DONE);
         assertThat(secretHolder.sendToEveryReplica(announcement, timeout).get(1))
                 .allMatch(result -> result.outcome() == Outcome.DONE);
     }

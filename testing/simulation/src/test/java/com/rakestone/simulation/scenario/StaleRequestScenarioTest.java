@@ -142,7 +142,7 @@ class StaleRequestScenarioTest extends ClusterScenario {
         TraceRow order = sendOrder(strategy, venue, CROSSING_PRICE);
         awaitEvent(order, EventType.ACKED);
 
-        primary.setWallClockOffset(Duration.ofSeconds(-60));
+        primary.setWallClockOffset(Duration.ofMinutes(-1));
         cluster.runFor(Duration.ofMillis(outageMs));
         venue.start();
 

@@ -11,9 +11,9 @@ import com.rakestone.admin.status.TradingState;
 import com.rakestone.checker.history.TraceRow;
 import com.rakestone.config.Address;
 import com.rakestone.config.ClusterConfiguration;
-import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.config.Layout;
 import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.VenueLogonAcceptedDecoder;
 import com.rakestone.simulation.cluster.ClusterListener;
@@ -104,7 +104,8 @@ class TopologyRemovalScenarioTest extends GroupChangeScenario {
         fillOrder(venue);
         closeDay();
         applyEdit(ConfigurationEdit.MOVE_VENUES);
-        Address oldAddress = cluster.getConfiguration().getVenue(venue.getName()).address();
+        Address oldAddress =
+                cluster.getConfiguration().getVenue(venue.getName()).address();
 
         applyConfiguration(cluster.getConfiguration()
                 .mapAddresses(address -> address.equals(oldAddress) ? Address.ofLoopback(40_000) : address));
