@@ -1,5 +1,6 @@
 package com.rakestone.cli.strategy;
 
+import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.admin.AdminException;
 import com.rakestone.admin.AdminJson;
 import com.rakestone.admin.Outcome;
@@ -94,6 +95,12 @@ final class OrderShowCommand extends StrategyCommand {
     private void printOpenOrder(StateImage.OpenOrder order) {
         ObjectNode fields =
                 AdminJson.MAPPER.<ObjectNode>valueToTree(order).put("price", Report.toDecimal(order.price()));
+        fields.remove("instructions");
+        for (OrderInstructions.Field field : OrderInstructions.FIELDS) {
+            if (!order.instructions().getText(field).isEmpty()) {
+                fields.put(field.getColumnName(), order.instructions().getText(field));
+            }
+        }
         if (isJson) {
             getOutput().println(fields.put("type", "OPEN"));
         } else {
