@@ -58,7 +58,9 @@ class ClusterTest(unittest.TestCase):
         self.assertEqual(json.loads(report)["answers"], {"ACKED": 100})
 
     def test_state_image_has_the_terms_that_its_client_can_decode(self) -> None:
-        instructions = OrderInstructions(trader_tag="ana", algorithm_tag="VWAP 2", user_tag="0123456789abcdef")
+        instructions = OrderInstructions(
+            trader_tag="ana", algorithm_tag="VWAP 2", user_tag="0123456789abcdef", post_only=True
+        )
         client = self.connect_client(10)
         client.submit_order(
             venue="ALPHA",

@@ -80,6 +80,7 @@ class Reason(IntEnum):
     VENUE_REJECTED = 65
     VENUE_PRICE_BAND = 66
     TOO_LATE = 67
+    VENUE_POST_ONLY = 68
     PREVIOUS_DAY = 80
 
 

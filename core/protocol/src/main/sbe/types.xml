@@ -29,7 +29,8 @@
     <type name="traderTag" primitiveType="char" length="16" characterEncoding="US-ASCII"/>
     <type name="algorithmTag" primitiveType="char" length="16" characterEncoding="US-ASCII"/>
     <type name="userTag" primitiveType="char" length="16" characterEncoding="US-ASCII"/>
-    <type name="spare" primitiveType="uint8" length="16" description="Must be zero. A new field takes its first bytes."/>
+    <type name="postOnly" primitiveType="uint8" description="1: the venue rejects a version that would execute on arrival"/>
+    <type name="spare" primitiveType="uint8" length="15" description="Must be zero. A new field takes its first bytes."/>
   </composite>
   <enum name="Role" encodingType="uint8">
     <validValue name="REPLICA">1</validValue>
@@ -95,6 +96,7 @@
     <validValue name="VENUE_REJECTED">65</validValue>
     <validValue name="VENUE_PRICE_BAND">66</validValue>
     <validValue name="TOO_LATE">67</validValue>
+    <validValue name="VENUE_POST_ONLY">68</validValue>
     <validValue name="PREVIOUS_DAY">80</validValue>
   </enum>
   <enum name="LogoutReason" encodingType="uint8">

@@ -102,6 +102,13 @@ public final class NewOrder {
         return setInstruction(Field.USER_TAG, tag);
     }
 
+    /** The venue rejects a post-only order, or its replace, that would execute on arrival. */
+    public NewOrder setPostOnly(boolean isPostOnly) {
+        Field.POST_ONLY.putFlag(instructions, isPostOnly);
+        hasInstructions = !OrderInstructions.isDefault(instructions);
+        return this;
+    }
+
     /** Sets every optional term, for example to those of a cached order or to {@link OrderInstructions#NONE}. */
     public NewOrder setInstructions(OrderInstructions source) {
         source.copyTo(instructions, 0);

@@ -27,7 +27,8 @@ public final class OrderInstructions {
         TRADER_TAG(OrderInstructionsDecoder.traderTagEncodingOffset(), OrderInstructionsDecoder.traderTagLength()),
         ALGORITHM_TAG(
                 OrderInstructionsDecoder.algorithmTagEncodingOffset(), OrderInstructionsDecoder.algorithmTagLength()),
-        USER_TAG(OrderInstructionsDecoder.userTagEncodingOffset(), OrderInstructionsDecoder.userTagLength());
+        USER_TAG(OrderInstructionsDecoder.userTagEncodingOffset(), OrderInstructionsDecoder.userTagLength()),
+        POST_ONLY(OrderInstructionsDecoder.postOnlyEncodingOffset(), OrderInstructionsDecoder.postOnlyEncodingLength());
 
         private final int offset;
         private final int length;
@@ -41,6 +42,23 @@ public final class OrderInstructions {
             return name().toLowerCase(Locale.ROOT);
         }
 
+        /** A flag is one byte, 0 or 1. Every other field is a tag: text that is padded with NUL. */
+        public boolean isFlag() {
+            return length == 1;
+        }
+
+        /** Writes a flag to the composite in {@code bytes}. */
+        public void putFlag(byte[] bytes, boolean isSet) {
+            requireKind(true);
+            bytes[offset] = (byte) (isSet ? 1 : 0);
+        }
+
+        private void requireKind(boolean isFlagExpected) {
+            if (isFlag() != isFlagExpected) {
+                throw new IllegalArgumentException("field " + this + " is not a " + (isFlagExpected ? "flag" : "tag"));
+            }
+        }
+
         public boolean isValidText(CharSequence text) {
             return text.length() == 0 || (text.length() <= length && Names.isValid(text));
         }
@@ -51,6 +69,7 @@ public final class OrderInstructions {
 
         /** Writes {@code text} to the composite in {@code bytes}, or throws {@link IllegalArgumentException}. */
         public void putText(byte[] bytes, CharSequence text) {
+            requireKind(false);
             if (!isValidText(text)) {
                 throw new IllegalArgumentException(getColumnName() + " " + describeInvalidText(text));
             }
@@ -102,8 +121,23 @@ public final class OrderInstructions {
         return new OrderInstructions(changedBytes);
     }
 
-    /** Returns an empty string for a default. A byte that is not printable ASCII becomes a question mark. */
+    /** Returns a copy with one changed flag. */
+    public OrderInstructions withFlag(Field field, boolean isSet) {
+        byte[] changedBytes = bytes.clone();
+        field.putFlag(changedBytes, isSet);
+        return new OrderInstructions(changedBytes);
+    }
+
+    public boolean hasFlag(Field field) {
+        field.requireKind(true);
+        return bytes[field.offset] != 0;
+    }
+
+    /** Returns an empty string for a default, and "true" for a set flag. An unprintable byte becomes a question mark. */
     public String getText(Field field) {
+        if (field.isFlag()) {
+            return hasFlag(field) ? "true" : "";
+        }
         int length = field.length;
         while (length > 0 && bytes[field.offset + length - 1] == 0) {
             length--;
@@ -145,7 +179,7 @@ public final class OrderInstructions {
     private static byte[] computeDefinedBits() {
         byte[] bits = new byte[LENGTH];
         for (Field field : FIELDS) {
-            Arrays.fill(bits, field.offset, field.offset + field.length, (byte) -1);
+            Arrays.fill(bits, field.offset, field.offset + field.length, (byte) (field.isFlag() ? 1 : -1));
         }
         return bits;
     }

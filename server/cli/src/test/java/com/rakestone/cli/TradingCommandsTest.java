@@ -54,6 +54,8 @@ class TradingCommandsTest extends ClusterTestBase {
         run(order, "--user-tag=0123456789abcdefg").expectErrorLine(ExitCodes.BAD_INPUT, "at most 16 printable");
         run(order, "--wait=30", "--trader-tag=ana", "--algorithm-tag==1+1", "--user-tag=a,b")
                 .expectOutput("ACCEPTED");
+        run(order.replace("105", "95"), "--wait=30", "--post-only").expectOutput("REJECTED", "VENUE_POST_ONLY");
+        run("order show --strategy 13 --id 1").expectOutput("time_in_force=DAY trader_tag=ana");
         run("order explain --strategy 13 --id 1").expectOutput("trader_tag=ana algorithm_tag==1+1 user_tag=a,b");
         Path file = writeFile("audit.csv", "");
         run("audit export --strategy 13 --output", file).expectDone();

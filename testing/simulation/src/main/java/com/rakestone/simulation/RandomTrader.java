@@ -51,6 +51,7 @@ final class RandomTrader implements ClusterListener {
 
     private final Set<Long> probeIds = new HashSet<>();
     private boolean hasConsecutiveIds;
+    private boolean hasInstructions = true;
     private long highestId;
     private long nextRequestTimeNs;
 
@@ -106,6 +107,8 @@ final class RandomTrader implements ClusterListener {
     /** Must precede the first request. A client sheds orders only if its IDs are consecutive. */
     void prepareFlood() {
         hasConsecutiveIds = random.nextInt(3) != 0;
+        // The gateway's backlog is sized for a flood of orders without instructions.
+        hasInstructions = false;
         strategy.setClientSettings(builder -> builder.maxPendingRequests(4096));
         strategy.restart();
     }
@@ -212,8 +215,10 @@ final class RandomTrader implements ClusterListener {
     private OrderInstructions drawInstructions() {
         OrderInstructions instructions = OrderInstructions.NONE;
         for (OrderInstructions.Field field : OrderInstructions.FIELDS) {
-            if (random.nextBoolean()) {
-                instructions = instructions.withText(field, Long.toHexString(random.nextLong()));
+            if (hasInstructions && random.nextBoolean()) {
+                instructions = field.isFlag()
+                        ? instructions.withFlag(field, true)
+                        : instructions.withText(field, Long.toHexString(random.nextLong()));
             }
         }
         return instructions;

@@ -1,5 +1,6 @@
 package com.rakestone.venue;
 
+import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.Prices;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.Side;
@@ -39,6 +40,7 @@ final class FakeGateway {
     long incarnation;
     String symbol = "ABC";
     TimeInForce timeInForce = TimeInForce.DAY;
+    OrderInstructions instructions = OrderInstructions.NONE;
 
     FakeGateway(Connection connection, IntSupplier venueDutyCycle) {
         this.connection = connection;
@@ -58,8 +60,15 @@ final class FakeGateway {
     }
 
     FakeGateway sendOrder(long clientOrderId, Side side, long quantity, long price) {
-        connection
-                .claimMessage(new VenueNewOrderEncoder())
+        int length = VenueNewOrderEncoder.BLOCK_LENGTH + (instructions.isEmpty() ? 0 : OrderInstructions.LENGTH);
+        int offset = connection.claim(VenueNewOrderEncoder.TEMPLATE_ID, length);
+        if (!instructions.isEmpty()) {
+            byte[] bytes = new byte[OrderInstructions.LENGTH];
+            instructions.copyTo(bytes, 0);
+            connection.getSendBuffer().putBytes(offset + VenueNewOrderEncoder.BLOCK_LENGTH, bytes);
+        }
+        new VenueNewOrderEncoder()
+                .wrap(connection.getSendBuffer(), offset)
                 .requestNumber(nextRequestNumber++)
                 .clientOrderId(clientOrderId)
                 .quantity(quantity)

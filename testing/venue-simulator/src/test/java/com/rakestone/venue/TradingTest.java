@@ -5,6 +5,7 @@ import static com.rakestone.protocol.sbe.Side.SELL;
 import static com.rakestone.venue.VenueFixture.getPrice;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.sbe.TimeInForce;
 import com.rakestone.venue.ledger.LedgerRow;
@@ -74,6 +75,34 @@ class TradingTest {
                         "#6 REPLACED order=1 request=4",
                         "#7 FILLED id=4 FUND ABC 10@100.01",
                         "#8 CANCEL_REJECTED order=1 request=5 TOO_LATE");
+    }
+
+    @Test
+    void postOnlyOrderOrReplaceThatWouldExecuteIsRejected() {
+        gateway.instructions = OrderInstructions.NONE.withFlag(OrderInstructions.Field.POST_ONLY, true);
+        gateway.sendOrder(1, BUY, 10, getPrice(0))
+                .sendOrder(2, BUY, 10, getPrice(-1))
+                .sendReplace(3, 2, 10, getPrice(1))
+                .sendReplace(4, 2, 10, getPrice(-2));
+        gateway.instructions = OrderInstructions.NONE;
+        assertThat(gateway.sendOrder(5, SELL, 4, getPrice(-2)).receiveMessages())
+                .containsExactly(
+                        "#1 REJECTED order=1 request=1 VENUE_POST_ONLY",
+                        "#2 ACCEPTED order=2 request=2",
+                        "#3 REPLACE_REJECTED order=2 request=3 VENUE_POST_ONLY",
+                        "#4 REPLACED order=2 request=4",
+                        "#5 ACCEPTED order=5 request=5",
+                        "#6 FILLED id=4 FUND ABC 4@99.98",
+                        "#7 FILLED id=5 FUND ABC 4@99.98");
+    }
+
+    @Test
+    void postOnlyOrderThatWouldExecuteAgainstRestingOrderIsRejected() {
+        gateway.sendOrder(1, BUY, 10, getPrice(-1)).receiveMessages();
+        venue.agent.updateSymbols(List.of(new SymbolDefinition("ABC", getPrice(-20), 100, 1, 1000)));
+        gateway.instructions = OrderInstructions.NONE.withFlag(OrderInstructions.Field.POST_ONLY, true);
+        assertThat(gateway.sendOrder(2, SELL, 10, getPrice(-1)).receiveMessages())
+                .containsExactly("#2 REJECTED order=2 request=2 VENUE_POST_ONLY");
     }
 
     @Test

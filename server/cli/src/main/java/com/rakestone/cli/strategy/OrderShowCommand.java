@@ -1,6 +1,5 @@
 package com.rakestone.cli.strategy;
 
-import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.admin.AdminException;
 import com.rakestone.admin.AdminJson;
 import com.rakestone.admin.Outcome;
@@ -10,6 +9,7 @@ import com.rakestone.client.GatewayClient;
 import com.rakestone.client.GroupRoute;
 import com.rakestone.client.StateImage;
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.sbe.EventType;
 import java.util.ArrayList;
 import java.util.HashSet;

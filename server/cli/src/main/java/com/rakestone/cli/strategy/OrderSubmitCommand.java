@@ -42,6 +42,9 @@ final class OrderSubmitCommand extends RequestCommand {
     @Option(names = "--time-in-force", paramLabel = "DAY|IOC", description = "Default: DAY.")
     TimeInForce timeInForce = TimeInForce.DAY;
 
+    @Option(names = "--post-only", description = "The venue rejects the order if it would execute on arrival.")
+    boolean isPostOnly;
+
     @Option(
             names = "--trader-tag",
             paramLabel = "TEXT",
@@ -66,6 +69,7 @@ final class OrderSubmitCommand extends RequestCommand {
                 .setQuantity(quantity)
                 .setPrice(price)
                 .setTimeInForce(timeInForce)
+                .setPostOnly(isPostOnly)
                 .setTraderTag(traderTag)
                 .setAlgorithmTag(algorithmTag)
                 .setUserTag(userTag));

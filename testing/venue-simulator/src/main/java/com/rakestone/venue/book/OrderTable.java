@@ -1,5 +1,6 @@
 package com.rakestone.venue.book;
 
+import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.venue.ledger.LedgerField;
 import com.rakestone.venue.ledger.LedgerRow;
@@ -33,6 +34,10 @@ public final class OrderTable {
     private static final int RECORD_LENGTH = 80;
 
     private static final int FREE_RECORD_SIDE = 0;
+
+    /** Shares the field SIDE with the side's code. */
+    private static final int POST_ONLY_FLAG = 1 << Byte.SIZE;
+
     private static final int RECORD_WORD_COUNT = RECORD_LENGTH / Long.BYTES;
     private static final int MAX_CHUNK_SHIFT = 18;
     private static final int BUCKETS_PER_PREALLOCATED_RECORD = 4;
@@ -103,7 +108,7 @@ public final class OrderTable {
                 .setField(LedgerField.ORDER_ID, getOrderId(index))
                 .setField(LedgerField.ACCOUNT_ID, getInt(index, ACCOUNT_ID))
                 .setField(LedgerField.SYMBOL_ID, getSymbolId(index))
-                .setField(LedgerField.SIDE, getInt(index, SIDE));
+                .setField(LedgerField.SIDE, getSideCode(index));
     }
 
     public int getSessionId(int index) {
@@ -119,7 +124,15 @@ public final class OrderTable {
     }
 
     public boolean isBuy(int index) {
-        return getInt(index, SIDE) == Side.BUY.value();
+        return getSideCode(index) == Side.BUY.value();
+    }
+
+    public boolean isPostOnly(int index) {
+        return (getInt(index, SIDE) & POST_ONLY_FLAG) != 0;
+    }
+
+    private int getSideCode(int index) {
+        return getInt(index, SIDE) & ~POST_ONLY_FLAG;
     }
 
     public long getPrice(int index) {
@@ -145,7 +158,8 @@ public final class OrderTable {
         putLong(index, ORDER_ID, row.getOrderId());
         putLong(index, OWNER, owner);
         putInt(index, NEXT_IN_BUCKET, buckets[bucket]);
-        putInt(index, SIDE, row.getSide().value());
+        boolean isPostOnly = row.getInstructions().hasFlag(OrderInstructions.Field.POST_ONLY);
+        putInt(index, SIDE, row.getSide().value() | (isPostOnly ? POST_ONLY_FLAG : 0));
         putLong(index, FILLED_QUANTITY, 0);
         putInt(index, ACCOUNT_ID, row.getAccountId());
         putInt(index, SYMBOL_ID, row.getSymbolId());

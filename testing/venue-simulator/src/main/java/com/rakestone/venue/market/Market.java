@@ -63,8 +63,9 @@ public final class Market {
     public void submitOrder(LedgerRow row, boolean isImmediateOrCancel, Reason sessionRejection) {
         state.recordRow(LedgerRowType.NEW, Reason.NONE);
         int order = state.getBook().getNewestOrder();
-        Reason rejection =
-                orders.size() > OrderBook.MAX_ORDER_COUNT ? Reason.VENUE_REJECTED : checkOrder(row, sessionRejection);
+        Reason rejection = orders.size() > OrderBook.MAX_ORDER_COUNT
+                ? Reason.VENUE_REJECTED
+                : checkOrder(order, row, sessionRejection);
         row.setField(LedgerField.ORDER_INDEX, order);
         if (rejection != Reason.NONE) {
             state.recordRow(LedgerRowType.REJECTED, rejection);
@@ -101,7 +102,7 @@ public final class Market {
         int order = findTarget(row);
         state.recordRow(LedgerRowType.REPLACE, Reason.NONE);
         boolean isTooLate = order == OrderTable.NO_ORDER || row.getQuantity() <= orders.getFilledQuantity(order);
-        Reason rejection = isTooLate ? Reason.TOO_LATE : checkOrder(row, sessionRejection);
+        Reason rejection = isTooLate ? Reason.TOO_LATE : checkOrder(order, row, sessionRejection);
         if (rejection != Reason.NONE) {
             state.recordRow(LedgerRowType.REPLACE_REJECTED, rejection);
             return;
@@ -158,7 +159,7 @@ public final class Market {
         delayedReports.recordDueReports(nowNs);
     }
 
-    private Reason checkOrder(LedgerRow row, Reason sessionRejection) {
+    private Reason checkOrder(int order, LedgerRow row, Reason sessionRejection) {
         if (sessionRejection != Reason.NONE) {
             return sessionRejection;
         }
@@ -166,7 +167,17 @@ public final class Market {
         if (instrument == null || sampler.drawEvent(switches.rejectProbability())) {
             return Reason.VENUE_REJECTED;
         }
-        return instrument.checkOrder(row.getQuantity(), row.getPrice());
+        Reason rejection = instrument.checkOrder(row.getQuantity(), row.getPrice());
+        return rejection == Reason.NONE
+                        && orders.isPostOnly(order)
+                        && isMarketable(instrument, orders.isBuy(order), row.getPrice())
+                ? Reason.VENUE_POST_ONLY
+                : rejection;
+    }
+
+    private boolean isMarketable(Instrument instrument, boolean isBuy, long price) {
+        return instrument.crossesReference(isBuy, price)
+                || state.getBook().findBestOrder(instrument.symbolId, !isBuy, price) != OrderTable.NO_ORDER;
     }
 
     private void acceptOrder(LedgerRow row) {
