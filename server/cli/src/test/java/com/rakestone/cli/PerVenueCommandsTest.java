@@ -6,12 +6,14 @@ import static org.awaitility.Awaitility.await;
 import com.rakestone.config.ClusterBuilder;
 import com.rakestone.config.KeyDirectory;
 import com.rakestone.config.Layout;
+import com.rakestone.config.StrategyConfiguration;
 import com.rakestone.config.TextFiles;
 import com.rakestone.protocol.sbe.Role;
 import com.rakestone.transport.ClusterSecret;
 import com.rakestone.transport.Principal;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
@@ -22,7 +24,13 @@ class PerVenueCommandsTest extends ClusterTestBase {
     @Override
     ClusterBuilder configureCluster(ClusterBuilder builder) {
         // Transfers between JVMs that have just started can be slow on two cores.
-        return builder.layout(Layout.PER_VENUE).addOverrides(List.of("capacities.max_allocation_wait_ms=8000"));
+        List<StrategyConfiguration> strategies = builder.getStrategies().stream()
+                .map(strategy -> new StrategyConfiguration(
+                        strategy.id(), strategy.accounts(), strategy.keyGeneration(), Optional.of(10_000)))
+                .toList();
+        return builder.layout(Layout.PER_VENUE)
+                .strategies(strategies)
+                .addOverrides(List.of("capacities.max_allocation_wait_ms=8000"));
     }
 
     /** Each group then uses 47.5% of the gross notional limit. */
