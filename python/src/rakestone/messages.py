@@ -18,6 +18,7 @@ class Side(IntEnum):
 class TimeInForce(IntEnum):
     DAY = 1
     IOC = 2
+    FOK = 3
 
 
 class EventType(IntEnum):

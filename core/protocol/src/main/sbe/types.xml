@@ -24,6 +24,7 @@
   <enum name="TimeInForce" encodingType="uint8">
     <validValue name="DAY">1</validValue>
     <validValue name="IOC">2</validValue>
+    <validValue name="FOK" description="From version 3">3</validValue>
   </enum>
   <composite name="OrderInstructions" description="The optional terms of a new order, from version 3. Zero is every default.">
     <type name="traderTag" primitiveType="char" length="16" characterEncoding="US-ASCII"/>

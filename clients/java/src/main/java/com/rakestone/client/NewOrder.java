@@ -159,11 +159,12 @@ public final class NewOrder {
     void requireEncodable() {
         Names.requireValid("account", account);
         Names.requireValid("symbol", symbol);
-        if (side != Side.BUY && side != Side.SELL) {
-            throw new IllegalArgumentException("side " + side + " must be BUY or SELL");
+        if (side == null || side.value() > OrderTerms.SIDES.size()) {
+            throw new IllegalArgumentException("side " + side + " must be one of " + OrderTerms.SIDES);
         }
-        if (timeInForce != TimeInForce.DAY && timeInForce != TimeInForce.IOC) {
-            throw new IllegalArgumentException("timeInForce " + timeInForce + " must be DAY or IOC");
+        if (timeInForce == null || timeInForce.value() > OrderTerms.TIMES_IN_FORCE.size()) {
+            throw new IllegalArgumentException(
+                    "timeInForce " + timeInForce + " must be one of " + OrderTerms.TIMES_IN_FORCE);
         }
     }
 

@@ -14,12 +14,16 @@ import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.NewOrderEntryEncoder;
 import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.protocol.sbe.Side;
+import com.rakestone.protocol.sbe.TimeInForce;
 import com.rakestone.protocol.sbe.VenueNewOrderDecoder;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class OrderInstructionsTest {
     private static final int FLAG_OFFSET = Frame.HEADER_LENGTH + NewOrderEntryEncoder.timeInForceEncodingOffset();
@@ -50,6 +54,15 @@ class OrderInstructionsTest {
     void version2DeniesInstructions() {
         fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), Versions.V2);
         assertThat(applyOrder(encodeOrder(1)).reason).isEqualTo(Reason.INVALID_ORDER);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, SELL, FOK, DENIED", "3, SELL, FOK, ACKED"})
+    void newCodesNeedVersion3(int version, Side side, TimeInForce timeInForce, EventType expected) {
+        fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), version);
+        Event outcome = fixture.applyRequest(
+                fixture.prepareOrder(buy(1, 10, 20)).side(side).timeInForce(timeInForce));
+        assertThat(outcome.type).isEqualTo(expected);
     }
 
     @Test

@@ -2,6 +2,7 @@ package com.rakestone.protocol;
 
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
+import java.util.List;
 
 /**
  * What an order instructs a venue to do, as three words: the quantity, the price and the attributes. The journal and the
@@ -15,6 +16,11 @@ import com.rakestone.protocol.sbe.TimeInForce;
  * so that the order is denied instead of being sent without them.
  */
 public final class OrderTerms {
+    /** The constants that an order may have. Their codes are dense from 1. */
+    public static final List<Side> SIDES = listDefinedConstants(Side.values());
+
+    public static final List<TimeInForce> TIMES_IN_FORCE = listDefinedConstants(TimeInForce.values());
+
     /** In the code of the time in force. */
     public static final int INSTRUCTIONS_FLAG = 0x80;
 
@@ -22,11 +28,6 @@ public final class OrderTerms {
     private static final int SIDE_SHIFT = 48;
     private static final int TIME_IN_FORCE_SHIFT = 56;
     private static final int SELL_CODE = Side.SELL.value();
-
-    /** The codes of both enums are dense from 1. Each also has NULL_VAL and SBE_UNKNOWN. */
-    private static final int MAX_SIDE_CODE = Side.values().length - 2;
-
-    private static final int MAX_TIME_IN_FORCE_CODE = TimeInForce.values().length - 2;
 
     private OrderTerms() {}
 
@@ -88,6 +89,11 @@ public final class OrderTerms {
     public static boolean hasDefinedCodes(long attributes) {
         int side = getSideCode(attributes);
         int timeInForce = getTimeInForceCode(removeInstructionsFlag(attributes));
-        return side >= 1 && side <= MAX_SIDE_CODE && timeInForce >= 1 && timeInForce <= MAX_TIME_IN_FORCE_CODE;
+        return side >= 1 && side <= SIDES.size() && timeInForce >= 1 && timeInForce <= TIMES_IN_FORCE.size();
+    }
+
+    /** A generated enum ends with SBE_UNKNOWN and NULL_VAL. */
+    private static <E> List<E> listDefinedConstants(E[] constants) {
+        return List.of(constants).subList(0, constants.length - 2);
     }
 }

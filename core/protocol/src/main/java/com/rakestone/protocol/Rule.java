@@ -121,7 +121,7 @@ public enum Rule {
     REFERENCE_PRICE_UPDATES(Versions.V3),
     /** An account can have the limits that are optional columns of the limits file. */
     OPTIONAL_LIMITS(Versions.V3),
-    /** A new order may have instructions. */
+    /** A new order may have instructions, or the time in force FOK. */
     EXTENDED_ORDER_TERMS(Versions.V3),
     ;
 

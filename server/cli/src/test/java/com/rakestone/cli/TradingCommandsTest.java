@@ -55,12 +55,17 @@ class TradingCommandsTest extends ClusterTestBase {
         run(order, "--wait=30", "--trader-tag=ana", "--algorithm-tag==1+1", "--user-tag=a,b")
                 .expectOutput("ACCEPTED");
         run(order.replace("105", "95"), "--wait=30", "--post-only").expectOutput("REJECTED", "VENUE_POST_ONLY");
+        run(order, "--wait=30", "--time-in-force=fok").expectDone().expectOutput("ACCEPTED");
         run("order show --strategy 13 --id 1").expectOutput("time_in_force=DAY trader_tag=ana");
         run("order explain --strategy 13 --id 1").expectOutput("trader_tag=ana algorithm_tag==1+1 user_tag=a,b");
         Path file = writeFile("audit.csv", "");
         run("audit export --strategy 13 --output", file).expectDone();
         assertThat(TextFiles.read(file))
-                .contains(",trader_tag,algorithm_tag,user_tag", ",SELL,DAY,1,105,", ",ana,'=1+1,\"a,b\"");
+                .contains(
+                        ",trader_tag,algorithm_tag,user_tag",
+                        ",SELL,DAY,1,105,",
+                        ",SELL,FOK,1,105,",
+                        ",ana,'=1+1,\"a,b\"");
     }
 
     @Test

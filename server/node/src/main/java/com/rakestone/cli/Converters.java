@@ -1,5 +1,6 @@
 package com.rakestone.cli;
 
+import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.Prices;
 import com.rakestone.protocol.TradingDays;
 import com.rakestone.protocol.sbe.Side;
@@ -8,6 +9,8 @@ import java.time.Duration;
 import java.time.LocalDate;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
+import java.util.List;
+import java.util.Locale;
 import picocli.CommandLine;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
@@ -44,15 +47,16 @@ public final class Converters {
 
     static void registerAll(CommandLine commandLine) {
         commandLine.registerConverter(LocalDate.class, Converters::parseDate);
-        commandLine.registerConverter(Side.class, text -> parseConstant(text, Side.BUY, Side.SELL));
-        commandLine.registerConverter(TimeInForce.class, text -> parseConstant(text, TimeInForce.DAY, TimeInForce.IOC));
+        commandLine.registerConverter(Side.class, text -> parseConstant(text, OrderTerms.SIDES));
+        commandLine.registerConverter(TimeInForce.class, text -> parseConstant(text, OrderTerms.TIMES_IN_FORCE));
         commandLine.registerConverter(Duration.class, Converters::parseSeconds);
     }
 
     /** The generated enumerations have further constants, which no user may choose. */
-    private static <E extends Enum<E>> E parseConstant(String text, E first, E second) {
-        requireMatch(text, "(?i)" + first + "|" + second, first + " or " + second);
-        return first.name().equalsIgnoreCase(text) ? first : second;
+    private static <E extends Enum<E>> E parseConstant(String text, List<E> constants) {
+        List<String> names = constants.stream().map(Enum::name).toList();
+        requireMatch(text, "(?i)" + String.join("|", names), String.join(" or ", names));
+        return constants.get(names.indexOf(text.toUpperCase(Locale.ROOT)));
     }
 
     private static LocalDate parseDate(String text) {

@@ -5,6 +5,7 @@ import com.rakestone.checker.history.EventRow;
 import com.rakestone.checker.history.VenueRow;
 import com.rakestone.checker.result.Check;
 import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.TimeInForce;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +71,7 @@ final class LedgerJoin {
                 Request request = context.requests().findRequest(groupId, row.clientOrderId);
                 if (request != null) {
                     exposure.recordReport(request, report, row.timeNs, row.timeNs);
+                    checkFillOrKill(request.order, report, row.timeNs);
                 }
                 LedgerPosition position = new LedgerPosition(row.sessionId, ledger.rowNumber, row.timeNs);
                 if (report.equals(expected)) {
@@ -79,6 +81,19 @@ final class LedgerJoin {
             }
         }
         return null;
+    }
+
+    private void checkFillOrKill(@Nullable Order order, Report report, long timeNs) {
+        if (order == null || order.timeInForce != TimeInForce.FOK) {
+            return;
+        }
+        order.hasFill |= report.type() == EventType.FILLED;
+        if (report.type() == EventType.REPLACED || (report.type() == EventType.CANCELED && order.hasFill)) {
+            context.addViolation(
+                    Check.LIFECYCLE,
+                    report.clientOrderId(),
+                    describeReport(report, timeNs) + " shows that a FOK order has rested or partly filled");
+        }
     }
 
     private void joinArrival(VenueRow row) {

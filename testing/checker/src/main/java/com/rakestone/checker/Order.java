@@ -19,6 +19,9 @@ final class Order {
     /** When the strategy received CANCELED. */
     long canceledTimeNs = RequestTiming.NO_TIME;
 
+    /** Whether the ledger has had a fill so far. */
+    boolean hasFill;
+
     Order(Request newRequest, TraceRow row) {
         this.newRequest = newRequest;
         account = row.account;

@@ -12,6 +12,7 @@ import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.Side;
+import com.rakestone.protocol.sbe.TimeInForce;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -156,6 +157,16 @@ class NoLossTest {
         order.instructions = OrderInstructions.NONE.withText(OrderInstructions.Field.USER_TAG, "a");
         history.recordArrival(history.receiveAck(order)).instructions = OrderInstructions.NONE;
         assertThat(history.getFailedChecks()).containsExactly(Check.ARRIVAL_MISMATCH);
+    }
+
+    @Test
+    void fillOrKillOrderMustNotFillPartly() {
+        TraceRow order = history.completeRequest(history.sendNew(1));
+        history.completeFill(order, 10);
+        history.receiveReport(order, history.recordRow(order, VenueRowType.CANCELED));
+        assertThat(history.getFailedChecks()).isEmpty();
+        order.timeInForce = TimeInForce.FOK;
+        assertThat(history.getFailedChecks()).containsExactly(Check.LIFECYCLE);
     }
 
     @Test

@@ -4,6 +4,7 @@ import com.rakestone.checker.history.Action;
 import com.rakestone.checker.history.TraceRow;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.OrderInstructions;
+import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
@@ -206,7 +207,8 @@ final class RandomTrader implements ClusterListener {
                 .get(0);
         order.symbol = Choices.pickElement(random, ClusterOptions.SYMBOLS).symbol();
         order.side = random.nextBoolean() ? Side.BUY : Side.SELL;
-        order.timeInForce = random.nextInt(8) == 0 ? TimeInForce.IOC : TimeInForce.DAY;
+        order.timeInForce =
+                random.nextInt(3) == 0 ? Choices.pickElement(random, OrderTerms.TIMES_IN_FORCE) : TimeInForce.DAY;
         order.instructions = random.nextInt(3) == 0 ? drawInstructions() : OrderInstructions.NONE;
         drawQuantityAndPrice(order);
         return order;

@@ -1,7 +1,7 @@
 package com.rakestone.venue;
 
 import com.rakestone.protocol.OrderInstructions;
-import com.rakestone.protocol.sbe.Side;
+import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.sbe.TimeInForce;
 import com.rakestone.protocol.sbe.VenueCancelOrderDecoder;
 import com.rakestone.protocol.sbe.VenueEndOfDayDecoder;
@@ -48,13 +48,12 @@ final class RequestDecoder {
     }
 
     /** Returns the time in force of the new order that was just decoded. */
-    boolean isImmediateOrCancel() {
-        return newOrder.timeInForce() == TimeInForce.IOC;
+    TimeInForce getTimeInForce() {
+        return newOrder.timeInForce();
     }
 
     private boolean decodeNewOrder(LedgerRow row) {
-        boolean hasValidSide = newOrder.side() == Side.BUY || newOrder.side() == Side.SELL;
-        if (!hasValidSide || !(isImmediateOrCancel() || newOrder.timeInForce() == TimeInForce.DAY)) {
+        if (!OrderTerms.hasDefinedCodes(OrderTerms.createAttributes(0, 0, newOrder.side(), getTimeInForce()))) {
             return false;
         }
         int accountOffset = newOrder.offset() + VenueNewOrderDecoder.accountEncodingOffset();

@@ -157,7 +157,7 @@ final class TradeConnection extends VenueConnection {
         }
         switch (type) {
             case VenueNewOrderDecoder.TEMPLATE_ID ->
-                market.submitOrder(row, requestDecoder.isImmediateOrCancel(), rejection);
+                market.submitOrder(row, requestDecoder.getTimeInForce(), rejection);
             case VenueCancelOrderDecoder.TEMPLATE_ID -> market.cancelOrder(row);
             case VenueReplaceOrderDecoder.TEMPLATE_ID -> market.replaceOrder(row, rejection);
             case VenueEndOfDayDecoder.TEMPLATE_ID -> market.closeDay(row);

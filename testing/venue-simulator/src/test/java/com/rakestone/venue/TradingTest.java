@@ -106,6 +106,22 @@ class TradingTest {
     }
 
     @Test
+    void fillOrKillOrderNeedsItsWholeQuantityWithinItsLimit() {
+        gateway.sendOrder(1, BUY, 10, getPrice(-1))
+                .sendOrder(2, BUY, 10, getPrice(-2))
+                .sendOrder(3, BUY, 10, getPrice(-2))
+                .sendOrder(4, BUY, 10, getPrice(-3))
+                .receiveMessages();
+        venue.agent.updateSymbols(List.of(new SymbolDefinition("ABC", getPrice(-4), 100, 1, 1000)));
+        gateway.timeInForce = TimeInForce.FOK;
+        assertThat(gateway.sendOrder(5, SELL, 31, getPrice(-2)).receiveMessages())
+                .containsExactly("#5 ACCEPTED order=5 request=5", "#6 CANCELED order=5 request=0 IOC_EXPIRED");
+        assertThat(gateway.sendOrder(6, SELL, 30, getPrice(-2)).receiveMessages())
+                .hasSize(7)
+                .endsWith("#13 FILLED id=6 FUND ABC 10@99.98");
+    }
+
+    @Test
     void immediateOrCancelOrderDoesNotRest() {
         gateway.timeInForce = TimeInForce.IOC;
 

@@ -39,7 +39,7 @@ final class OrderSubmitCommand extends RequestCommand {
     @Option(names = "--price", required = true, paramLabel = "PRICE", converter = Converters.Price.class)
     long price;
 
-    @Option(names = "--time-in-force", paramLabel = "DAY|IOC", description = "Default: DAY.")
+    @Option(names = "--time-in-force", paramLabel = "DAY|IOC|FOK", description = "Default: DAY.")
     TimeInForce timeInForce = TimeInForce.DAY;
 
     @Option(names = "--post-only", description = "The venue rejects the order if it would execute on arrival.")

@@ -4,6 +4,7 @@ import com.rakestone.gateway.pipeline.RecordBacklog;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.ImageOrderEncoder;
 import com.rakestone.protocol.sbe.SendWindowEncoder;
+import com.rakestone.protocol.sbe.TimeInForce;
 import com.rakestone.transport.Connection;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -87,6 +88,10 @@ final class FrameOutbox {
         }
         reducedOrder.putBytes(0, buffer, frameOffset, reducedOrder.capacity());
         Frame.putHeader(reducedOrder, 0, ImageOrderEncoder.TEMPLATE_ID, ImageOrderEncoder.BLOCK_LENGTH);
+        int timeInForceOffset = Frame.HEADER_LENGTH + ImageOrderEncoder.timeInForceEncodingOffset();
+        if (reducedOrder.getByte(timeInForceOffset) == TimeInForce.FOK.value()) {
+            reducedOrder.putByte(timeInForceOffset, (byte) TimeInForce.IOC.value());
+        }
         sendFrame(reducedOrder, 0);
     }
 

@@ -5,6 +5,7 @@ import com.rakestone.checker.history.RowSource;
 import com.rakestone.checker.history.TraceRow;
 import com.rakestone.config.csv.CsvReader;
 import com.rakestone.config.csv.CsvWriter;
+import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
 import java.nio.file.Path;
@@ -14,7 +15,7 @@ import java.util.concurrent.TimeUnit;
 /** The format of trace.csv. A row that the gateway must deny, such as one with a negative quantity, is valid. */
 public final class TraceCsv extends CsvFormat<TraceRow> {
     private static final List<Action> ACTIONS = List.of(Action.values());
-    private static final List<TimeInForce> TIMES_IN_FORCE = List.of(TimeInForce.DAY, TimeInForce.IOC);
+
     private static final List<String> NEW_COLUMNS =
             List.of("account", "symbol", "side", "quantity", "price", "time_in_force");
     private static final List<String> CANCEL_COLUMNS = List.of("orig_client_order_id");
@@ -58,7 +59,7 @@ public final class TraceCsv extends CsvFormat<TraceRow> {
         row.price = Cells.readOptionalPrice(reader);
         row.timeInForce = reader.isEmpty("time_in_force")
                 ? TimeInForce.NULL_VAL
-                : reader.getEnum("time_in_force", TIMES_IN_FORCE);
+                : reader.getEnum("time_in_force", OrderTerms.TIMES_IN_FORCE);
     }
 
     @Override

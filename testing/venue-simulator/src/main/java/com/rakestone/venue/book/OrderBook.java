@@ -58,6 +58,11 @@ public final class OrderBook {
         return levels.findBestOrder(symbolId, isBuy, worstPrice);
     }
 
+    /** Returns whether the ranked orders of one side, up to {@code worstPrice}, have {@code quantity} open. */
+    public boolean hasQuantity(int symbolId, boolean isBuy, long worstPrice, long quantity) {
+        return levels.hasQuantity(symbolId, isBuy, worstPrice, quantity);
+    }
+
     /** Loads a symbol's price levels into the cache. The result is arbitrary. */
     public long prefetchLevels(int symbolId) {
         return levels.prefetchLevels(symbolId);

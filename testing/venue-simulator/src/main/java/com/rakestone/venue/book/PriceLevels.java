@@ -32,6 +32,25 @@ final class PriceLevels {
         return hasMatch ? getFirstOrder(levels, FIRST_LEVEL) : NO_ORDER;
     }
 
+    boolean hasQuantity(int symbolId, boolean isBuy, long worstPrice, long quantity) {
+        if (findBestOrder(symbolId, isBuy, worstPrice) == NO_ORDER) {
+            return false;
+        }
+        long[] levels = sides[getSideIndex(symbolId, isBuy)];
+        long missingQuantity = quantity;
+        for (int level = FIRST_LEVEL;
+                level < levels[0] && levels[level] <= getRank(isBuy, worstPrice);
+                level += LEVEL_LENGTH) {
+            for (int order = getFirstOrder(levels, level); order != NO_ORDER; order = orders.getNextInLevel(order)) {
+                missingQuantity -= orders.getOpenQuantity(order);
+                if (missingQuantity <= 0) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
     /** Loads both sides of a symbol into the cache. The result is arbitrary. */
     long prefetchLevels(int symbolId) {
         long sum = 0;

@@ -3,6 +3,7 @@ package com.rakestone.venue.market;
 import com.rakestone.config.VenueSwitches;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.protocol.sbe.TimeInForce;
 import com.rakestone.venue.book.OrderBook;
 import com.rakestone.venue.book.OrderTable;
 import com.rakestone.venue.book.TradableRange;
@@ -60,7 +61,7 @@ public final class Market {
     }
 
     /** {@code sessionRejection} is why the session may not trade now, or NONE. */
-    public void submitOrder(LedgerRow row, boolean isImmediateOrCancel, Reason sessionRejection) {
+    public void submitOrder(LedgerRow row, TimeInForce timeInForce, Reason sessionRejection) {
         state.recordRow(LedgerRowType.NEW, Reason.NONE);
         int order = state.getBook().getNewestOrder();
         Reason rejection = orders.size() > OrderBook.MAX_ORDER_COUNT
@@ -73,14 +74,14 @@ public final class Market {
         }
         if (sampler.drawEvent(switches.fillBeforeAcceptProbability())) {
             savedRequest.copyFrom(row);
-            matchOrder(order);
+            matchOrder(order, timeInForce);
             state.beginCopiedRow(savedRequest);
             acceptOrder(row);
         } else {
             acceptOrder(row);
-            matchOrder(order);
+            matchOrder(order, timeInForce);
         }
-        if (isImmediateOrCancel && orders.isOpen(order)) {
+        if (timeInForce != TimeInForce.DAY && orders.isOpen(order)) {
             state.recordCancel(order, 0, Reason.IOC_EXPIRED);
         }
     }
@@ -110,7 +111,7 @@ public final class Market {
         row.setField(LedgerField.PREVIOUS_CLIENT_ORDER_ID, orders.getClientOrderId(order));
         state.recordRow(LedgerRowType.REPLACED, Reason.NONE);
         delayedReports.onOrderReplaced(row);
-        matchOrder(order);
+        matchOrder(order, TimeInForce.DAY);
     }
 
     public void closeDay(LedgerRow row) {
@@ -187,9 +188,12 @@ public final class Market {
         }
     }
 
-    private void matchOrder(int order) {
+    private void matchOrder(int order, TimeInForce timeInForce) {
         if (state.getBook().isRanked(order)) {
-            matcher.matchOrder(order, Objects.requireNonNull(instruments.findInstrument(orders.getSymbolId(order))));
+            matcher.matchOrder(
+                    order,
+                    Objects.requireNonNull(instruments.findInstrument(orders.getSymbolId(order))),
+                    timeInForce == TimeInForce.FOK);
         }
     }
 

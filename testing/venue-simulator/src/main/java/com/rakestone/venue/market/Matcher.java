@@ -26,20 +26,27 @@ final class Matcher {
         orders = book.getOrders();
     }
 
-    /** Executes a new or replaced order as far as its price allows. */
-    void matchOrder(int order, Instrument instrument) {
+    /** Executes a new or replaced order as far as its price allows, or not at all if {@code isFillOrKill} and a part would remain. */
+    void matchOrder(int order, Instrument instrument, boolean isFillOrKill) {
         long limitPrice = orders.getPrice(order);
         if (instrument.crossesReference(orders.isBuy(order), limitPrice)) {
             long worstPrice = instrument.clampToTicks(limitPrice, Instrument.BACKGROUND_TICK_COUNT);
             long firstPrice =
                     sampler.drawEvent(switches.priceImprovementProbability()) ? instrument.referencePrice : worstPrice;
             if (matchRestingOrders(order, instrument, firstPrice)) {
-                recordFill(order, drawBackgroundQuantity(order, instrument), firstPrice);
+                recordFill(
+                        order,
+                        isFillOrKill ? orders.getOpenQuantity(order) : drawBackgroundQuantity(order, instrument),
+                        firstPrice);
             }
             // A remainder does not rest at a price beyond every background order: it trades with the last of them.
             if (limitPrice != worstPrice && matchRestingOrders(order, instrument, worstPrice)) {
                 recordFill(order, orders.getOpenQuantity(order), worstPrice);
             }
+        } else if (isFillOrKill
+                && !book.hasQuantity(
+                        instrument.symbolId, !orders.isBuy(order), limitPrice, orders.getOpenQuantity(order))) {
+            return;
         }
         matchRestingOrders(order, instrument, limitPrice);
     }
