@@ -66,6 +66,8 @@ class Reason(IntEnum):
     REPLACE_CAPACITY = 18
     OPEN_NOTIONAL_LIMIT = 24
     REDUCE_ONLY = 25
+    STRATEGY_RATE_LIMIT = 26
+    FIRM_LIMIT = 27
     ORDER_TOO_OLD = 36
     CANCEL_REQUESTED = 40
     CANCEL_ALL = 41
@@ -209,13 +211,14 @@ class Event(NamedTuple):
     def describe_cause(self) -> str:
         """Return the cause of a denial in the user's units, or an empty string if its reason has no description."""
         limit, used, requested = self.limit_amount, self.used_amount, self.requested_amount
-        if self.reason is Reason.OPEN_NOTIONAL_LIMIT:
-            amounts = f"{format_price(used)} plus {format_price(requested)}"
-            return f"open notional {amounts} exceeds max_open_notional {format_price(limit)}"
-        if self.reason is Reason.REDUCE_ONLY:
-            return f"the account is reduce-only, and quantity {requested} exceeds the {max(0, -used)} left to reduce"
         if self.reason is not Reason.INVALID_ORDER:
-            return ""
+            format_amount = format_price if self.is_notional else str
+            return _LIMIT_CAUSES.get((self.reason, self.is_notional), "").format(
+                limit=format_amount(limit),
+                used=format_amount(used),
+                requested=format_amount(requested),
+                reducible=max(0, -used),
+            )
         if not limit:
             return _UNRESOLVED_CAUSES.get(used, "")
         if self.is_notional:
@@ -229,6 +232,16 @@ class Event(NamedTuple):
         return f"quantity {requested} is not above the filled quantity {used}" if requested <= used else ""
 
 
+_OPEN_NOTIONAL_CAUSE = "open notional {used} plus {requested} exceeds max_open_notional {limit}"
+_REDUCE_ONLY_CAUSE = "the account is reduce-only, and quantity {requested} exceeds the {reducible} left to reduce"
+# By the reason, and whether the amounts are notional.
+_LIMIT_CAUSES = {
+    (Reason.OPEN_NOTIONAL_LIMIT, True): _OPEN_NOTIONAL_CAUSE,
+    (Reason.REDUCE_ONLY, False): _REDUCE_ONLY_CAUSE,
+    (Reason.STRATEGY_RATE_LIMIT, False): "the strategy has reached its max_orders_per_second {limit}",
+    (Reason.FIRM_LIMIT, False): "the firm has reached its max_orders_per_second {limit}",
+    (Reason.FIRM_LIMIT, True): "the firm's " + _OPEN_NOTIONAL_CAUSE,
+}
 _UNRESOLVED_CAUSES = {
     1: "the account is unknown",
     2: "the symbol is unknown",

@@ -53,6 +53,7 @@
       <validValue name="QUERY_ORDERS" description="From version 3. minKeyGeneration is the page cursor">110</validValue>
       <validValue name="QUERY_SYMBOLS" description="From version 3">111</validValue>
       <validValue name="SET_REFERENCE_PRICES" description="From version 3. Its StagedSymbol rows have a tickSize and a lotSize of 0">112</validValue>
+      <validValue name="SET_SCOPE_LIMITS" description="From version 3. The scope is the firm or a strategy">120</validValue>
       <validValue name="REOPEN_DAY">80</validValue>
       <validValue name="OPEN_CONFIRMED_DAY">81</validValue>
       <validValue name="LOAD_CLOSING_POSITIONS">82</validValue>
@@ -400,6 +401,12 @@
   <sbe:message name="StagedSendDeadline" id="142">
     <field name="sendDeadlineMs" id="1" type="int32"/>
     <field name="strategyId" id="2" type="uint16"/>
+  </sbe:message>
+
+  <!-- One limit of the firm or of a strategy. From version 3. -->
+  <sbe:message name="StagedScopeLimit" id="160">
+    <field name="amount" id="1" type="int64"/>
+    <field name="typeIndex" id="2" type="uint8" description="Of ScopeLimitType"/>
   </sbe:message>
 
   <!-- Reference data of one symbol. -->

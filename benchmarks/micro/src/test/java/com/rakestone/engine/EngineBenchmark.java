@@ -28,8 +28,8 @@ public class EngineBenchmark {
     @Param({"10", "100"})
     public int oldOrderPercent;
 
-    /** The optional limit that every account has, too high to deny an order; empty for none. */
-    @Param({"", "MAX_OPEN_NOTIONAL"})
+    /** The optional limit that every account has, too high to deny an order; STRATEGY for those of strategies; empty for none. */
+    @Param({"", "MAX_OPEN_NOTIONAL", "STRATEGY"})
     public String optionalLimit = "";
 
     private final SyntheticLoad load = new SyntheticLoad(Capacities.DEFAULTS, 1_000_000);
@@ -46,7 +46,9 @@ public class EngineBenchmark {
 
     @Setup
     public void prepareState() {
-        if (!optionalLimit.isEmpty()) {
+        if (optionalLimit.equals("STRATEGY")) {
+            load.setStrategyLimits(LimitType.NONE - 1);
+        } else if (!optionalLimit.isEmpty()) {
             load.setLimit(LimitType.valueOf(optionalLimit), LimitType.NONE - 1);
         }
         writeSnapshot();

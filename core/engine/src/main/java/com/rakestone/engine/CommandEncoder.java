@@ -20,6 +20,7 @@ import com.rakestone.protocol.sbe.StageBeginEntryEncoder;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -61,6 +62,7 @@ public final class CommandEncoder {
                 || command instanceof Command.QuerySymbols
                 || command instanceof Command.SetReferencePrices
                 || hasOptionalLimit(command)
+                || command instanceof Command.SetScopeLimits
                 || (command instanceof Command.PackedFile file && file.type() == CommandType.SET_REFERENCE_PRICES)
                 || (command instanceof Command.QueryPage page && needsVersion3(page.query()));
     }
@@ -146,6 +148,9 @@ public final class CommandEncoder {
         } else if (command instanceof Command.SetLimits set) {
             rows.stageLimits(set.limits());
             return CommandType.SET_LIMITS;
+        } else if (command instanceof Command.SetScopeLimits set) {
+            new TreeMap<>(set.limits()).forEach(rows::stageScopeLimit);
+            return encodeTarget(CommandType.SET_SCOPE_LIMITS, set.target());
         } else if (command instanceof Command.ApplyLimits apply) {
             stageLimits(apply.limits());
             return apply.isDryRun() ? CommandType.QUERY_LIMIT_CHANGES : CommandType.APPLY_LIMITS;

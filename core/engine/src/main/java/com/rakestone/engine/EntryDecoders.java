@@ -41,6 +41,7 @@ import com.rakestone.protocol.sbe.StagedLimitsDecoder;
 import com.rakestone.protocol.sbe.StagedPermissionDecoder;
 import com.rakestone.protocol.sbe.StagedPositionDecoder;
 import com.rakestone.protocol.sbe.StagedRouteDecoder;
+import com.rakestone.protocol.sbe.StagedScopeLimitDecoder;
 import com.rakestone.protocol.sbe.StagedSendDeadlineDecoder;
 import com.rakestone.protocol.sbe.StagedSessionAddressDecoder;
 import com.rakestone.protocol.sbe.StagedSessionDecoder;
@@ -127,6 +128,7 @@ final class EntryDecoders {
                         new StagedSendDeadlineDecoder(),
                         new StagedSymbolDecoder(),
                         new StagedLimitsDecoder(),
+                        new StagedScopeLimitDecoder(),
                         new StagedPositionDecoder())
                 .forEach(this::registerDecoder);
     }

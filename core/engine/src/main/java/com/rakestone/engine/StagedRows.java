@@ -11,6 +11,7 @@ import com.rakestone.protocol.NameTable;
 import com.rakestone.protocol.Names;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.OpeningPosition;
+import com.rakestone.protocol.reference.ScopeLimitType;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.sbe.CommandType;
 import com.rakestone.protocol.sbe.StagePrepareEntryEncoder;
@@ -20,6 +21,7 @@ import com.rakestone.protocol.sbe.StagedLimitsEncoder;
 import com.rakestone.protocol.sbe.StagedPermissionEncoder;
 import com.rakestone.protocol.sbe.StagedPositionEncoder;
 import com.rakestone.protocol.sbe.StagedRouteEncoder;
+import com.rakestone.protocol.sbe.StagedScopeLimitEncoder;
 import com.rakestone.protocol.sbe.StagedSendDeadlineEncoder;
 import com.rakestone.protocol.sbe.StagedSessionAddressEncoder;
 import com.rakestone.protocol.sbe.StagedSessionEncoder;
@@ -171,6 +173,10 @@ final class StagedRows {
             row.limit(Math.max(row.limit(), StagedLimitsLayout.putLimit(buffer, type, limits.getLimit(type))));
         }
         stageRow(row);
+    }
+
+    void stageScopeLimit(ScopeLimitType type, long amount) {
+        stageRow(new StagedScopeLimitEncoder().wrap(buffer, 0).amount(amount).typeIndex((short) type.getIndex()));
     }
 
     void stagePosition(OpeningPosition position) {

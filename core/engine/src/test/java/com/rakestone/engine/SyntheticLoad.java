@@ -2,6 +2,7 @@ package com.rakestone.engine;
 
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.engine.api.VenueQueue;
@@ -10,10 +11,12 @@ import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.RequestRecord;
 import com.rakestone.protocol.reference.LimitType;
+import com.rakestone.protocol.reference.ScopeLimitType;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.sbe.CancelEntryEncoder;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.ExecutionReportEntryEncoder;
+import com.rakestone.protocol.sbe.HaltScope;
 import com.rakestone.protocol.sbe.NewOrderEntryEncoder;
 import com.rakestone.protocol.sbe.OrderReportEntryEncoder;
 import com.rakestone.protocol.sbe.Reason;
@@ -21,6 +24,7 @@ import com.rakestone.protocol.sbe.ReplaceEntryEncoder;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -266,6 +270,16 @@ final class SyntheticLoad extends DiscardingOutput {
         for (int strategyId = 1; strategyId <= STRATEGY_COUNT; strategyId++) {
             applyCommand(new Command.SetLimits(LimitValues.of(
                     "A" + strategyId, LimitValues.ALL_SYMBOLS, type -> type == setType ? value : LimitType.UNSET)));
+        }
+    }
+
+    /** Gives every strategy of the load each of its limits. */
+    void setStrategyLimits(long value) {
+        Map<ScopeLimitType, Long> limits = ScopeLimitType.ALL.stream()
+                .filter(type -> type.isValidFor(HaltScope.STRATEGY))
+                .collect(Collectors.toMap(type -> type, type -> value));
+        for (int strategyId = 1; strategyId <= STRATEGY_COUNT; strategyId++) {
+            applyCommand(new Command.SetScopeLimits(HaltTarget.ofStrategy(strategyId), limits));
         }
     }
 

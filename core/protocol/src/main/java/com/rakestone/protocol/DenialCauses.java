@@ -9,16 +9,24 @@ final class DenialCauses {
     /** Returns an empty string if the {@link Reason} of {@code event} has no description. */
     static String describeCause(Event event) {
         return switch (event.reason) {
-            case OPEN_NOTIONAL_LIMIT ->
-                "open notional %s plus %s exceeds max_open_notional %s"
-                        .formatted(
-                                Prices.format(event.usedAmount),
-                                Prices.format(event.requestedAmount),
-                                Prices.format(event.limitAmount));
+            case OPEN_NOTIONAL_LIMIT -> describeOpenNotional(event);
             case REDUCE_ONLY ->
                 "the account is reduce-only, and quantity " + event.requestedAmount + " exceeds the "
                         + Math.max(0, -event.usedAmount) + " left to reduce";
+            case STRATEGY_RATE_LIMIT -> "the strategy has reached its max_orders_per_second " + event.limitAmount;
+            case FIRM_LIMIT ->
+                event.isNotional
+                        ? "the firm's " + describeOpenNotional(event)
+                        : "the firm has reached its max_orders_per_second " + event.limitAmount;
             default -> InvalidOrders.describeCause(event);
         };
+    }
+
+    private static String describeOpenNotional(Event event) {
+        return "open notional %s plus %s exceeds max_open_notional %s"
+                .formatted(
+                        Prices.format(event.usedAmount),
+                        Prices.format(event.requestedAmount),
+                        Prices.format(event.limitAmount));
     }
 }

@@ -122,6 +122,9 @@ public enum Rule {
     /** An account can have the limits that are optional columns of the limits file. */
     OPTIONAL_LIMITS(Versions.V3),
     /** A new order may have instructions, or the time in force FOK. */
+    /** The firm and each strategy can have limits of their own. */
+    SCOPE_LIMITS(Versions.V3),
+    /** A new order may have instructions. */
     EXTENDED_ORDER_TERMS(Versions.V3),
     ;
 

@@ -36,6 +36,7 @@ public sealed interface AdminRequest {
                 Command.Kill.class,
                 Command.Resume.class,
                 Command.SetLimits.class,
+                Command.SetScopeLimits.class,
                 Command.ApplyLimits.class,
                 Command.EditLimits.class,
                 Command.ApplySymbols.class,

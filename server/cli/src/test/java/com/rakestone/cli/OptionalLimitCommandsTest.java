@@ -50,4 +50,36 @@ class OptionalLimitCommandsTest extends ClusterTestBase {
         run("limits set --account ACCOUNT2 --reduce-only false").expectDone();
         run(SUBMIT + " --strategy 2 --side BUY --quantity 5").expectDone();
     }
+
+    @Test
+    void breakerHaltsAStrategyUntilItIsResumed() {
+        String order = SUBMIT + " --strategy 3 --side BUY --quantity 5";
+        run("limits set --strategy 3 --max-orders-per-second 0 --max-denials-per-second 0")
+                .expectDone();
+        assertThat(run("limits show").expectDone().output()).containsPattern("STRATEGY 3 +max_orders_per_second +0 +0");
+
+        run(order).expectRefusal("the strategy has reached its max_orders_per_second 0");
+        run(order).expectRefusal("HALTED");
+        run("status").expectOutput("breaker", "more than 0 denials in one second");
+
+        run("limits set --strategy 3 --max-orders-per-second none").expectDone();
+        run("resume --strategy 3").expectDone();
+        run(order).expectDone();
+    }
+
+    @Test
+    void firmLimitBindsEveryAccount() {
+        run("limits set --firm --max-open-notional 100").expectDone();
+        run(SUBMIT + " --strategy 4 --side BUY --quantity 1")
+                .expectRefusal("FIRM_LIMIT", "plus 110 exceeds max_open_notional 100");
+        run("limits set --firm --max-open-notional none").expectDone();
+    }
+
+    @Test
+    void optionOfAnotherOwnerIsRefused() {
+        assertThat(run("limits set --strategy 3 --max-long-position 5").errors())
+                .contains("--max-long-position does not apply to --strategy");
+        assertThat(run("limits set --account ACCOUNT3 --max-long-position none").errors())
+                .contains("cannot be none");
+    }
 }

@@ -15,6 +15,7 @@ final class EventJoin {
     private final Map<String, LedgerJoin> ledgersByVenue;
     private final SequenceCheck sequence;
     private final ExposureRecorder exposure;
+    private @Nullable StrategyLimitCheck strategyLimits;
 
     EventJoin(StrategyContext context, Map<String, LedgerJoin> ledgersByVenue) {
         this.context = context;
@@ -46,6 +47,10 @@ final class EventJoin {
             addViolation(Check.OUTCOME, row, "is a second outcome; the first is " + request.describeOutcome());
         } else {
             request.setOutcome(row);
+            if (strategyLimits == null) {
+                strategyLimits = new StrategyLimitCheck(context, row.groupId);
+            }
+            strategyLimits.checkOutcome(request, row.event);
             if (request.isAcked() && request.action != Action.CANCEL_ALL) {
                 joinAck(row, request);
             }

@@ -1,6 +1,7 @@
 package com.rakestone.checker;
 
 import com.rakestone.checker.history.History;
+import com.rakestone.checker.history.ScopeLimitChange;
 import com.rakestone.checker.result.CheckResult;
 import com.rakestone.checker.result.FalseDenials;
 import com.rakestone.checker.result.TimingListener;
@@ -119,6 +120,17 @@ public final class HistoryChecker {
                 (session, streams) -> tasks.add(() -> ReportOrderCheck.checkSession(session, streams, run.violations)));
         accounts.forEach(account ->
                 tasks.addAll(new AccountCheck(run, account, output.getStreams(account)).createTasks(falseDenialCount)));
+        run.metadata.scopeLimitChanges().stream()
+                .filter(change -> change.strategyId() == ScopeLimitChange.FIRM)
+                .map(ScopeLimitChange::groupId)
+                .distinct()
+                .forEach(groupId -> {
+                    FirmLimitCheck check = new FirmLimitCheck(run, groupId);
+                    accounts.forEach(account -> check.addAccount(
+                            account,
+                            output.getStreams(account).journalsByGroup().getOrDefault(groupId, List.of())));
+                    tasks.add(check::checkJournal);
+                });
         Tasks.runAll(tasks, executor);
     }
 

@@ -23,6 +23,7 @@ final class RunContext {
             Check.LEDGER_EXPOSURE,
             Check.JOURNAL_EXPOSURE,
             Check.FINAL_EXPOSURE,
+            Check.FIRM_LIMIT,
             Check.EXPOSURE_MISMATCH,
             Check.LIFECYCLE,
             Check.REPORT_ORDER);

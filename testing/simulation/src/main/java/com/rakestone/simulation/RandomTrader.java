@@ -51,6 +51,7 @@ final class RandomTrader implements ClusterListener {
     private final int minSkippedIdCount;
 
     private final Set<Long> probeIds = new HashSet<>();
+    private final TraceRow previousOrder = new TraceRow();
     private boolean hasConsecutiveIds;
     private boolean hasInstructions = true;
     private long highestId;
@@ -211,7 +212,20 @@ final class RandomTrader implements ClusterListener {
                 random.nextInt(3) == 0 ? Choices.pickElement(random, OrderTerms.TIMES_IN_FORCE) : TimeInForce.DAY;
         order.instructions = random.nextInt(3) == 0 ? drawInstructions() : OrderInstructions.NONE;
         drawQuantityAndPrice(order);
+        if (order.clientOrderId % 16 < 3 && strategy.listVenueNames().contains(previousOrder.venue)) {
+            repeatPreviousTerms(order);
+        }
+        previousOrder.copyFrom(order);
         return order;
+    }
+
+    /** The breaker counts runs of identical orders. */
+    private void repeatPreviousTerms(TraceRow order) {
+        order.venue = previousOrder.venue;
+        order.symbol = previousOrder.symbol;
+        order.side = previousOrder.side;
+        order.quantity = previousOrder.quantity;
+        order.price = previousOrder.price;
     }
 
     private OrderInstructions drawInstructions() {

@@ -79,6 +79,7 @@ final class AccountMoveCommands {
     }
 
     long registerGroup(int groupId) {
+        ScopeLimitCommands.validateNewGroup(state, groupId);
         return state.registeredGroups.addId(Validation.requireId("groupId", groupId)) ? 1 : 0;
     }
 

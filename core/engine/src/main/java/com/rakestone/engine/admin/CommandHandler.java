@@ -196,6 +196,7 @@ public final class CommandHandler {
                 CommandEffect.ofCount(
                         staging.requirePreparedRows(commandId, symbols).applySymbols());
             case SET_LIMITS -> staging.requireValidRows(commandId, limits).setLimits(attribution);
+            case SET_SCOPE_LIMITS -> new ScopeLimitCommands(services).setLimits(entry, attribution);
             case APPLY_LIMITS ->
                 staging.requirePreparedRows(commandId, limits).applyLimits(attribution, entry.targetId());
             case LOAD_POSITIONS, LOAD_CLOSING_POSITIONS ->

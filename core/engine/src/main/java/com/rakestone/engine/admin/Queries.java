@@ -131,6 +131,10 @@ public final class Queries {
                 state.sessions
                         .streamRetiredIds()
                         .mapToObj(state.sessions::getSession)
+                        .toList(),
+                state.scopeLimits
+                        .streamRows()
+                        .mapToObj(row -> ScopeLimitCommands.describeLimits(state, row))
                         .toList());
     }
 
@@ -239,7 +243,7 @@ public final class Queries {
                 limits.getAccountLimit(accountId, LimitType.MAX_ORDERS_PER_SECOND),
                 accounts.isSet(accountId, AccountTable.IS_OVER_LIMIT),
                 describePositions(accountId, segment.positions()),
-                accounts.isSet(accountId, AccountTable.HAS_OPEN_NOTIONAL_LIMIT)
+                limits.isEnabled(accountId, LimitType.MAX_OPEN_NOTIONAL)
                         ? Optional.of(new ResultData.OpenNotional(
                                 accounts.getOpenNotional(accountId),
                                 limits.getAccountLimit(accountId, LimitType.MAX_OPEN_NOTIONAL)))

@@ -35,6 +35,7 @@ final class TopologyValidator {
         boolean isDayClosed = state.getDayState() == EngineSummary.DayState.CLOSED;
         SharingValidator.validateChange(current, topology.sharing(), isDayClosed);
         for (Topology.SharedAccount shared : topology.sharing().accounts()) {
+            shared.groupIds().forEach(groupId -> ScopeLimitCommands.validateNewGroup(state, groupId));
             int accountId = state.accounts.findId(shared.account());
             if (accountId >= 0) {
                 SharingValidator.validateLimits(

@@ -2,6 +2,7 @@ package com.rakestone.engine.api;
 
 import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.OpeningPosition;
+import com.rakestone.protocol.reference.ScopeLimitType;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.sbe.CommandType;
 import com.rakestone.protocol.sbe.Role;
@@ -41,6 +42,12 @@ public sealed interface Command {
 
     /** Changes the limits that are set in {@code limits}. Returns {@link ResultData.LimitChanges}. */
     record SetLimits(LimitValues limits) implements Command {}
+
+    /**
+     * Changes these limits of the firm or of a strategy; {@link LimitType#NONE} removes one. Returns the target's {@link
+     * ResultData.ScopeLimits}.
+     */
+    record SetScopeLimits(HaltTarget target, Map<ScopeLimitType, Long> limits) implements Command {}
 
     /** Replaces every limit of the group. Returns {@link ResultData.LimitChanges}. */
     record ApplyLimits(LimitTable limits, boolean isDryRun) implements Command {}

@@ -2,8 +2,10 @@ package com.rakestone.engine.api;
 
 import com.rakestone.protocol.reference.ExposureAmounts;
 import com.rakestone.protocol.reference.LimitType;
+import com.rakestone.protocol.reference.ScopeLimitType;
 import com.rakestone.protocol.sbe.Side;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** What a command returns besides its status. A limit that is not set is {@link LimitValues#UNSET}. */
@@ -78,7 +80,8 @@ public sealed interface ResultData {
             boolean isDayOpenedOnItsDate,
             boolean hasMoveSinceClose,
             int limitRevision,
-            List<Topology.Session> retiredSessions)
+            List<Topology.Session> retiredSessions,
+            List<ScopeLimits> scopeLimits)
             implements ResultData {
         public boolean isDayOpen() {
             return dayState == EngineSummary.DayState.OPEN;
@@ -153,6 +156,14 @@ public sealed interface ResultData {
             long workingSellQuantity,
             long maxLongPosition,
             long maxShortPosition) {}
+
+    /** The limits that are set for the firm or a strategy, their current usage, and the origin of their last change. */
+    record ScopeLimits(
+            HaltTarget target,
+            Map<ScopeLimitType, Long> limits,
+            Map<ScopeLimitType, Long> usages,
+            Attribution attribution)
+            implements ResultData {}
 
     record ActiveHalt(HaltTarget target, boolean isKill, Attribution attribution) {}
 

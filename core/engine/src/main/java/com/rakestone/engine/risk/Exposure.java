@@ -42,7 +42,7 @@ public final class Exposure {
         this.positions = positions;
         this.limits = limits;
         this.alarms = alarms;
-        openNotionals = new OpenNotionals(accounts, positions, symbols, limits);
+        openNotionals = new OpenNotionals(group, accounts, positions, symbols, limits);
     }
 
     public OpenNotionals getOpenNotionals() {

@@ -7,6 +7,7 @@ import static com.rakestone.engine.state.Strides.SYMBOLS;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.state.AccountTable;
+import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.Limits;
 import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.SymbolTable;
@@ -15,7 +16,7 @@ import java.util.BitSet;
 import java.util.stream.IntStream;
 
 /**
- * Maintains the open notional of the accounts that have a limit on it: the sum, over the symbols, of the largest position
+ * Maintains the open notional of the accounts that have a limit on it, or of all if the firm has one: the sum, over the symbols, of the largest position
  * that the working orders can lead to, at the top of the band. See journal/open-notional.md.
  */
 public final class OpenNotionals {
@@ -23,20 +24,24 @@ public final class OpenNotionals {
     private static final int SCANNED_ROWS_PER_LOOKUP = 8;
 
     private final AccountTable accounts;
+    private final GroupTable group;
     private final PositionTable positions;
     private final SymbolTable symbols;
     private final Limits limits;
 
-    public OpenNotionals(AccountTable accounts, PositionTable positions, SymbolTable symbols, Limits limits) {
+    public OpenNotionals(
+            GroupTable group, AccountTable accounts, PositionTable positions, SymbolTable symbols, Limits limits) {
         this.accounts = accounts;
+        this.group = group;
         this.positions = positions;
         this.symbols = symbols;
         this.limits = limits;
     }
 
-    /** Follows a change of the account's limits. */
+    /** Follows a change of the account's limits, or of the firm's. */
     public void reviewLimit(int accountId) {
-        boolean hasLimit = limits.isEnabled(accountId, LimitType.MAX_OPEN_NOTIONAL);
+        boolean hasLimit = limits.isEnabled(accountId, LimitType.MAX_OPEN_NOTIONAL)
+                || group.isSet(GroupTable.HAS_FIRM_OPEN_NOTIONAL_LIMIT);
         if (hasLimit != hasLimit(accountId)) {
             accounts.setFlag(accountId, AccountTable.HAS_OPEN_NOTIONAL_LIMIT, hasLimit);
             positions
@@ -49,6 +54,9 @@ public final class OpenNotionals {
     public void updatePosition(int accountId, int position) {
         if (hasLimit(accountId)) {
             setTerm(accountId, position, computeTerm(position));
+        } else if (group.isSet(GroupTable.HAS_FIRM_OPEN_NOTIONAL_LIMIT)) {
+            // The account was added after the firm's limit, and has no limits yet.
+            reviewLimit(accountId);
         }
     }
 
@@ -75,6 +83,7 @@ public final class OpenNotionals {
 
     boolean exceedsLimit(int accountId) {
         return hasLimit(accountId)
+                && limits.isEnabled(accountId, LimitType.MAX_OPEN_NOTIONAL)
                 && accounts.getOpenNotional(accountId) > limits.getAccountLimit(accountId, LimitType.MAX_OPEN_NOTIONAL);
     }
 
@@ -102,6 +111,8 @@ public final class OpenNotionals {
     }
 
     private void setTerm(int accountId, int position, long term) {
-        accounts.replaceOpenNotionalTerm(accountId, positions.replaceOpenNotional(position, term), term);
+        long oldTerm = positions.replaceOpenNotional(position, term);
+        accounts.replaceOpenNotionalTerm(accountId, oldTerm, term);
+        group.replaceOpenNotionalTerm(oldTerm, term);
     }
 }

@@ -45,16 +45,31 @@ final class OptionalLimitChecks {
         if (REDUCE_ONLY.get(words, account) > 0) {
             return outcome.deny(Reason.REDUCE_ONLY, 0, usage, addedQuantity);
         }
-        return !AccountTable.HAS_OPEN_NOTIONAL_LIMIT.isSet(words, account)
-                || checkOpenNotional(candidate, newUsage, MAX_OPEN_NOTIONAL.get(words, account));
+        long limit = MAX_OPEN_NOTIONAL.get(words, account);
+        return !LimitType.MAX_OPEN_NOTIONAL.isEnabledBy(limit)
+                || checkOpenNotional(
+                        candidate,
+                        newUsage,
+                        Reason.OPEN_NOTIONAL_LIMIT,
+                        limit,
+                        accounts.getOpenNotional(candidate.accountId));
+    }
+
+    boolean checkFirmOpenNotional(Candidate candidate, long limit, long used) {
+        long addedQuantity = candidate.quantity - candidate.filledQuantity - candidate.reservedQuantity;
+        long newUsage = addSaturated(
+                exposure.getPositionUsage(candidate.position, OrderTerms.getSellMask(candidate.attributes)),
+                addedQuantity);
+        return addedQuantity <= 0
+                || newUsage <= 0
+                || checkOpenNotional(candidate, newUsage, Reason.FIRM_LIMIT, limit, used);
     }
 
     /** Over the limit, an order that adds nothing is denied too: it could keep the excess after the other side has ended. */
-    private boolean checkOpenNotional(Candidate candidate, long newUsage, long limit) {
-        long used = accounts.getOpenNotional(candidate.accountId);
+    private boolean checkOpenNotional(Candidate candidate, long newUsage, Reason reason, long limit, long used) {
         long increase = openNotionals.computeIncrease(candidate.position, candidate.symbolId, newUsage);
         return addSaturated(used, increase) <= limit
-                || outcome.deny(Reason.OPEN_NOTIONAL_LIMIT, limit, used, increase)
+                || outcome.deny(reason, limit, used, increase)
                 || outcome.markNotional();
     }
 }

@@ -24,7 +24,7 @@ public final class AccountTable extends NamedTable {
     /** This group is the home group of the shared account. */
     public static final Column IS_HOME = LAYOUT.addFlag("is_home");
 
-    /** The account's open notional is bounded, and therefore maintained. */
+    /** The account or the firm has a limit on the open notional, which is maintained only then. */
     public static final Column HAS_OPEN_NOTIONAL_LIMIT = LAYOUT.addFlag("has_open_notional_limit");
 
     /** Some optional limit is enabled. Without one, an order reads none of their values. */
@@ -39,11 +39,8 @@ public final class AccountTable extends NamedTable {
     public static final Column WORKING_NOTIONAL = LAYOUT.addLong("working_notional");
     public static final Column FILLED_NOTIONAL = LAYOUT.addLong("filled_notional");
 
-    /** The sums of the high and of the low halves of {@link PositionTable#OPEN_NOTIONAL}. Neither can overflow. */
-    private static final Column OPEN_NOTIONAL_HIGH = LAYOUT.addLong("open_notional_high");
-
-    private static final Column OPEN_NOTIONAL_LOW = LAYOUT.addLong("open_notional_low");
-    private static final long LOW_HALF_MASK = 0xFFFF_FFFFL;
+    /** The sum of {@link PositionTable#OPEN_NOTIONAL}. */
+    private static final WideSum OPEN_NOTIONAL = WideSum.addTo(LAYOUT, "open_notional");
 
     /** By the ordinal of {@link LimitType}. Read and written only by {@link Limits}. */
     static final BytesColumn LIMITS = LAYOUT.addBytes("limits", LimitType.ALL.size() * Long.BYTES);
@@ -80,23 +77,13 @@ public final class AccountTable extends NamedTable {
         endWrite(accountId, WORKING_NOTIONAL.add(getWords(), ACCOUNTS.getOffset(accountId), notional));
     }
 
-    /** Saturates at {@link Long#MAX_VALUE}. */
     public long getOpenNotional(int accountId) {
-        long offset = ACCOUNTS.getOffset(accountId);
-        long low = OPEN_NOTIONAL_LOW.get(getWords(), offset);
-        long high = OPEN_NOTIONAL_HIGH.get(getWords(), offset) + (low >>> Integer.SIZE);
-        return high > Integer.MAX_VALUE ? Long.MAX_VALUE : (high << Integer.SIZE) | (low & LOW_HALF_MASK);
+        return OPEN_NOTIONAL.get(getWords(), ACCOUNTS.getOffset(accountId));
     }
 
-    /** Replaces one position's term of the open notional. Neither value may be negative. */
     public void replaceOpenNotionalTerm(int accountId, long oldTerm, long newTerm) {
         preserveRow(accountId);
-        long offset = ACCOUNTS.getOffset(accountId);
-        long[] words = getWords();
-        endWrite(
-                accountId,
-                OPEN_NOTIONAL_HIGH.add(words, offset, (newTerm >>> Integer.SIZE) - (oldTerm >>> Integer.SIZE))
-                        + OPEN_NOTIONAL_LOW.add(words, offset, (newTerm & LOW_HALF_MASK) - (oldTerm & LOW_HALF_MASK)));
+        endWrite(accountId, OPEN_NOTIONAL.replaceTerm(getWords(), ACCOUNTS.getOffset(accountId), oldTerm, newTerm));
     }
 
     void addAdmissions(int accountId, int count) {

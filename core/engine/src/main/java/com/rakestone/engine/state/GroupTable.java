@@ -114,6 +114,17 @@ public final class GroupTable extends ScalarTable {
     /** The sum of the journaled offsets between successive primaries' wall clocks. Stored send deadlines exclude it. */
     private static final Column CLOCK_OFFSET_NS = LAYOUT.addLong("clock_offset_ns");
 
+    /** The firm has a row in the {@link ScopeLimitTable}, and that row bounds its open notional. */
+    public static final Column HAS_FIRM_LIMITS = LAYOUT.addFlag("has_firm_limits");
+
+    public static final Column HAS_FIRM_OPEN_NOTIONAL_LIMIT = LAYOUT.addFlag("has_firm_open_notional_limit");
+
+    /** The sum over the accounts whose open notional is maintained. */
+    private static final WideSum OPEN_NOTIONAL = WideSum.addTo(LAYOUT, "open_notional");
+
+    /** The words in the {@link RateWindowTable} that are marks of a strategy. */
+    static final Column MARK_COUNT = LAYOUT.addLong("mark_count");
+
     GroupTable() {
         super(LAYOUT);
     }
@@ -124,6 +135,14 @@ public final class GroupTable extends ScalarTable {
 
     public int getActiveVersion() {
         return Math.max(Versions.V1, getInt(ACTIVE_VERSION));
+    }
+
+    public long getOpenNotional() {
+        return OPEN_NOTIONAL.get(getWords(), getOffset(ROW));
+    }
+
+    public void replaceOpenNotionalTerm(long oldTerm, long newTerm) {
+        OPEN_NOTIONAL.replaceTerm(getWords(), getOffset(ROW), oldTerm, newTerm);
     }
 
     public int getTradingDay() {

@@ -17,12 +17,15 @@ import com.rakestone.engine.table.SlotTable;
  * the group's order rate instead of the sum of the accounts' rate limits.
  *
  * <p>The queue is an unrolled linked list, whose ends are in the {@link GroupTable}. An admission is one word: the time
- * since the previous admission in the high half, and the account ID in the low half.
+ * since the previous admission in the high half, and the account ID in the low half. A strategy with a limit of its
+ * own also gets <i>marks</i> for its orders or denials, whose low half is negative and ends with the strategy ID.
  */
 public final class RateWindowTable extends SlotTable {
     private static final int ADMISSIONS_PER_ROW = 32;
 
     private static final long WINDOW_NS = 1_000_000_000;
+    private static final int ORDER_MARK = 0x8000_0000;
+    private static final int DENIAL_MARK = 0xC000_0000;
 
     /** Expiring this many admissions takes under 1 ms. */
     private static final int MAX_IDLE_ADMISSION_COUNT = 65_536;
@@ -35,11 +38,13 @@ public final class RateWindowTable extends SlotTable {
 
     private final GroupTable group;
     private final AccountTable accounts;
+    private final StrategyTable strategies;
 
-    RateWindowTable(int initialAdmissionCount, GroupTable group, AccountTable accounts) {
+    RateWindowTable(int initialAdmissionCount, GroupTable group, AccountTable accounts, StrategyTable strategies) {
         super(LAYOUT, countRows(initialAdmissionCount));
         this.group = group;
         this.accounts = accounts;
+        this.strategies = strategies;
     }
 
     /** The first and the last row may be partly used. */
@@ -48,12 +53,40 @@ public final class RateWindowTable extends SlotTable {
     }
 
     public long getAdmissionCount() {
+        return getWordCount() - group.get(GroupTable.MARK_COUNT);
+    }
+
+    private long getWordCount() {
         return group.get(ADMITTED_COUNT) - group.get(EXPIRED_COUNT);
     }
 
     /** {@link #expireAdmissions} must have been called with {@code journalTimeNs}, which bounds the stored interval. */
     public void recordAdmission(int accountId, long journalTimeNs) {
-        if (getAdmissionCount() == 0) {
+        appendWord(accountId, journalTimeNs);
+        accounts.addAdmissions(accountId, 1);
+    }
+
+    /** As {@link #recordAdmission}, for {@link StrategyTable#ORDERS_IN_WINDOW}. */
+    public void markOrder(int strategyId, long journalTimeNs) {
+        appendWord(ORDER_MARK | strategyId, journalTimeNs);
+        countMark(ORDER_MARK | strategyId, 1);
+    }
+
+    /** As {@link #recordAdmission}, for {@link StrategyTable#DENIALS_IN_WINDOW}. */
+    public void markDenial(int strategyId, long journalTimeNs) {
+        appendWord(DENIAL_MARK | strategyId, journalTimeNs);
+        countMark(DENIAL_MARK | strategyId, 1);
+    }
+
+    private void countMark(int mark, int increment) {
+        Column column =
+                (mark & DENIAL_MARK) == DENIAL_MARK ? StrategyTable.DENIALS_IN_WINDOW : StrategyTable.ORDERS_IN_WINDOW;
+        strategies.add(mark & ~DENIAL_MARK, column, increment);
+        group.add(GroupTable.MARK_COUNT, increment);
+    }
+
+    private void appendWord(int lowHalf, long journalTimeNs) {
+        if (getWordCount() == 0) {
             group.set(LAST_ADMITTED_NS, journalTimeNs);
             group.set(LAST_EXPIRED_NS, journalTimeNs);
         }
@@ -63,13 +96,16 @@ public final class RateWindowTable extends SlotTable {
         }
         long intervalNs = Math.max(0, journalTimeNs - group.get(LAST_ADMITTED_NS));
         group.add(LAST_ADMITTED_NS, intervalNs);
-        setElement(group.getInt(NEWEST_ADMISSION_ROW), ADMISSIONS, slot, (intervalNs << Integer.SIZE) | accountId);
-        accounts.addAdmissions(accountId, 1);
+        setElement(
+                group.getInt(NEWEST_ADMISSION_ROW),
+                ADMISSIONS,
+                slot,
+                (intervalNs << Integer.SIZE) | Integer.toUnsignedLong(lowHalf));
     }
 
     /** Returns when a tick is due, so that the first batch after a pause does not expire a large window at once. */
     public long getNextTimerNs(long journalTimeNs) {
-        return getAdmissionCount() > MAX_IDLE_ADMISSION_COUNT ? journalTimeNs + EXPIRY_INTERVAL_NS : Long.MAX_VALUE;
+        return getWordCount() > MAX_IDLE_ADMISSION_COUNT ? journalTimeNs + EXPIRY_INTERVAL_NS : Long.MAX_VALUE;
     }
 
     /** Removes the admissions that are at least one second older than {@code journalTimeNs}. */
@@ -90,7 +126,11 @@ public final class RateWindowTable extends SlotTable {
                 freeRow(row);
                 row = nextRow;
             }
-            accounts.addAdmissions((int) admission, -1);
+            if ((int) admission >= 0) {
+                accounts.addAdmissions((int) admission, -1);
+            } else {
+                countMark((int) admission, -1);
+            }
         }
         group.set(EXPIRED_COUNT, expiredCount);
         group.set(LAST_EXPIRED_NS, lastExpiredNs);

@@ -23,6 +23,7 @@ public final class State {
     public final RevocationTable revocations = new RevocationTable();
     public final KeyTable keys = new KeyTable();
     public final HaltTable halts = new HaltTable();
+    public final ScopeLimitTable scopeLimits = new ScopeLimitTable();
     /** The ended trading days, which cannot be opened again. */
     public final IdSetTable usedDays = new IdSetTable();
     /** The groups of the cluster that may hold accounts. */
@@ -63,7 +64,7 @@ public final class State {
         requests = new RequestTable(HeapEstimate.countRequestRows(preallocation, PREALLOCATED_SESSION_COUNT), sessions);
         heldRequests = new HeldRequestTable(strategies);
         shedRanges = new ShedRangeTable(strategies);
-        rateWindow = new RateWindowTable(preallocation.maxOrdersPerSecond(), group, accounts);
+        rateWindow = new RateWindowTable(preallocation.maxOrdersPerSecond(), group, accounts, strategies);
         limits = new Limits(this, HeapEstimate.countFileRows(preallocation));
         orderScopes = new OrderScopeIndex(this, preallocation.maxOpenOrders());
         cancelableOrders = new CancelableOrderIndex(orderScopes, preallocation.maxOpenOrders());
@@ -77,6 +78,7 @@ public final class State {
                 .addTable("revocations", revocations)
                 .addTable("keys", keys)
                 .addTable("halts", halts)
+                .addTable("scope_limits", scopeLimits)
                 .addTable("used_days", usedDays)
                 .addTable("registered_groups", registeredGroups)
                 .addTable("alarms", alarms)

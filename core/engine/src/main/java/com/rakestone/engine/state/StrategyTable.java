@@ -11,6 +11,9 @@ public final class StrategyTable extends TopologyTable {
 
     public static final Column IS_LOGGED_ON = LAYOUT.addFlag("is_logged_on");
 
+    /** The strategy has a row in the {@link ScopeLimitTable}. */
+    public static final Column HAS_LIMITS = LAYOUT.addFlag("has_limits");
+
     /** Of the latest logon: 1 to 65535, then 1 again. */
     public static final Column LOGON_NUMBER = LAYOUT.addBits("logon_number", Short.SIZE);
 
@@ -85,6 +88,17 @@ public final class StrategyTable extends TopologyTable {
     static final Column SHED_RANGE_COUNT = LAYOUT.addRowNumber("shed_range_count");
 
     static final Column LAST_SHED_ID = LAYOUT.addLong("last_shed_id");
+
+    /** The strategy's marks in the {@link RateWindowTable}, which it gets only while it has the matching limit. */
+    public static final Column ORDERS_IN_WINDOW = LAYOUT.addBits("orders_in_window", Integer.SIZE);
+
+    public static final Column DENIALS_IN_WINDOW = LAYOUT.addBits("denials_in_window", Integer.SIZE);
+
+    /** While it has a limit on identical orders: its last acked new order, and the length of the run that it ends. */
+    public static final Column LAST_ORDER_HASH = LAYOUT.addLong("last_order_hash");
+
+    public static final Column LAST_ORDER_TIME_NS = LAYOUT.addLong("last_order_time_ns");
+    public static final Column IDENTICAL_ORDER_COUNT = LAYOUT.addLong("identical_order_count");
 
     StrategyTable(int initialCapacity) {
         super(LAYOUT, initialCapacity + 1);

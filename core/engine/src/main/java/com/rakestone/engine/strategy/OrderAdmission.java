@@ -11,8 +11,10 @@ import com.rakestone.engine.order.OrderLifecycle;
 import com.rakestone.engine.risk.AdmissionChecks;
 import com.rakestone.engine.risk.LimitChecks;
 import com.rakestone.engine.risk.Outcome;
+import com.rakestone.engine.risk.ScopeLimitChecks;
 import com.rakestone.engine.state.Candidate;
 import com.rakestone.engine.state.EntryContext;
+import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.ReplaceChainTable;
 import com.rakestone.engine.state.State;
@@ -37,15 +39,19 @@ final class OrderAdmission {
     private final Outcome outcome;
     private final AdmissionChecks admissionChecks;
     private final LimitChecks limitChecks;
+    private final ScopeLimitChecks scopeChecks;
+    private final Breaker breaker;
     private final Candidate candidate = new Candidate();
 
-    OrderAdmission(EngineServices services, Outcome outcome) {
+    OrderAdmission(EngineServices services, Breaker breaker, Outcome outcome) {
         this.outcome = outcome;
+        this.breaker = breaker;
         state = services.state();
         orders = state.orders;
         context = services.context();
         lifecycle = services.lifecycle();
         admissionChecks = new AdmissionChecks(state, outcome);
+        scopeChecks = new ScopeLimitChecks(state, services.exposure(), outcome);
         limitChecks = new LimitChecks(
                 state, services.exposure(), services.allocations().getLimitChecks(), outcome);
     }
@@ -185,7 +191,31 @@ final class OrderAdmission {
     }
 
     private boolean admitCandidate() {
-        if (!admissionChecks.checkCandidate(candidate) || !limitChecks.checkCandidate(candidate)) {
+        if (!admissionChecks.checkCandidate(candidate)) {
+            return false;
+        }
+        boolean hasScopeLimits = state.group.isSet(GroupTable.HAS_FIRM_LIMITS)
+                || StrategyTable.HAS_LIMITS.isSet(
+                        state.strategies.getWords(), STRATEGIES.getOffset(candidate.strategyId));
+        return hasScopeLimits ? admitWithinScopeLimits() : admitWithinAccountLimits();
+    }
+
+    /** These checks come first, so that an order that they deny requests no allocation. */
+    private boolean admitWithinScopeLimits() {
+        int strategyRow = state.scopeLimits.findStrategyRow(candidate.strategyId);
+        if (breaker.haltIfRepeated(candidate, strategyRow)) {
+            return outcome.deny(Reason.HALTED);
+        }
+        if (!scopeChecks.checkCandidate(candidate, strategyRow) || !admitWithinAccountLimits()) {
+            return false;
+        }
+        scopeChecks.recordAdmission(candidate.strategyId, strategyRow, context.journalTimeNs);
+        breaker.recordAdmission(candidate, strategyRow);
+        return true;
+    }
+
+    private boolean admitWithinAccountLimits() {
+        if (!limitChecks.checkCandidate(candidate)) {
             return false;
         }
         state.rateWindow.recordAdmission(candidate.accountId, context.journalTimeNs);

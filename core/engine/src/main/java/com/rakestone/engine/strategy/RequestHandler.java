@@ -33,6 +33,7 @@ public final class RequestHandler {
     private final BulkCancels bulkCancels;
     private final Outcome outcome = new Outcome();
     private final OrderAdmission admission;
+    private final Breaker breaker;
     private final OrderAmendment amendment;
     private final Event originalOutcome = new Event();
 
@@ -47,7 +48,8 @@ public final class RequestHandler {
         events = services.events();
         alarms = services.alarms();
         bulkCancels = services.bulkCancels();
-        admission = new OrderAdmission(services, outcome);
+        breaker = new Breaker(services);
+        admission = new OrderAdmission(services, breaker, outcome);
         amendment = new OrderAmendment(services, admission, outcome);
     }
 
@@ -209,6 +211,7 @@ public final class RequestHandler {
         if (outcome.isDenied()) {
             state.counters.countOutcome(outcome.getDenial().reason);
             events.publishEvent(entry.strategyId, outcome.getDenial(), fingerprint);
+            breaker.recordDenial(entry.strategyId, outcome.getDenial().reason);
         } else {
             state.counters.incrementCounter(EventPublisher.NO_REASON);
             events.publishRecord(

@@ -87,6 +87,7 @@ public final class ConfigurationChange {
         AccountTransfers accounts = new AccountTransfers(requests, states);
         changesByGroupId.forEach((groupId, change) -> {
             new ControlTransfers(requests, states).copyHalts(groupId, change);
+            new StrategyLimitTransfers(requests, states).copyLimits(groupId, change);
             accounts.importAccounts(groupId, change.listGainedAccounts());
         });
     }
@@ -117,6 +118,7 @@ public final class ConfigurationChange {
         changesByGroupId.forEach((groupId, change) -> {
             accounts.exportAccounts(groupId);
             new ControlTransfers(requests, states).removeMovedHalts(groupId, change.planned());
+            new StrategyLimitTransfers(requests, states).removeMovedLimits(groupId, change.planned());
         });
     }
 

@@ -51,16 +51,22 @@ record ControlTransfers(GroupRequests requests, GroupStates states) {
 
     /** Ends the halts of what has moved to other groups. 'resume' would no longer reach this group. */
     void removeMovedHalts(int groupId, Topology planned) {
+        Set<HaltTarget> movedTargets = findMovedTargets(groupId, planned);
+        states.getState(groupId).halts().stream()
+                .map(ActiveHalt::target)
+                .filter(movedTargets::contains)
+                .forEach(target -> requests.executeStep(groupId, new Command.Resume(target)));
+    }
+
+    /** Returns what only other groups serve, now and after the change. */
+    Set<HaltTarget> findMovedTargets(int groupId, Topology planned) {
         Set<HaltTarget> movedTargets = new HashSet<>();
         states.streamStates()
                 .forEach(state -> movedTargets.addAll(TopologyChange.findTradableTargets(state.topology())));
         movedTargets.removeAll(
                 TopologyChange.findTradableTargets(states.getState(groupId).topology()));
         movedTargets.removeAll(TopologyChange.findTradableTargets(planned));
-        states.getState(groupId).halts().stream()
-                .map(ActiveHalt::target)
-                .filter(movedTargets::contains)
-                .forEach(target -> requests.executeStep(groupId, new Command.Resume(target)));
+        return movedTargets;
     }
 
     private void copyHalt(int targetId, ActiveHalt halt) {

@@ -74,7 +74,7 @@ public final class ScopedRequests {
             int groupId = failure.groupId();
             boolean isNeeded = results.containsKey(groupId)
                     ? states.getGroupIds().isEmpty()
-                    : isHaltChange(command) && !isRoutedAccount(target);
+                    : needsEveryGroup(command) && !isRoutedAccount(target);
             // A refusal means that the command has revoked the key of this client.
             if (isNeeded && failure.outcome() == Outcome.UNKNOWN) {
                 results.put(
@@ -88,8 +88,11 @@ public final class ScopedRequests {
         return List.copyOf(results.values());
     }
 
-    private static boolean isHaltChange(Command command) {
-        return command instanceof Command.Halt || command instanceof Command.Kill || command instanceof Command.Resume;
+    private static boolean needsEveryGroup(Command command) {
+        return command instanceof Command.SetScopeLimits
+                || command instanceof Command.Halt
+                || command instanceof Command.Kill
+                || command instanceof Command.Resume;
     }
 
     private void readStates(GroupRequests lookup, IntPredicate filter) {

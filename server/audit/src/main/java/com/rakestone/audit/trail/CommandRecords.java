@@ -33,6 +33,12 @@ final class CommandRecords {
         command.key =
                 CommandFrames.decodeKey(frame, 0).map(KeyIdentity::toString).orElse("");
         command.detail = describeTarget(entry) + describeResult(result);
+        if (result.data() instanceof ResultData.ScopeLimits scopeLimits) {
+            command.detail += scopeLimits.limits().entrySet().stream()
+                    .map(limit -> ", " + limit.getKey().getColumnName() + " "
+                            + limit.getKey().formatValue(limit.getValue()))
+                    .collect(Collectors.joining());
+        }
         List<TrailRecord> records = new ArrayList<>(List.of(command));
         if (result.data() instanceof ResultData.LimitChanges changes) {
             changes.changes().forEach(change -> records.add(convertChange(replay, change)));

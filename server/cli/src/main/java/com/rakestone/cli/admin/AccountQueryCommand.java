@@ -1,5 +1,6 @@
 package com.rakestone.cli.admin;
 
+import com.rakestone.cli.ExitCodes;
 import com.rakestone.cli.Report;
 import com.rakestone.config.AdminRole;
 import com.rakestone.config.Layout;
@@ -28,11 +29,17 @@ abstract class AccountQueryCommand extends AdminCommand {
         return Optional.empty();
     }
 
+    /** Adds what belongs to no account, to a report of all accounts. */
+    void addOtherTables(AdminSession session, Report report) {}
+
     @Override
     protected final int runRequests(AdminSession session, Report report) {
         HaltTarget target = account.isEmpty() ? HaltTarget.FIRM : HaltTarget.ofAccount(account);
         GroupResults results = session.query(target, buildQuery());
         formatter.accept(results, report);
+        if (account.isEmpty() && results.getExitCode() == ExitCodes.DONE) {
+            addOtherTables(session, report);
+        }
         if (session.configuration().deriveLayout() == Layout.PER_VENUE) {
             buildAllocationQuery()
                     .ifPresent(query -> AllocationTables.addAllocations(session.query(target, query), report));

@@ -1,5 +1,7 @@
 package com.rakestone.cli.admin;
 
+import com.rakestone.admin.GroupResult;
+import com.rakestone.admin.status.GroupStatus;
 import com.rakestone.cli.Report;
 import com.rakestone.cli.Table;
 import com.rakestone.config.LimitsFile;
@@ -13,6 +15,8 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -33,6 +37,28 @@ final class LimitTables {
                         .toArray());
             }
         });
+    }
+
+    /** {@code results} has either the state of each group, or its result of a change. */
+    static void addScopeLimits(GroupResults results, Report report) {
+        Table table = report.addTable("scope_limits", "group", "owner", "limit", "value", "in_use", "author", "reason");
+        BiConsumer<Integer, ResultData.ScopeLimits> addRows = (groupId, row) -> new TreeMap<>(row.limits())
+                .forEach((type, limit) -> table.addRow(
+                        groupId,
+                        GroupStatus.describeTarget(row.target()),
+                        type.getColumnName(),
+                        new BigDecimal(type.formatValue(limit)),
+                        new BigDecimal(
+                                type.formatValue(Math.min(row.usages().getOrDefault(type, 0L), LimitType.NONE - 1))),
+                        row.attribution().author(),
+                        row.attribution().reason()));
+        for (GroupResult result : results.results()) {
+            if (result.data() instanceof ResultData.GroupState state) {
+                state.scopeLimits().forEach(row -> addRows.accept(result.groupId(), row));
+            } else if (result.data() instanceof ResultData.ScopeLimits row) {
+                addRows.accept(result.groupId(), row);
+            }
+        }
     }
 
     static void addChanges(GroupResults results, Report report) {

@@ -45,6 +45,13 @@ public final class LimitsCommand {
         }
 
         @Override
+        void addOtherTables(AdminSession session, Report report) {
+            GroupResults states = session.query(HaltTarget.FIRM, new Command.QueryGroupState());
+            states.results().forEach(GroupResult::requireDone);
+            LimitTables.addScopeLimits(states, report);
+        }
+
+        @Override
         Optional<Command> buildAllocationQuery() {
             return Optional.of(new Command.QueryAllocations(account, false));
         }

@@ -8,40 +8,58 @@ import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.protocol.reference.LimitType;
-import java.util.ArrayList;
+import com.rakestone.protocol.reference.ScopeLimitType;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 
 /** {@code rakestone limits set}. */
-@CommandLine.Command(name = "set", description = "Change the given limits of one account, and keep the others.")
+@CommandLine.Command(
+        name = "set",
+        description = "Change the given limits of an account, a strategy or the firm, and keep the others.")
 final class LimitsSetCommand extends ChangeCommand {
-    @Option(names = "--account", required = true, paramLabel = "NAME")
-    String account = "";
+    /** Whose limits change. */
+    static final class Owner {
+        @Option(names = "--account", paramLabel = "NAME")
+        String account = "";
+
+        @Option(names = "--strategy", paramLabel = "ID", description = "Takes the order rate and the breaker's limits.")
+        @Nullable
+        Integer strategyId;
+
+        @Option(names = "--firm", description = "Takes the order rate and the open notional.")
+        boolean isFirm;
+    }
+
+    @ArgGroup(multiplicity = "1", heading = "Owner, exactly one:%n")
+    Owner owner = new Owner();
 
     @Option(names = "--symbol", paramLabel = "NAME", description = "Override the position limits for this symbol.")
     String symbol = LimitValues.ALL_SYMBOLS;
 
-    private final List<OptionSpec> limitOptions = new ArrayList<>();
+    private final Map<String, OptionSpec> optionsByColumn = new LinkedHashMap<>();
 
     @CommandLine.Spec
     void addLimitOptions(CommandSpec command) {
-        for (LimitType type : LimitType.ALL) {
-            OptionSpec option = OptionSpec.builder("--" + type.getColumnName().replace('_', '-'))
-                    .type(long.class)
-                    .paramLabel(
-                            type.isMode()
-                                    ? "true|false"
-                                    : (type.isNotional() ? "AMOUNT" : "N") + (type.acceptsNone() ? "|none" : ""))
-                    .converters(text -> parseLimit(type, text))
-                    .initialValue(LimitType.UNSET)
-                    .build();
-            limitOptions.add(option);
-            command.addOption(option);
+        for (LimitType type : LimitType.DISPLAY_ORDER) {
+            if (type.isMode()) {
+                addOption(command, type.getColumnName(), "true|false", LimitsSetCommand::parseMode);
+            } else {
+                addAmountOption(command, type.getColumnName(), type.isNotional());
+            }
         }
+        ScopeLimitType.ALL.stream()
+                .filter(type -> !optionsByColumn.containsKey(type.getColumnName()))
+                .forEach(type -> addAmountOption(command, type.getColumnName(), false));
     }
 
     LimitsSetCommand() {
@@ -50,30 +68,94 @@ final class LimitsSetCommand extends ChangeCommand {
 
     @Override
     protected int runRequests(AdminSession session, Report report) {
-        if (LimitType.ALL.stream().allMatch(type -> getLimit(type) == LimitType.UNSET)) {
+        if (optionsByColumn.keySet().stream().noneMatch(this::isGiven)) {
             throw new InvalidInputException("at least one --max option or mode is required");
         }
-        Command command = new Command.SetLimits(LimitValues.of(account, symbol, this::getLimit));
-        GroupResults results = session.execute(HaltTarget.ofAccount(account), createOrigin(report), command);
+        if (owner.strategyId != null) {
+            return setScopeLimits(HaltTarget.ofStrategy(owner.strategyId), "--strategy", session, report);
+        }
+        return owner.isFirm
+                ? setScopeLimits(HaltTarget.FIRM, "--firm", session, report)
+                : setAccountLimits(session, report);
+    }
+
+    private int setAccountLimits(AdminSession session, Report report) {
+        requireOnlyColumns(LimitType.ALL.stream().map(LimitType::getColumnName).toList(), "--account");
+        for (LimitType type : LimitType.ALL) {
+            if (getLimit(type.getColumnName()) == LimitType.NONE && !type.acceptsNone()) {
+                throw new InvalidInputException(toOptionName(type.getColumnName()) + " of an account cannot be none");
+            }
+        }
+        Command command =
+                new Command.SetLimits(LimitValues.of(owner.account, symbol, type -> getLimit(type.getColumnName())));
+        GroupResults results = session.execute(HaltTarget.ofAccount(owner.account), createOrigin(report), command);
         LimitTables.addChanges(results, report);
         return AllocationTables.awaitCut(session, results, report);
     }
 
-    private long getLimit(LimitType type) {
-        return limitOptions.get(type.getIndex()).<Long>getValue();
+    private int setScopeLimits(HaltTarget target, String ownerOption, AdminSession session, Report report) {
+        if (!symbol.equals(LimitValues.ALL_SYMBOLS)) {
+            throw new InvalidInputException("--symbol does not apply to " + ownerOption);
+        }
+        List<ScopeLimitType> types = ScopeLimitType.ALL.stream()
+                .filter(type -> type.isValidFor(target.scope()))
+                .toList();
+        requireOnlyColumns(types.stream().map(ScopeLimitType::getColumnName).toList(), ownerOption);
+        Map<ScopeLimitType, Long> limits = types.stream()
+                .filter(type -> isGiven(type.getColumnName()))
+                .collect(Collectors.toMap(type -> type, type -> getLimit(type.getColumnName())));
+        GroupResults results =
+                session.execute(target, createOrigin(report), new Command.SetScopeLimits(target, limits));
+        LimitTables.addScopeLimits(results, report);
+        return results.reportOutcomes(report);
     }
 
-    private static long parseLimit(LimitType type, String text) {
-        if (type.isMode()) {
-            return switch (text.toLowerCase(Locale.ROOT)) {
-                case "true" -> 1;
-                case "false" -> 0;
-                default -> throw new CommandLine.TypeConversionException("'" + text + "' must be true or false");
-            };
+    private void requireOnlyColumns(List<String> validColumns, String ownerOption) {
+        for (String column : optionsByColumn.keySet()) {
+            if (isGiven(column) && !validColumns.contains(column)) {
+                throw new InvalidInputException(toOptionName(column) + " does not apply to " + ownerOption);
+            }
         }
-        if (type.acceptsNone() && text.equalsIgnoreCase("none")) {
-            return LimitType.NONE;
-        }
-        return type.isNotional() ? new Converters.Price().convert(text) : new Converters.Count().convert(text);
+    }
+
+    private void addAmountOption(CommandSpec command, String column, boolean isNotional) {
+        CommandLine.ITypeConverter<Long> converter = isNotional ? new Converters.Price() : new Converters.Count();
+        addOption(
+                command,
+                column,
+                isNotional ? "AMOUNT" : "N",
+                text -> text.equalsIgnoreCase("none") ? Long.valueOf(LimitType.NONE) : converter.convert(text));
+    }
+
+    private void addOption(
+            CommandSpec command, String column, String label, CommandLine.ITypeConverter<Long> converter) {
+        OptionSpec option = OptionSpec.builder(toOptionName(column))
+                .type(long.class)
+                .paramLabel(label)
+                .converters(converter)
+                .initialValue(LimitType.UNSET)
+                .build();
+        optionsByColumn.put(column, option);
+        command.addOption(option);
+    }
+
+    private boolean isGiven(String column) {
+        return getLimit(column) != LimitType.UNSET;
+    }
+
+    private long getLimit(String column) {
+        return Objects.requireNonNull(optionsByColumn.get(column)).<Long>getValue();
+    }
+
+    private static String toOptionName(String column) {
+        return "--" + column.replace('_', '-');
+    }
+
+    private static long parseMode(String text) {
+        return switch (text.toLowerCase(Locale.ROOT)) {
+            case "true" -> 1;
+            case "false" -> 0;
+            default -> throw new CommandLine.TypeConversionException("'" + text + "' must be true or false");
+        };
     }
 }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param partialDay whether strategies had events of the trading day before the recording started
  * @param groupByVenue the routes of the per-venue layout; a missing route is inferred from the events
  * @param limitChanges in the order in which they were applied
+ * @param scopeLimitChanges in the order in which they were applied
  * @param gatewayExposure what the gateways reported after the last event, or null; entries for one account are summed
  */
 public record RunMetadata(
@@ -29,6 +30,7 @@ public record RunMetadata(
         Map<String, Integer> groupByVenue,
         List<Exemption> exemptions,
         List<LimitChange> limitChanges,
+        List<ScopeLimitChange> scopeLimitChanges,
         List<OpeningPosition> openingPositions,
         @JsonSetter(nulls = Nulls.SET) @Nullable List<ExposureAmounts> gatewayExposure) {
 
@@ -53,6 +55,7 @@ public record RunMetadata(
                 groupByVenue,
                 exemptions,
                 limitChanges,
+                scopeLimitChanges,
                 openingPositions,
                 gatewayExposure);
     }
@@ -69,6 +72,7 @@ public record RunMetadata(
         private Map<String, Integer> groupByVenue = Map.of();
         private List<Exemption> exemptions = List.of();
         private List<LimitChange> limitChanges = List.of();
+        private List<ScopeLimitChange> scopeLimitChanges = List.of();
         private List<OpeningPosition> openingPositions = List.of();
         private @Nullable List<ExposureAmounts> gatewayExposure;
 
@@ -102,6 +106,11 @@ public record RunMetadata(
             return this;
         }
 
+        public Builder scopeLimitChanges(List<ScopeLimitChange> value) {
+            scopeLimitChanges = List.copyOf(value);
+            return this;
+        }
+
         public Builder openingPositions(List<OpeningPosition> value) {
             openingPositions = List.copyOf(value);
             return this;
@@ -121,6 +130,7 @@ public record RunMetadata(
                     groupByVenue,
                     exemptions,
                     limitChanges,
+                    scopeLimitChanges,
                     openingPositions,
                     gatewayExposure);
         }

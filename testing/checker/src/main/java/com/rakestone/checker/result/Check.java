@@ -15,6 +15,8 @@ public enum Check {
     ORDER_LIMIT(3),
     RATE_LIMIT(3),
     CROSS_GROUP_RATE_LIMIT(3),
+    STRATEGY_LIMIT(3),
+    FIRM_LIMIT(3),
     EXPOSURE_MISMATCH(3),
     SEQUENCE(4),
     JOURNAL_ORDER(4),

@@ -91,6 +91,17 @@ record DayHistory(
         return Stream.concat(exposures.stream(), corrections).toList();
     }
 
+    /** Returns whether the history shows every position at every time of the day. */
+    boolean hasExactPositions() {
+        return !changes.hasLoad(tradingDay)
+                && executions.stream().noneMatch(this::isUntimed)
+                && listOpeningPositions().stream()
+                        .allMatch(opening -> changes.createModel(opening.account(), opening.symbol(), executions)
+                                        .computeOpeningQuantity(tradingDay)
+                                        .tolerance()
+                                == 0);
+    }
+
     private boolean isUntimed(Executions.Execution execution) {
         return (isLate(execution) && execution.tradingDay() <= tradingDay)
                 || (execution.tradingDay() == tradingDay && resets.containsVenue(execution.venue()));

@@ -42,6 +42,7 @@ public final class HistoryCheck implements Invariant {
     private final VenueResets resets;
     private final Executions executions;
     private final RiskChanges changes = new RiskChanges();
+    private final ScopeLimitChanges scopeLimits;
     private final Long2LongHashMap reportSequencesBySession = new Long2LongHashMap(0);
     private List<ExposureAmounts> exposures = List.of();
     private int lastCheckedDay;
@@ -49,6 +50,7 @@ public final class HistoryCheck implements Invariant {
 
     HistoryCheck(SimulatedCluster cluster, VenueResets resets, Executions executions) {
         this.cluster = cluster;
+        scopeLimits = new ScopeLimitChanges(cluster);
         this.resets = resets;
         this.executions = executions;
     }
@@ -66,6 +68,10 @@ public final class HistoryCheck implements Invariant {
                 cluster.getOperator().executeInScope(HaltTarget.ofAccount(limits.account()), command);
         cluster.getOperator().awaitCutConfirmation();
         changes.addLimits(limits, results, requestTimeNs, cluster.getTimeNs());
+    }
+
+    public ScopeLimitChanges getScopeLimits() {
+        return scopeLimits;
     }
 
     /** Records a load that every group has confirmed by now. */
@@ -132,6 +138,12 @@ public final class HistoryCheck implements Invariant {
         DayHistory day = new DayHistory(cluster, resets, changes, delivered, tradingDay);
         RunMetadata.Builder metadata =
                 RunMetadata.builder(0).endTimeNs(cluster.getTimeNs()).exemptions(exemptions);
+        // An order that the history omits could have interrupted a run of identical ones.
+        metadata.scopeLimitChanges(scopeLimits.listChanges(type -> switch (type) {
+            case MAX_OPEN_NOTIONAL -> day.hasExactPositions();
+            case MAX_IDENTICAL_ORDERS -> resets.isEmpty();
+            case MAX_ORDERS_PER_SECOND, MAX_DENIALS_PER_SECOND -> true;
+        }));
         if (tradingDay == lastCheckedDay && resets.isEmpty()) {
             metadata.gatewayExposure(day.subtractLoads(exposures));
         }

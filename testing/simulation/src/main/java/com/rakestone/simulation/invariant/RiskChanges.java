@@ -60,6 +60,10 @@ final class RiskChanges {
         changes.add(new Change(load.position().account(), requestTimeNs, confirmTimeNs, null, null, load));
     }
 
+    boolean hasLoad(int tradingDay) {
+        return loads.stream().anyMatch(load -> load.tradingDay() == tradingDay);
+    }
+
     PositionModel createModel(String account, String symbol, List<Executions.Execution> executions) {
         return new PositionModel(account, symbol, loads, executions);
     }

@@ -6,6 +6,7 @@ public enum Operation {
     HALT,
     RESUME,
     LIMIT_CHANGE,
+    SCOPE_LIMIT_CHANGE,
     SYMBOL_UPDATE,
     HANDOVER,
     SNAPSHOT,

@@ -81,6 +81,10 @@ public final class RandomOperator {
     }
 
     public void operateUntil(long endTimeNs) {
+        // A limit that is set early sees the most traffic.
+        if (random.nextInt(3) == 0) {
+            runOperation(Operation.SCOPE_LIMIT_CHANGE);
+        }
         while (cluster.getTimeNs() < endTimeNs) {
             boolean isOpen = days.isEveryGroupTrading();
             long intervalNs = random.nextLong(isOpen ? maxIntervalNs : MAX_CLOSED_DAY_INTERVAL_NS);
@@ -119,6 +123,7 @@ public final class RandomOperator {
             case HALT -> risk.haltOrders(false);
             case RESUME -> risk.resumeOneTarget();
             case LIMIT_CHANGE -> risk.changeLimits();
+            case SCOPE_LIMIT_CHANGE -> risk.changeScopeLimits();
             case SYMBOL_UPDATE -> operator.executeCommand(group.id(), new Command.ApplySymbols(ClusterOptions.SYMBOLS));
             case HANDOVER ->
                 operator.getClient()

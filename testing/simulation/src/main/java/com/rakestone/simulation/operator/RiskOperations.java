@@ -9,8 +9,11 @@ import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.protocol.reference.AccountLimits;
+import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.OpeningPosition;
+import com.rakestone.protocol.reference.ScopeLimitType;
 import com.rakestone.protocol.reference.SymbolDefinition;
+import com.rakestone.protocol.sbe.HaltScope;
 import com.rakestone.simulation.cluster.ClusterOptions;
 import com.rakestone.simulation.cluster.Operator;
 import com.rakestone.simulation.cluster.SimulatedCluster;
@@ -22,8 +25,10 @@ import com.rakestone.simulation.invariant.PositionModel;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -114,6 +119,37 @@ final class RiskOperations {
         invariants.getHistory().changeLimits(limitsFactory.apply(Choices.pickElement(random, cluster.listAccounts())));
     }
 
+    /** Only a single group can enforce the limits of the firm. */
+    void changeScopeLimits() {
+        HaltTarget target = cluster.getGroups().size() == 1 && random.nextInt(3) == 0
+                ? HaltTarget.FIRM
+                : HaltTarget.ofStrategy(
+                        Choices.pickElement(random, cluster.getStrategies()).getStrategyId());
+        setScopeLimits(target, type -> random.nextBoolean() ? LimitType.NONE : drawScopeLimit(type));
+    }
+
+    private long drawScopeLimit(ScopeLimitType type) {
+        return switch (type) {
+            case MAX_ORDERS_PER_SECOND -> Choices.drawLogUniform(random, 3, 100);
+            case MAX_OPEN_NOTIONAL -> Choices.drawLogUniform(random, 300, 8000) * ClusterOptions.REFERENCE_PRICE;
+            case MAX_DENIALS_PER_SECOND -> Choices.drawLogUniform(random, 2, 60);
+            case MAX_IDENTICAL_ORDERS -> random.nextInt(1, 4);
+        };
+    }
+
+    private void setScopeLimits(HaltTarget target, Function<ScopeLimitType, Long> limitsByType) {
+        Map<ScopeLimitType, Long> limits = new EnumMap<>(ScopeLimitType.class);
+        ScopeLimitType.ALL.stream()
+                .filter(type -> type.isValidFor(target.scope()))
+                .forEach(type -> limits.put(type, limitsByType.apply(type)));
+        LOG.info("Limiting {} to {}", target, limits);
+        invariants.getHistory().getScopeLimits().changeLimits(target, limits);
+        if (target.scope() == HaltScope.STRATEGY) {
+            // The breaker may halt it at any time.
+            haltedTargets.add(target);
+        }
+    }
+
     /** Changes limits during an interrupted account move. Returns the step that must run once the move has ended. */
     Runnable beginLimitChange(ClusterConfiguration file) {
         AccountLimits limits = limitsFactory.apply(Choices.pickElement(random, cluster.listAccounts()));
@@ -186,6 +222,11 @@ final class RiskOperations {
     }
 
     void removeRestrictions() {
+        invariants
+                .getHistory()
+                .getScopeLimits()
+                .listTargets()
+                .forEach(target -> setScopeLimits(target, type -> LimitType.NONE));
         haltedTargets.addAll(directCancelTargets);
         List.copyOf(haltedTargets).forEach(this::resumeOrders);
         cluster.listAccounts()
@@ -207,7 +248,14 @@ final class RiskOperations {
 
     private void resumeOrders(HaltTarget target) {
         LOG.info("Resuming {}", target);
-        invariants.getHalts().recordResume(target, () -> operator.executeInScope(target, new Command.Resume(target)));
+        invariants
+                .getHalts()
+                .recordResume(
+                        target,
+                        () -> invariants
+                                .getHistory()
+                                .getScopeLimits()
+                                .recordLimits(target, operator.executeInScope(target, new Command.Resume(target))));
         haltedTargets.remove(target);
     }
 }

@@ -1,0 +1,31 @@
+# Limits of strategies and of the firm, and the breaker
+
+One runaway strategy used its account's whole rate, and its sibling had 440 of 549 orders denied.
+
+## Where the limits live
+
+| Option | For | Against |
+|---|---|---|
+| Columns of the account, such as a rate for each of its strategies | The file, the history and the moves exist | A market maker and its hedger would have the same limit. |
+| Keys of `[[strategies]]` in `cluster.toml` | Moves exist | A change needs the `operate` role and an edited file, in the middle of an incident. |
+| Pseudo-accounts in the limits file | One file | Routes, moves and allocations all assume real accounts. |
+| **A table keyed like the halts** | `limits set` with the `risk` role; halts' routing and moves fit | Not in the limits file or `limits history`; the audit trail has each change. |
+
+## The windows
+
+An admission in the rate window is one word, with 30 bits of time and 24 of account ID, so a 16-bit strategy ID does not fit. A second
+queue would have cost every batch a second expiry. A limited strategy instead appends a second word, a mark, to the same queue. Its
+denials are marks too. Both windows are exact, and a strategy without limits appends nothing.
+
+## The breaker
+
+- Denials for an outage, an overload or an unknown order do not count. Otherwise a venue's disconnect would halt every strategy.
+- A run of identical orders ends at another order, or at a gap of one second. A window from the run's first order was the first design. Its
+  phase depends on when the limit was set, so the checker could not have reproduced it.
+- Only acks extend a run, because an order that waits for an allocation is checked again.
+
+## Layouts
+
+In `per-venue` each group counts a strategy by itself. An equal split would give a strategy that trades at one of four venues a quarter of
+its limit, and allocations are keyed by account. The account's rate still holds over all groups.
+The firm's limits are refused with more than one group, and a second group is refused while they are set.

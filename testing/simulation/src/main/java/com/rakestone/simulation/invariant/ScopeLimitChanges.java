@@ -1,0 +1,67 @@
+package com.rakestone.simulation.invariant;
+
+import com.rakestone.admin.GroupResult;
+import com.rakestone.checker.history.ScopeLimitChange;
+import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.protocol.reference.ScopeLimitType;
+import com.rakestone.simulation.cluster.SimulatedCluster;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** The limits of the firm and of strategies during a run, in the form that the history checker reads. */
+public final class ScopeLimitChanges {
+    private final SimulatedCluster cluster;
+    private final List<ScopeLimitChange> changes = new ArrayList<>();
+    private final Map<HaltTarget, Map<ScopeLimitType, Long>> limitsByTarget = new LinkedHashMap<>();
+
+    ScopeLimitChanges(SimulatedCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    /** {@code limits} must have every type of the target's scope. */
+    public void changeLimits(HaltTarget target, Map<ScopeLimitType, Long> limits) {
+        List<GroupResult> results =
+                cluster.getOperator().executeInScope(target, new Command.SetScopeLimits(target, limits));
+        limitsByTarget.put(target, limits);
+        recordLimits(target, results);
+    }
+
+    /** Repeats the limits of {@code target}, if it has any, at the indexes of {@code results}. */
+    public List<GroupResult> recordLimits(HaltTarget target, List<GroupResult> results) {
+        Map<ScopeLimitType, Long> limits = limitsByTarget.get(target);
+        if (limits == null) {
+            return results;
+        }
+        // A strategy can move to a group that did not receive the command, so a query marks the time there.
+        Map<Integer, Long> indexesByGroupId =
+                new TreeMap<>(JournalIndexes.of(cluster.getOperator().executeInEveryGroup(new Command.QueryTopology()))
+                        .indexesByGroupId());
+        indexesByGroupId.putAll(JournalIndexes.of(results).indexesByGroupId());
+        indexesByGroupId.forEach(
+                (groupId, index) -> changes.add(new ScopeLimitChange(groupId, index, target.id(), limits)));
+        return results;
+    }
+
+    public List<HaltTarget> listTargets() {
+        return List.copyOf(limitsByTarget.keySet());
+    }
+
+    /** Omits the types that the history cannot check. */
+    List<ScopeLimitChange> listChanges(Predicate<ScopeLimitType> isCheckable) {
+        return changes.stream()
+                .map(change -> new ScopeLimitChange(
+                        change.groupId(),
+                        change.journalIndex(),
+                        change.strategyId(),
+                        change.limits().entrySet().stream()
+                                .filter(limit -> isCheckable.test(limit.getKey()))
+                                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue))))
+                .toList();
+    }
+}
