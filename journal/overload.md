@@ -114,6 +114,12 @@ a cancel had to be applied even under a shed ID. `ShedRangeTable` has a range fo
 **Wrong guess: the overload lasts while the state machine is saturated.** On one shared thread that signal comes and goes, so the window was lifted
 after a second, and the backlog formed again. The overload now lasts while the client sheds in four consecutive ticks.
 
+**Wrong guess: the answers of 12.5 ms fill the pipeline.** With a round trip of R ms above 12.5, the window converges to 64 R / (R - 12.5): 171 requests, or 8,500 a second,
+at 20 ms. A faster strategy then sheds in every tick, so its overload never ends. On separate machines, one at 287,000 requests/s had about 98% of its orders denied
+for the last 27 s of a run, after a backlog of 2 s. `SendWindow` now grows by a quarter in each tick with shedding and without a queue in the gateway or its socket,
+and shrinks by an eighth with one, down to the former value. A window from the measured round trip was not built: the gateway does not know it, and the client's
+includes its own queue. `DistantClientScenarioTest` fails without the growth.
+
 ## A cancel behind lookups
 
 With random overloads, a cancel of a working order waited over 400 ms in 19 of 19 simulated runs. One retry in a flood was enough: the requests behind its

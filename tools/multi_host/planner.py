@@ -152,8 +152,10 @@ def list_upgrade_times(arguments: argparse.Namespace) -> list[int]:
 
 
 def split_strategies(hosts: list[str], port: int, strategy_count: int, recorder_count: int) -> list[Load]:
-    """Balance the requests over ranges of IDs. The rate of strategy N is proportional to 1 / N."""
-    cumulative_weights = list(itertools.accumulate(1 / number for number in range(1, strategy_count + 1)))
+    """Balance requests and connections, with equal weight. The rate of strategy N is proportional to 1 / N."""
+    rates = [1 / number for number in range(1, strategy_count + 1)]
+    mean_rate = sum(rates) / strategy_count
+    cumulative_weights = list(itertools.accumulate(rate + mean_rate for rate in rates))
     loads = []
     last_id = recorder_count
     for number, host in enumerate(hosts[:-1], start=1):

@@ -14,8 +14,6 @@ final class AdmissionWindow {
     /** An overloaded logon's orders wait for at most this fraction of the maximum age: 40 ms by default. */
     private static final int OVERLOAD_WAIT_DIVISOR = 25;
 
-    private static final int MIN_SEND_WINDOW = 64;
-
     /** Shedding in fewer consecutive ticks only shows that a burst has exceeded the send window. */
     private static final int MIN_SHED_TICK_COUNT = 4;
 
@@ -30,6 +28,8 @@ final class AdmissionWindow {
 
     /** The kind of each unanswered request. An answer removes the oldest, which keeps both counts bounded. */
     private final IntArrayQueue inFlightKinds = new IntArrayQueue();
+
+    private final SendWindow sendWindow = new SendWindow();
 
     private int tradeCount;
     private int answerCountSinceTick;
@@ -88,9 +88,9 @@ final class AdmissionWindow {
      * A backlog that has lasted for the maximum age and loses orders will not drain. Keeping it would make every admitted
      * order as old as the limit allows.
      *
-     * @return the send window for the client: what was answered in half a tick, or 0 for none
+     * @return the send window for the client: 0 for none
      */
-    int updateOverload(boolean hasBacklog) {
+    int updateOverload(boolean hasBacklog, boolean isSocketDrained) {
         shedTickCount = hasShedRunSinceTick ? shedTickCount + 1 : 0;
         if (shedTickCount >= MIN_SHED_TICK_COUNT) {
             lastDenialTimeNs = stage.cycleTimeNs;
@@ -101,10 +101,16 @@ final class AdmissionWindow {
         lastTickTimeNs = stage.cycleTimeNs;
         isDenying &= stage.cycleTimeNs - lastDenialTimeNs <= stage.maxOrderAgeNs;
         isOverloaded = isDenying && (isOverloaded || stage.cycleTimeNs - lastNormalTickTimeNs > stage.maxOrderAgeNs);
-        int sendWindow = isOverloaded && stage.supportsShedRuns() ? MIN_SEND_WINDOW + answerCountSinceTick / 2 : 0;
+        int requestCount = 0;
+        if (isOverloaded && stage.supportsShedRuns()) {
+            requestCount = sendWindow.updateRequestCount(
+                    answerCountSinceTick, hasBacklog || !isSocketDrained, hasShedRunSinceTick);
+        } else {
+            sendWindow.reset();
+        }
         answerCountSinceTick = 0;
         hasShedRunSinceTick = false;
-        return sendWindow;
+        return requestCount;
     }
 
     /** The stage then holds more requests than it can journal within the maximum age. */

@@ -125,8 +125,8 @@ final class StrategyLogon implements RetryFilter.Journal {
         writePacer.onRequests(1);
     }
 
-    void onTick() {
-        int newSendWindow = window.updateOverload(!backlog.isEmpty());
+    void onTick(boolean isSocketDrained) {
+        int newSendWindow = window.updateOverload(!backlog.isEmpty(), isSocketDrained);
         if (newSendWindow != sendWindow && outbox.offerSendWindow(newSendWindow)) {
             sendWindow = newSendWindow;
         }

@@ -187,7 +187,7 @@ final class StrategySession implements FrameHandler, AutoCloseable {
         hasSentSinceTick = false;
         creationTimes.onTick();
         if (logon != null) {
-            logon.onTick();
+            logon.onTick(connection.isDrained());
         }
         if (silenceTimer.countTick()) {
             connection.close("the strategy sends no heartbeat");
