@@ -140,6 +140,9 @@ standby for 5 s after that. The cost: retries that no disk keeps up with cause u
 **Wrong guess: a cold cache needs more disk workers.** These disks complete 37,000 to 61,000 random reads a second with eight outstanding, as many as there
 are workers, and the load needs 20,000. The workers waited for a CPU four times as long as they ran.
 
+The shorter delay first applied from the start of an epoch. At 400,000 requests/s, a primary then handed over 164 ms after it had replaced a killed one.
+A primary's first 500 ms now keep the delay of 200 ms.
+
 Not built: no handover delay at all. A stall that all replicas share would then cause a handover whenever the primary notices it first.
 
 ## Wakeups of the disk workers

@@ -119,6 +119,7 @@ class HandoverTest extends GroupFixture {
 
     @Test
     void impairedPrimaryHandsOverAfterTheImpairmentDelay() {
+        group.runFor(500);
         primary.replica.setImpaired(true);
 
         assertThat(group.runUntil(() -> !primary.replica.isPrimary())).isBetween(50, 70);
@@ -126,12 +127,27 @@ class HandoverTest extends GroupFixture {
 
     @Test
     void impairmentThatReachesThePrimaryFirstCausesNoHandover() {
+        group.runFor(500);
         primary.replica.setImpaired(true);
         group.runFor(25);
         group.nodes.forEach(node -> node.replica.setImpaired(true));
         group.runFor(1000);
 
         assertThat(getTakeoverCount()).isZero();
+    }
+
+    @Test
+    void shortImpairmentAfterACrashCausesNoSecondTakeover() {
+        primary.kill();
+        group.runUntil(() -> standbyA.isActivePrimary() || standbyB.isActivePrimary());
+        TestNode successor = group.getPrimary();
+
+        successor.replica.setImpaired(true);
+        group.runFor(150);
+        successor.replica.setImpaired(false);
+        group.runFor(1000);
+
+        assertThat(getTakeoverCount()).isEqualTo(1);
     }
 
     /** A fault that directly follows a handover must also be resolved within one second. */

@@ -42,6 +42,10 @@ public final class Handover {
     private final Deadline conditionDelay;
 
     private final Deadline impairmentDelay;
+
+    /** The backlog of a takeover slows the lookups of any new primary, so the longer delay applies until this expires. */
+    private final Deadline takeoverBacklog;
+
     private final Deadline holdDown;
     private @Nullable Peer target;
     private boolean isRequestSent;
@@ -60,9 +64,10 @@ public final class Handover {
         attemptDeadline = new Deadline(clock, options.failureTimeoutNs());
         conditionDelay = new Deadline(clock, CONDITION_DELAY_NS);
         impairmentDelay = new Deadline(clock, IMPAIRMENT_DELAY_NS);
+        takeoverBacklog = new Deadline(clock, HOLD_DOWN_NS);
         holdDown = new Deadline(clock, HOLD_DOWN_NS);
         conditionDelay.restart();
-        impairmentDelay.restart();
+        takeoverBacklog.restart();
         if (takeover.detection().isHandover()) {
             holdDown.restart();
         }
@@ -106,7 +111,7 @@ public final class Handover {
     private void startIfNeeded() {
         Peer standby = findBestStandby(Replica.NO_REPLICA);
         String reason = standby == null ? null : findReason(standby);
-        if (reason == null || !health.reachability.isImpaired()) {
+        if (reason == null || !health.reachability.isImpaired() || !takeoverBacklog.isExpired()) {
             impairmentDelay.restart();
         }
         if (standby == null || reason == null) {

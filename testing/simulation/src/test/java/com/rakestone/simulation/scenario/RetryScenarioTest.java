@@ -22,6 +22,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class RetryScenarioTest extends ClusterScenario {
+    private static final Duration TAKEOVER_BACKLOG_DURATION = Duration.ofMillis(500);
+
     // These two names have the same 31-bit hash.
     private static final String NAME = "SYM12443";
     private static final String COLLIDING_NAME = "SYM56112";
@@ -47,6 +49,7 @@ class RetryScenarioTest extends ClusterScenario {
     @EnumSource(names = {"LOOKUP", "DISK_LOOKUP"})
     void stalledLookupsDelayNoOtherStrategyAndCauseAHandover(Stage stage) {
         startCluster();
+        cluster.runFor(TAKEOVER_BACKLOG_DURATION);
         List<TraceRow> orders = sendOldOrders();
 
         primary.setStageStalled(stage, true);
@@ -65,6 +68,7 @@ class RetryScenarioTest extends ClusterScenario {
     @Test
     void eachPrimaryWithStalledLookupsHandsOver() {
         startCluster();
+        cluster.runFor(TAKEOVER_BACKLOG_DURATION);
         for (int round = 0; round < 3; round++) {
             List<TraceRow> orders = sendOldOrders();
             GatewayNode stalledPrimary = cluster.getGroup(1).findPrimary().orElseThrow();
@@ -80,14 +84,16 @@ class RetryScenarioTest extends ClusterScenario {
         invariants.settleAndCheck();
     }
 
+    /** The wait is sampled every 25 ms, so at most one sample exceeds the timeout of 100 ms. */
     @Test
     void lookupsThatRecoverWithinTheImpairmentDelayCauseNoHandover() {
         startCluster();
+        cluster.runFor(TAKEOVER_BACKLOG_DURATION);
         List<TraceRow> orders = sendOldOrders();
 
         primary.setStageStalled(Stage.DISK_LOOKUP, true);
         strategy.sendRequest(orders.get(0));
-        cluster.runFor(Duration.ofMillis(126));
+        cluster.runFor(Duration.ofMillis(120));
         assertThat(strategy.isIdle()).isFalse();
         primary.setStageStalled(Stage.DISK_LOOKUP, false);
         cluster.runFor(Duration.ofSeconds(1));
