@@ -47,7 +47,7 @@ The first 10,500 seeds had suggested that nothing was left. The first large run 
 | 4604, 70071167, 70121461 | A peer answered `move-replica` before it had synced the address, and then crashed. | The answer follows the sync. |
 | 70250522 | After a contradictory status reply, the gateway counts every request in doubt as received. After a cold start, that number included a kill's cancels and was taken for lost history, which locked every strategy out. | `VenueRequestNumberEntry` journals the venue's own number first. |
 | 70341501, `per-account` | A cold start between the steps of an account move made one group refuse. The product said so, but the simulated operator assumed that a refusal changes nothing. | The operator reverts with the old file. |
-| 80112311, the only failure of the second run | The new process had recovered, but `move-replica` had not reached the peers. The old process restarted and took a later generation, so the new one stopped as replaced. | **Open.** It is safe, but costs a rebuild. |
+| 80112311, the only failure of the second run | The new process had recovered, but `move-replica` had not reached the peers. The old process restarted and took a later generation, so the new one stopped as replaced. | Fixed later; see [exclusion.md](exclusion.md). |
 
 The rewritten `no-reconciliation` mutation survived 4,603 seeds. It resent only after the replay, when no received request is unanswered any more, so it
 changed nothing. It now skips the replay too.
