@@ -33,7 +33,6 @@ cause is a full client window or socket, in which no cancel overtakes. With one 
 
 See [order-cache.md](order-cache.md) and [risk-desk.md](risk-desk.md).
 
-- A checkpoint that was saved during a day without any trading is refused once that day has ended, although it misses nothing.
 - A price update that raises a band revalues the open orders in steps, as `symbols apply` does. The effect of a continuous feed on latency is not measured.
 - A drop copy's acks and cancels lack the order's terms.
 

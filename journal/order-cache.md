@@ -21,6 +21,18 @@ nothing, so the duty cycle counted as idle, and the thread blocked before each 1
 
 The account's position is not kept current. That would send each fill to every strategy of the account.
 
+## A checkpoint from a day without trading
+
+A group retains only its last day with trading, so such a checkpoint was refused once its day had ended, although it missed nothing.
+
+| Option | Result |
+|---|---|
+| The client compares its day with the retained and the current one | Not built. Dates are out of order after a mistyped one, and after a lost history a day with fills looks like one without. |
+| The engine records the days that have ended without trading since the retained one | Chosen. A logon for their executions is accepted and gets no event, which both clients already handled. |
+
+**A second fault: a checkpoint from after the day's end named no day.** It meant "the start of the current day", so that a running client could pass a day without
+trading. Saved on Tuesday morning and used on Wednesday, it silently skipped Tuesday's fills. A checkpoint now always keeps its day, and that one is refused.
+
 ## Halts and limits
 
 Sequenced events were rejected: released clients treat an unknown event type, and a gap, as fatal. Notices are engine output without

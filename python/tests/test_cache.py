@@ -1,6 +1,7 @@
 """The cache and the asyncio client, against real gateway and venue processes."""
 
 import asyncio
+import itertools
 import pickle
 import subprocess
 import sys
@@ -94,6 +95,7 @@ class DecimalPriceTest(unittest.TestCase):
 
 class CacheClusterTest(unittest.IsolatedAsyncioTestCase):
     cluster: LocalCluster
+    day_offsets = itertools.count(1)
 
     @classmethod
     def setUpClass(cls) -> None:
@@ -111,6 +113,10 @@ class CacheClusterTest(unittest.IsolatedAsyncioTestCase):
 
     def run_admin_command(self, command: str) -> None:
         run_command(*command.split(), "--config", self.cluster.configuration_path)
+
+    def roll_day(self) -> None:
+        self.run_admin_command("day close --yes")
+        self.run_admin_command(f"day open --date {datetime.now(UTC).date() + timedelta(days=next(self.day_offsets))}")
 
     def test_fill_after_a_replace_has_its_order_and_time(self) -> None:
         client = self.connect_client(2, OrderCache())
@@ -135,8 +141,7 @@ class CacheClusterTest(unittest.IsolatedAsyncioTestCase):
         restarted_cache = OrderCache()
         client = self.connect_client(3, restarted_cache)
         self.assertEqual([order.order_id for order in restarted_cache.list_open_orders()], [resting_id])
-        self.run_admin_command("day close --yes")
-        self.run_admin_command(f"day open --date {datetime.now(UTC).date() + timedelta(days=1)}")
+        self.roll_day()
         with self.assertRaisesRegex(ClientTerminatedError, "WRONG_TRADING_DAY"):
             poll_until(client, lambda _: False)
 
@@ -145,6 +150,28 @@ class CacheClusterTest(unittest.IsolatedAsyncioTestCase):
             self.assertEqual(next_cache.get_position("ACCOUNT3", "SYM1"), 10)
             self.assertEqual(next_cache.get_account_position("ACCOUNT3", "SYM1"), 500)
             self.assertEqual(next_cache.list_open_orders(), [])
+
+    def test_checkpoint_is_valid_until_a_later_day_with_trading_has_ended(self) -> None:
+        self.roll_day()
+        cache = OrderCache()
+        client = self.connect_client(9, cache)
+        checkpoints = [cache.create_checkpoint()]
+        self.roll_day()
+        with self.assertRaisesRegex(ClientTerminatedError, "WRONG_TRADING_DAY"):
+            poll_until(client, lambda _: False)
+        checkpoints.append(cache.create_checkpoint())
+        client = self.connect_client(9, OrderCache())
+        submit_buy(client, price="100.5")
+        wait_for_event(client, EventType.FILLED)
+
+        for checkpoint in checkpoints:
+            cache = OrderCache(checkpoint)
+            self.connect_client(9, cache)
+            self.assertEqual(cache.get_position("ACCOUNT9", "SYM1"), 10)
+        self.roll_day()
+        for checkpoint in checkpoints:
+            with self.assertRaisesRegex(ClientTerminatedError, "WRONG_TRADING_DAY"):
+                self.connect_client(9, OrderCache(checkpoint))
 
     def test_checkpoint_after_the_last_event_is_refused(self) -> None:
         with self.assertRaisesRegex(ClientTerminatedError, "INVALID_SEQUENCE"):

@@ -29,7 +29,6 @@ class EventStream:
         """Whether the cache receives the executions that precede its state image."""
         self._is_reading_earlier_day = False
         """Whether the cache starts in an earlier trading day, whose remaining executions come first."""
-        self._has_read_whole_day = False
 
     def attach_cache(self, cache: GroupCache, start_point: ResumePoint) -> None:
         self.cache = cache
@@ -38,14 +37,11 @@ class EventStream:
 
     def get_cache_point(self) -> ResumePoint:
         """Return the point after which the next client of the cache adds executions."""
-        if self._has_read_whole_day:
-            return ResumePoint()
         return ResumePoint(self.trading_day, self.last_sequence, self.journal_generation)
 
     def handle_day_end(self, was_logon_accepted: bool) -> bool:
         """Apply a logout with WRONG_TRADING_DAY, and return whether the cache needs another logon."""
         if not (self.cache and self._needs_image):
-            self._has_read_whole_day = was_logon_accepted
             return False
         if self._is_reading_earlier_day:
             if not was_logon_accepted:

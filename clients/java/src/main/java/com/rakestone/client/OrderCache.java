@@ -84,7 +84,7 @@ public final class OrderCache {
     /** Returns what a later process needs to continue the own positions. It is consistent at any time. */
     public PositionCheckpoint createCheckpoint() {
         Map<Integer, ResumePoint> resumePoints = new HashMap<>(startPoints);
-        groupsById.forEach((groupId, group) -> resumePoints.put(groupId, group.identity.getCachePoint()));
+        groupsById.forEach((groupId, group) -> resumePoints.put(groupId, group.identity.getResumePoint()));
         resumePoints.values().removeIf(ResumePoint.START_OF_DAY::equals);
         return new PositionCheckpoint(
                 ownPositions.entrySet().stream()

@@ -26,8 +26,6 @@ final class SessionIdentity {
     /** The cache starts in an earlier trading day, whose remaining executions precede the state image. */
     private boolean isReadingEarlierDay;
 
-    private boolean hasReadWholeDay;
-
     SessionIdentity(ClientOptions options, int groupId, long instanceId) {
         this.options = options;
         this.instanceId = instanceId;
@@ -111,11 +109,7 @@ final class SessionIdentity {
 
     /** Handles a logout with WRONG_TRADING_DAY, and returns whether the cache needs another logon. */
     boolean onDayEnd(boolean wasLogonAccepted) {
-        if (!needsExecutionHistory()) {
-            hasReadWholeDay = wasLogonAccepted;
-            return false;
-        }
-        if (isReadingEarlierDay && !wasLogonAccepted) {
+        if (!needsExecutionHistory() || (isReadingEarlierDay && !wasLogonAccepted)) {
             return false;
         }
         if (isReadingEarlierDay) {
@@ -126,11 +120,6 @@ final class SessionIdentity {
         instanceNumber = 0;
         isReadingEarlierDay = !isReadingEarlierDay;
         return true;
-    }
-
-    /** Returns the point after which the next client of the cache adds executions. */
-    ResumePoint getCachePoint() {
-        return hasReadWholeDay ? ResumePoint.START_OF_DAY : getResumePoint();
     }
 
     boolean needsStateImage() {

@@ -16,6 +16,7 @@ import com.rakestone.protocol.TradingDays;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.LogonEntryEncoder;
 import com.rakestone.protocol.sbe.Reason;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -96,6 +97,20 @@ class DayCorrectionTest {
 
         fixture.applyEntry(fixture.prepareLogon(1).tradingDay(TradingDays.PREVIOUS));
         assertThat(fixture.output.logons).last().isEqualTo(new AcceptedLogon(1, 1, 0, 0, 4, 1, FIRST_DAY));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, false", "3, true"})
+    void executionHistoryOfADayWithoutTradingIsEmptyFromVersion3(int version, boolean expectsAcceptance) {
+        EngineFixture group = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), version);
+        IntStream.of(NEXT_DAY + 1, NEXT_DAY).forEach(day -> rollDay(group, day));
+        LogonEntryEncoder logon = group.prepareLogon(1).tradingDay(NEXT_DAY + 1).lastSequence(2);
+        logon.flags().observer(true).executionHistory(true);
+
+        group.applyEntry(logon);
+
+        assertThat(group.output.logons.contains(new AcceptedLogon(1, 1, 0, 0, 2, 0, NEXT_DAY + 1)))
+                .isEqualTo(expectsAcceptance);
     }
 
     @ParameterizedTest

@@ -113,6 +113,8 @@ public enum Rule {
     NEGATED_PREVIOUS_DAY_ID(Versions.V3),
     /** A removed session stays logged on to receive busts, until it fails and its alarm is cleared. */
     RETIRED_SESSIONS(Versions.V3),
+    /** A cache's checkpoint from an ended day without trading is valid until a day with trading has ended. */
+    NON_TRADING_DAY_RECORD(Versions.V3),
     /** The stored event of every execution has its account, symbol and side. */
     NAMED_EXECUTIONS(Versions.V3),
     /** The amounts of a denial with INVALID_ORDER identify its cause, and its prices are marked as notional. */

@@ -143,6 +143,11 @@ final class DayCommands {
         if (endedDay != 0 && (hasTraded || !(isCorrection || dates.canStayAvailable(endedDay)))) {
             state.usedDays.addId(endedDay);
         }
+        if (hasTraded || state.group.mayLackRequestsOfDay()) {
+            state.nonTradingDays.listIds().forEach(state.nonTradingDays::removeId);
+        } else if (state.group.isActive(Rule.NON_TRADING_DAY_RECORD)) {
+            state.nonTradingDays.addId(endedDay);
+        }
 
         state.group.setFlag(GroupTable.HAS_MOVE_SINCE_CLOSE, false);
         state.group.set(GroupTable.LATEST_PEER_DAY, 0);

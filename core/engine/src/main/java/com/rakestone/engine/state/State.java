@@ -26,6 +26,8 @@ public final class State {
     public final ScopeLimitTable scopeLimits = new ScopeLimitTable();
     /** The ended trading days, which cannot be opened again. */
     public final IdSetTable usedDays = new IdSetTable();
+    /** The days that have ended since the last one that may have had a request or an execution. */
+    public final IdSetTable nonTradingDays = new IdSetTable();
     /** The groups of the cluster that may hold accounts. */
     public final IdSetTable registeredGroups = new IdSetTable();
 
@@ -80,6 +82,7 @@ public final class State {
                 .addTable("halts", halts)
                 .addTable("scope_limits", scopeLimits)
                 .addTable("used_days", usedDays)
+                .addTable("non_trading_days", nonTradingDays)
                 .addTable("registered_groups", registeredGroups)
                 .addTable("alarms", alarms)
                 .addTable("staging", staging)

@@ -44,7 +44,21 @@ public final class LogonHandler {
     }
 
     public void applyLogon(LogonEntryDecoder entry) {
-        if (!checkAccess(entry) || !checkGeneration(entry) || !checkResumePoint(entry)) {
+        if (!checkAccess(entry)) {
+            return;
+        }
+        if (isNonTradingDayReplay(entry)) {
+            output.onLogonAccepted(new AcceptedLogon(
+                    entry.connectionToken(),
+                    entry.strategyId(),
+                    0,
+                    entry.instanceNumber(),
+                    Math.max(0, entry.lastSequence()),
+                    0,
+                    entry.tradingDay()));
+            return;
+        }
+        if (!checkGeneration(entry) || !checkResumePoint(entry)) {
             return;
         }
         if (isPreviousDayReplay(entry)) {
@@ -128,6 +142,14 @@ public final class LogonHandler {
         return previousDay != 0
                 && !entry.flags().stateImage()
                 && (entry.tradingDay() == previousDay || entry.tradingDay() == TradingDays.PREVIOUS);
+    }
+
+    /** Such a logon receives no event, which tells a cache that no execution precedes the current day. */
+    private boolean isNonTradingDayReplay(LogonEntryDecoder entry) {
+        return entry.flags().executionHistory()
+                && !entry.flags().stateImage()
+                && entry.tradingDay() != state.group.getTradingDay()
+                && state.nonTradingDays.containsId(entry.tradingDay());
     }
 
     /** A client that states no generation may continue only as the instance that has logged on since the restore. */

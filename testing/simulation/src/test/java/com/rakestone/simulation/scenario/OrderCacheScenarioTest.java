@@ -144,6 +144,47 @@ class OrderCacheScenarioTest extends ClusterScenario {
         cluster.runUntil(() -> trader.terminationReason == TerminationReason.INVALID_SEQUENCE);
     }
 
+    @ParameterizedTest
+    @EnumSource(Layout.class)
+    void checkpointFromADayWithoutTradingContinuesOnALaterDay(Layout layout) {
+        options.builder.layout(layout);
+        startTrader();
+        tradeAndRollDay(new OrderCache());
+        trader.startClient(trader.cache);
+        trader.awaitIdle();
+        cluster.getVenues().forEach(node -> node.setPaused(true));
+        cluster.runFor(Duration.ofSeconds(3));
+        cluster.getVenues().forEach(node -> node.setPaused(false));
+        cluster.runFor(Duration.ofSeconds(3));
+        PositionCheckpoint checkpoint = trader.cache.createCheckpoint();
+        assertThat(checkpoint.resumePoints().values()).anyMatch(point -> point.lastSequence() > 0);
+        rollDay();
+        rollDay();
+        trader.startClient(new OrderCache());
+        trader.awaitIdle();
+        trader.submitOrder("ALPHA", Side.BUY, 5, CROSSING_PRICE);
+        trader.awaitIdle();
+
+        trader.startClient(new OrderCache(checkpoint));
+        cluster.runUntil(trader.client::isReady);
+
+        assertThat(trader.getPosition()).isEqualTo(15);
+    }
+
+    @Test
+    void checkpointFromAfterTheEndOfADayCannotSkipTheNextDay() {
+        startTrader();
+        tradeAndRollDay(new OrderCache());
+        PositionCheckpoint checkpoint = trader.cache.createCheckpoint();
+        tradeAndRollDay(new OrderCache(checkpoint));
+        assertThat(trader.getPosition()).isEqualTo(20);
+
+        trader.startClient(new OrderCache(checkpoint));
+        cluster.runUntil(() -> trader.client.isReady() || trader.terminationReason != null);
+
+        assertThat(trader.terminationReason).isEqualTo(TerminationReason.WRONG_TRADING_DAY);
+    }
+
     @Test
     void noticesReachOnlyTheAffectedStrategy() {
         startTrader();
@@ -204,6 +245,15 @@ class OrderCacheScenarioTest extends ClusterScenario {
                 account,
                 LimitValues.ALL_SYMBOLS,
                 type -> type == LimitType.MAX_ORDER_QUANTITY ? quantity : LimitType.UNSET)));
+    }
+
+    private void tradeAndRollDay(OrderCache cache) {
+        trader.startClient(cache);
+        trader.awaitIdle();
+        trader.submitOrder("ALPHA", Side.BUY, 10, CROSSING_PRICE);
+        trader.awaitIdle();
+        rollDay();
+        cluster.runUntil(() -> trader.terminationReason == TerminationReason.WRONG_TRADING_DAY);
     }
 
     private void rollDay() {
