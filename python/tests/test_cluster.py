@@ -66,17 +66,17 @@ class ClusterTest(unittest.TestCase):
             venue="ALPHA",
             account="ACCOUNT10",
             symbol="SYM1",
-            side=Side.SELL,
+            side=Side.SELL_SHORT,
             quantity=1,
             price=parse_price("105"),
             instructions=instructions,
         )
         wait_for_event(client, EventType.ACCEPTED)
         (order,) = self.connect_client(10).state_images[1].orders
-        self.assertEqual((order.time_in_force, order.instructions), (TimeInForce.DAY, instructions))
+        self.assertEqual(order[-3:], (Side.SELL_SHORT, TimeInForce.DAY, instructions))
         with patch("rakestone._connection.Handshake", partial(Handshake, protocol_version=2)):
             (reduced_order,) = self.connect_client(10).state_images[1].orders
-        self.assertEqual(reduced_order, order._replace(instructions=OrderInstructions()))
+        self.assertEqual(reduced_order, order._replace(side=Side.SELL, instructions=OrderInstructions()))
 
     def test_invalid_order_names_its_cause(self) -> None:
         client = self.connect_client(1)

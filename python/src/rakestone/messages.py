@@ -13,6 +13,7 @@ from .prices import format_price, to_decimal
 class Side(IntEnum):
     BUY = 1
     SELL = 2
+    SELL_SHORT = 3
 
 
 class TimeInForce(IntEnum):

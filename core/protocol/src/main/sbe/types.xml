@@ -20,6 +20,7 @@
   <enum name="Side" encodingType="uint8">
     <validValue name="BUY">1</validValue>
     <validValue name="SELL">2</validValue>
+    <validValue name="SELL_SHORT" description="From version 3. Every limit counts it as a sell">3</validValue>
   </enum>
   <enum name="TimeInForce" encodingType="uint8">
     <validValue name="DAY">1</validValue>

@@ -11,6 +11,7 @@ import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.OrderInstructions.Field;
 import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.Versions;
+import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.NewOrderEntryEncoder;
 import com.rakestone.protocol.sbe.Reason;
@@ -57,12 +58,22 @@ class OrderInstructionsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"2, SELL, FOK, DENIED", "3, SELL, FOK, ACKED"})
+    @CsvSource({"2, SELL, FOK, DENIED", "3, SELL, FOK, ACKED", "2, SELL_SHORT, DAY, DENIED", "3, SELL_SHORT, DAY, ACKED"
+    })
     void newCodesNeedVersion3(int version, Side side, TimeInForce timeInForce, EventType expected) {
         fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), version);
         Event outcome = fixture.applyRequest(
                 fixture.prepareOrder(buy(1, 10, 20)).side(side).timeInForce(timeInForce));
         assertThat(outcome.type).isEqualTo(expected);
+    }
+
+    @Test
+    void shortSaleCountsAgainstTheShortLimit() {
+        fixture.setLimit(LimitType.MAX_SHORT_POSITION, 15);
+        assertThat(fixture.applyRequest(fixture.prepareOrder(buy(1, 10, 20)).side(Side.SELL_SHORT)).reason)
+                .isEqualTo(Reason.NONE);
+        assertThat(fixture.applyRequest(fixture.prepareOrder(buy(2, 10, 20)).side(Side.SELL)).reason)
+                .isEqualTo(Reason.POSITION_LIMIT);
     }
 
     @Test

@@ -12,7 +12,7 @@ public final class OrderKeys {
 
     private OrderKeys() {}
 
-    /** {@code side} is BUY or SELL. Returns {@link #NONE} if an ID is negative. */
+    /** {@code side} is one of {@link OrderTerms#SIDES}. Returns {@link #NONE} if an ID is negative. */
     public static long packKey(int accountId, int symbolId, Side side) {
         return (accountId | symbolId) < 0
                 ? NONE

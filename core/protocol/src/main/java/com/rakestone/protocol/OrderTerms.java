@@ -27,7 +27,8 @@ public final class OrderTerms {
     private static final int VENUE_SHIFT = 32;
     private static final int SIDE_SHIFT = 48;
     private static final int TIME_IN_FORCE_SHIFT = 56;
-    private static final int SELL_CODE = Side.SELL.value();
+    /** Set in the codes of SELL and SELL_SHORT. */
+    private static final int SELL_BIT = SIDE_SHIFT + 1;
 
     private OrderTerms() {}
 
@@ -70,7 +71,7 @@ public final class OrderTerms {
 
     /** Returns -1 for a sell and 0 for a buy. A branch on the side would be mispredicted half of the time. */
     public static long getSellMask(long attributes) {
-        return ((getSideCode(attributes) ^ SELL_CODE) - 1L) >> (Long.SIZE - 1);
+        return attributes << (Long.SIZE - 1 - SELL_BIT) >> (Long.SIZE - 1);
     }
 
     public static boolean hasInstructions(long attributes) {

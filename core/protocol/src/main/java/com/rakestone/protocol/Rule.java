@@ -123,10 +123,9 @@ public enum Rule {
     REFERENCE_PRICE_UPDATES(Versions.V3),
     /** An account can have the limits that are optional columns of the limits file. */
     OPTIONAL_LIMITS(Versions.V3),
-    /** A new order may have instructions, or the time in force FOK. */
     /** The firm and each strategy can have limits of their own. */
     SCOPE_LIMITS(Versions.V3),
-    /** A new order may have instructions. */
+    /** A new order may have instructions, the time in force FOK, or the side SELL_SHORT, as may its executions. */
     EXTENDED_ORDER_TERMS(Versions.V3),
     ;
 

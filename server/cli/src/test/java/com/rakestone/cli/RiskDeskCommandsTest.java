@@ -70,7 +70,7 @@ class RiskDeskCommandsTest extends ClusterTestBase {
     @Test
     void wrongSideListsOnlyTheValidSides() {
         run("order submit --strategy 5 --venue ALPHA --symbol SYM1 --side SHORT --quantity 1 --price 100")
-                .expectErrorLine(2, "'SHORT' is not BUY or SELL");
+                .expectErrorLine(2, "'SHORT' is not BUY or SELL or SELL_SHORT");
     }
 
     @Test

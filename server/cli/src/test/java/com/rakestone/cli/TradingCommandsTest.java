@@ -56,6 +56,13 @@ class TradingCommandsTest extends ClusterTestBase {
                 .expectOutput("ACCEPTED");
         run(order.replace("105", "95"), "--wait=30", "--post-only").expectOutput("REJECTED", "VENUE_POST_ONLY");
         run(order, "--wait=30", "--time-in-force=fok").expectDone().expectOutput("ACCEPTED");
+        run(order.replace("SELL", "SELL_SHORT").replace("105", "95"), "--wait=30")
+                .expectDone();
+        await().atMost(TIMEOUT)
+                .until(() -> run("exposure --account ACCOUNT13 --json")
+                                .getJson("/positions/0/position")
+                                .asLong()
+                        == -1);
         run("order show --strategy 13 --id 1").expectOutput("time_in_force=DAY trader_tag=ana");
         run("order explain --strategy 13 --id 1").expectOutput("trader_tag=ana algorithm_tag==1+1 user_tag=a,b");
         Path file = writeFile("audit.csv", "");
@@ -64,6 +71,7 @@ class TradingCommandsTest extends ClusterTestBase {
                 .contains(
                         ",trader_tag,algorithm_tag,user_tag",
                         ",SELL,DAY,1,105,",
+                        ",SELL_SHORT,DAY,1,95,",
                         ",SELL,FOK,1,105,",
                         ",ana,'=1+1,\"a,b\"");
     }

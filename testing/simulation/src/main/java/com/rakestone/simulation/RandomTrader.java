@@ -29,6 +29,7 @@ final class RandomTrader implements ClusterListener {
     private static final long IDS_PER_STRATEGY = 1_000_000;
 
     private static final int BURST_LENGTH = 40;
+    private static final List<Side> SELL_SIDES = List.of(Side.SELL, Side.SELL_SHORT);
 
     /** More than the state machine cancels in one step. */
     private static final int BULK_ORDER_COUNT = 6000;
@@ -207,7 +208,7 @@ final class RandomTrader implements ClusterListener {
                 .accounts()
                 .get(0);
         order.symbol = Choices.pickElement(random, ClusterOptions.SYMBOLS).symbol();
-        order.side = random.nextBoolean() ? Side.BUY : Side.SELL;
+        order.side = random.nextBoolean() ? Side.BUY : Choices.pickElement(random, SELL_SIDES);
         order.timeInForce =
                 random.nextInt(3) == 0 ? Choices.pickElement(random, OrderTerms.TIMES_IN_FORCE) : TimeInForce.DAY;
         order.instructions = random.nextInt(3) == 0 ? drawInstructions() : OrderInstructions.NONE;

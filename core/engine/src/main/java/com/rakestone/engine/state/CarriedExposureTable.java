@@ -21,7 +21,7 @@ public final class CarriedExposureTable extends KeyedTable {
     }
 
     public static long toKey(int position, Side side) {
-        return 2L * position + (side == Side.SELL ? 1 : 0);
+        return 2L * position + (side == Side.BUY ? 0 : 1);
     }
 
     public IntStream streamSessionRows(int sessionId) {

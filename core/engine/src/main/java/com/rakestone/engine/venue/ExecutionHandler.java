@@ -97,12 +97,19 @@ public final class ExecutionHandler {
 
     private boolean hasValidFields(VenueReport report) {
         return (report.getType() == EventType.FILLED || report.getType() == EventType.BUSTED)
-                && (report.getSide() == Side.BUY || report.getSide() == Side.SELL)
+                && hasValidSide(report)
                 && report.quantity > 0
                 && report.price > 0
                 && report.tradingDay > 0
                 && state.group.getTradingDay() > 0
                 && (isKnownDay(report) || state.group.isActive(Rule.UNKNOWN_DAY_EXECUTIONS));
+    }
+
+    private boolean hasValidSide(VenueReport report) {
+        Side side = report.getSide();
+        return side == Side.BUY
+                || side == Side.SELL
+                || (side == Side.SELL_SHORT && state.group.isActive(Rule.EXTENDED_ORDER_TERMS));
     }
 
     /** A journal that was restored from a backup may lack days on which the venue traded. */
@@ -117,7 +124,9 @@ public final class ExecutionHandler {
         }
         String account = report.accountId < 0 ? report.unknownAccount : state.accounts.getNameOrEmpty(report.accountId);
         String symbol = report.symbolId < 0 ? report.unknownSymbol : state.symbols.getNameOrEmpty(report.symbolId);
-        String execution = report.getType() + " with executionId " + report.executionId + ": " + report.getSide() + " "
+        // The text is replicated state, and a build of version 2 has no name for the code of SELL_SHORT.
+        Side side = report.getSide() == Side.SELL_SHORT && !hasValidSide(report) ? Side.SBE_UNKNOWN : report.getSide();
+        String execution = report.getType() + " with executionId " + report.executionId + ": " + side + " "
                 + report.quantity + " of symbol '" + symbol + "' for account '" + account + "'";
         services.alarms().raiseUnbookedExecution(execution.replaceAll("\\P{Print}", "?"));
         if (hasValidFields(report)) {

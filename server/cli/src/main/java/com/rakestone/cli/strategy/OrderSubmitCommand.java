@@ -30,7 +30,7 @@ final class OrderSubmitCommand extends RequestCommand {
     @Option(names = "--symbol", required = true, paramLabel = "NAME")
     String symbol = "";
 
-    @Option(names = "--side", required = true, paramLabel = "BUY|SELL")
+    @Option(names = "--side", required = true, paramLabel = "BUY|SELL|SELL_SHORT")
     Side side = Side.NULL_VAL;
 
     @Option(names = "--quantity", required = true, paramLabel = "N")

@@ -4,6 +4,7 @@ import com.rakestone.gateway.pipeline.RecordBacklog;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.ImageOrderEncoder;
 import com.rakestone.protocol.sbe.SendWindowEncoder;
+import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
 import com.rakestone.transport.Connection;
 import org.agrona.DirectBuffer;
@@ -88,11 +89,15 @@ final class FrameOutbox {
         }
         reducedOrder.putBytes(0, buffer, frameOffset, reducedOrder.capacity());
         Frame.putHeader(reducedOrder, 0, ImageOrderEncoder.TEMPLATE_ID, ImageOrderEncoder.BLOCK_LENGTH);
-        int timeInForceOffset = Frame.HEADER_LENGTH + ImageOrderEncoder.timeInForceEncodingOffset();
-        if (reducedOrder.getByte(timeInForceOffset) == TimeInForce.FOK.value()) {
-            reducedOrder.putByte(timeInForceOffset, (byte) TimeInForce.IOC.value());
-        }
+        replaceCode(ImageOrderEncoder.sideEncodingOffset(), Side.SELL_SHORT.value(), Side.SELL.value());
+        replaceCode(ImageOrderEncoder.timeInForceEncodingOffset(), TimeInForce.FOK.value(), TimeInForce.IOC.value());
         sendFrame(reducedOrder, 0);
+    }
+
+    private void replaceCode(int fieldOffset, short code, short replacement) {
+        if (reducedOrder.getByte(Frame.HEADER_LENGTH + fieldOffset) == code) {
+            reducedOrder.putByte(Frame.HEADER_LENGTH + fieldOffset, (byte) replacement);
+        }
     }
 
     /** Returns false if the frame does not fit now. A client of an earlier protocol version is sent nothing. */

@@ -2,12 +2,13 @@ package com.rakestone.checker.csv;
 
 import com.rakestone.config.csv.CsvReader;
 import com.rakestone.config.csv.CsvWriter;
+import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.sbe.Side;
 import java.util.List;
 
 /** Reads and writes the cells that the history files share. An empty optional cell is 0 or {@code NULL_VAL}. */
 final class Cells {
-    static final List<Side> SIDES = List.of(Side.BUY, Side.SELL);
+
     static final int MAX_ID = 0xFFFF;
 
     private Cells() {}
@@ -21,7 +22,7 @@ final class Cells {
     }
 
     static Side readOptionalSide(CsvReader reader) {
-        return reader.isEmpty("side") ? Side.NULL_VAL : reader.getEnum("side", SIDES);
+        return reader.isEmpty("side") ? Side.NULL_VAL : reader.getEnum("side", OrderTerms.SIDES);
     }
 
     static int readStrategyId(CsvReader reader) {
