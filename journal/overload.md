@@ -149,3 +149,30 @@ The quiet strategy had no denial in any run. Further runs, with one order-path t
 | 1,650,000/s from 20 equal strategies for 10 s | 288, 129, then 607 to 735 | 242 |
 
 After a freeze of 500 ms with a maximum age of 100 ms, the checker reported a wait of 626 ms. The longest time to an answer or a venue was 274 ms.
+
+# The start of an overload
+
+## Problem
+
+Until its client shed, a flooding strategy's cancel of a working order waited up to 1,117 ms. The guess was a full client window. Timing the refused calls
+showed that it explained at most 273 ms of 982. The rest was the socket: a session read 256 frames in each duty cycle, a saturated thread has long cycles,
+and a cancel overtakes only once it has been read. Meanwhile each client queued up to 131,072 requests, which the gateway then denied one by one.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| The client holds orders beyond a window, and its cancels pass them | The window arrives too late. The busiest strategy offers about 38 times its share, so 10 ms of it in the socket are 380 ms of waiting. |
+| Overload after 100 ms of backlog | Denies the bursts that would drain within the maximum age, such as the one after a takeover. |
+| **Read the socket into the backlog, and shed what cannot be answered within the maximum age** | Built. |
+
+- A socket that has not drained for 10 ms is read into the backlog, up to 8,192 frames in each cycle. The search for cancels is faster than that.
+- After 100 ms of backlog with answers, the client's window is what the strategy's rate answers within the maximum age. That rate is the higher of the
+  recent peak and the rate before the backlog, so a slow disk does not shed a steady strategy's orders early. The first shed run starts the overload.
+- A cancel uses the window of trades when that of denials is full, because the other strategies' denials keep that one full.
+- `InFlightLimit` falls by the elapsed time instead of once in each cycle, and is 128 while a stage has 16,384 requests in flight.
+- Both clients reserve an eighth more pending slots for cancels.
+
+**Wrong guess: an overloaded client sheds in every tick.** It has one run unanswered at a time. With answers after 80 ms, no four consecutive ticks had a run, so the
+overload ended after a second and the backlog formed again. The count is now reset only by three ticks in which no run is unanswered.
+`DistantClientScenarioTest` fails without that.

@@ -109,6 +109,16 @@ class SessionTest(SessionTestCase):
             self.client.cancel_all(client_order_id=2)
         self.assertEqual(self.client.pending_count, 1)
 
+    def test_cancels_have_an_eighth_more_slots_than_orders(self) -> None:
+        self.create_client(ClientOptions(max_pending_requests=8))
+        for client_order_id in range(1, 9):
+            submit_buy(self.client, client_order_id)
+        with self.assertRaises(BackPressureError):
+            submit_buy(self.client, 9)
+        self.client.cancel_all(client_order_id=9)
+        with self.assertRaises(BackPressureError):
+            self.client.cancel_all(client_order_id=10)
+
     def test_invalid_request_names_the_parameter_and_queues_nothing(self) -> None:
         self.create_client()
         with self.assertRaisesRegex(ValueError, "venue must be one of ALPHA, BRAVO, but is 'ECHO'"):

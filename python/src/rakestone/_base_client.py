@@ -288,8 +288,12 @@ class BaseClient:
                 raise RuntimeError("an observer cannot send requests")
             request_id = self._select_request_id(client_order_id)
             frame = encode_frame(message_type, layout.pack(request_id, *fields))
+            pending_limit = self._options.max_pending_requests
+            if message_type in (MessageType.CANCEL_ORDER, MessageType.CANCEL_ALL):
+                # The reserve keeps a flood of orders from blocking their cancels.
+                pending_limit += pending_limit // 8
             for session in sessions:
-                if len(session.pending) >= self._options.max_pending_requests:
+                if len(session.pending) >= pending_limit:
                     raise BackPressureError(f"group {session.group_id} has {len(session.pending)} pending requests")
             for session in sessions:
                 session.pending.add_request(request_id, frame)

@@ -90,7 +90,7 @@ public final class GatewayClient implements AutoCloseable {
         order.requireEncodable();
         VenueRoute route = getRoute(order.getVenue());
         long creationTimeNs = resolveCreationTime(order.getCreationTimeNs());
-        SendResult result = checkCapacity(route.session());
+        SendResult result = checkCapacity(route.session(), false);
         if (result == SendResult.QUEUED) {
             route.session().cacheOrder(order);
         }
@@ -109,7 +109,7 @@ public final class GatewayClient implements AutoCloseable {
     /** Queues a cancel of the order at {@code venue} that has, or has had, the ID {@code origClientOrderId}. */
     public SendResult cancelOrder(String venue, long clientOrderId, long origClientOrderId) {
         GroupSession session = getRoute(venue).session();
-        SendResult result = beginAmendment(session, clientOrderId, origClientOrderId);
+        SendResult result = beginAmendment(session, clientOrderId, origClientOrderId, true);
         if (result == SendResult.QUEUED && !tryShedAmendment(session, clientOrderId, origClientOrderId)) {
             int offset =
                     addRequest(session, clientOrderId, CancelOrderEncoder.TEMPLATE_ID, CancelOrderEncoder.BLOCK_LENGTH);
@@ -132,7 +132,7 @@ public final class GatewayClient implements AutoCloseable {
             String venue, long clientOrderId, long origClientOrderId, long quantity, long price, long creationTimeNs) {
         long resolvedTimeNs = resolveCreationTime(creationTimeNs);
         GroupSession session = getRoute(venue).session();
-        SendResult result = beginAmendment(session, clientOrderId, origClientOrderId);
+        SendResult result = beginAmendment(session, clientOrderId, origClientOrderId, false);
         if (result == SendResult.QUEUED && !tryShedAmendment(session, clientOrderId, origClientOrderId)) {
             int offset = addRequest(
                     session, clientOrderId, ReplaceOrderEncoder.TEMPLATE_ID, ReplaceOrderEncoder.BLOCK_LENGTH);
@@ -148,7 +148,7 @@ public final class GatewayClient implements AutoCloseable {
     /** Queues a cancel of all the strategy's orders, in every group or in none. Each group gives its own outcome. */
     public SendResult cancelAll(long clientOrderId) {
         for (GroupSession session : sessions) {
-            SendResult result = checkCapacity(session);
+            SendResult result = checkCapacity(session, true);
             if (result != SendResult.QUEUED) {
                 return result;
             }
@@ -409,22 +409,23 @@ public final class GatewayClient implements AutoCloseable {
         return route;
     }
 
-    private SendResult beginAmendment(GroupSession session, long clientOrderId, long origClientOrderId) {
-        SendResult result = checkCapacity(session);
+    private SendResult beginAmendment(
+            GroupSession session, long clientOrderId, long origClientOrderId, boolean isCancel) {
+        SendResult result = checkCapacity(session, isCancel);
         if (result == SendResult.QUEUED) {
             session.cacheAmendment(clientOrderId, origClientOrderId);
         }
         return result;
     }
 
-    private SendResult checkCapacity(GroupSession session) {
+    private SendResult checkCapacity(GroupSession session, boolean isCancel) {
         if (isObserver) {
             throw new IllegalStateException("an observer cannot send requests");
         }
         if (isClosed) {
             return SendResult.CLOSED;
         }
-        return session.isFull() ? SendResult.BACK_PRESSURED : SendResult.QUEUED;
+        return session.isFull(isCancel) ? SendResult.BACK_PRESSURED : SendResult.QUEUED;
     }
 
     private long resolveCreationTime(long creationTimeNs) {

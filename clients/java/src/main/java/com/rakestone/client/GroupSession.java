@@ -160,8 +160,9 @@ final class GroupSession implements AutoCloseable {
     }
 
     /** The shed requests count too, which leaves a slot for the run that may have to precede a request. */
-    boolean isFull() {
-        return pendingRequests.isFull(shedder.getUnconfirmedCount());
+    boolean isFull(boolean isCancel) {
+        return pendingRequests.isFull(
+                shedder.getUnconfirmedCount() - (isCancel ? pendingRequests.getCancelReserve() : 0));
     }
 
     LoadShedder getShedder() {

@@ -25,6 +25,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class PendingRequests {
     private static final int SLOT_LENGTH = Frame.HEADER_LENGTH + NewOrderEncoder.BLOCK_LENGTH;
     private static final int MAX_INITIAL_SLOT_COUNT = 1024;
+    private static final int CANCEL_RESERVE_DIVISOR = 8;
     private static final long NO_POSITION = -1;
 
     private final int maxRequestCount;
@@ -50,6 +51,11 @@ final class PendingRequests {
 
     int size() {
         return size;
+    }
+
+    /** Returns the slots beyond the limit that only cancels may use, so that a flood of orders does not block them. */
+    int getCancelReserve() {
+        return maxRequestCount / CANCEL_RESERVE_DIVISOR;
     }
 
     boolean isFull(int reservedCount) {

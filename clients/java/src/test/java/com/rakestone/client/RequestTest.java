@@ -80,6 +80,19 @@ class RequestTest {
     }
 
     @Test
+    void cancelsHaveAnEighthMoreSlotsThanOrders() {
+        GatewayClient flooder = new ClientFixture(2).startClient(builder -> builder.maxPendingRequests(16));
+        LongStream.rangeClosed(1, 16)
+                .forEach(id -> flooder.submitOrder(createOrder().setClientOrderId(id)));
+
+        assertThat(flooder.submitOrder(createOrder().setClientOrderId(17))).isEqualTo(SendResult.BACK_PRESSURED);
+        assertThat(flooder.replaceOrder("BRAVO", 17, 1, 20, 600)).isEqualTo(SendResult.BACK_PRESSURED);
+        assertThat(flooder.cancelOrder("BRAVO", 17, 1)).isEqualTo(SendResult.QUEUED);
+        assertThat(flooder.cancelAll(18)).isEqualTo(SendResult.QUEUED);
+        assertThat(flooder.cancelOrder("BRAVO", 19, 2)).isEqualTo(SendResult.BACK_PRESSURED);
+    }
+
+    @Test
     void fullWindowPushesBackUntilOldestRequestIsAnswered() {
         FakeReplica bravo = fixture.electPrimary(3, 3, 0);
         LongStream.of(1, 2, 3).forEach(id -> client.cancelOrder("BRAVO", id, 99));

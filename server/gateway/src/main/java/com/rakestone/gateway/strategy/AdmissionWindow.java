@@ -14,8 +14,11 @@ final class AdmissionWindow {
     /** An overloaded logon's orders wait for at most this fraction of the maximum age: 40 ms by default. */
     private static final int OVERLOAD_WAIT_DIVISOR = 25;
 
-    /** Shedding in fewer consecutive ticks only shows that a burst has exceeded the send window. */
+    /** Shedding in fewer ticks only shows that a burst has exceeded the send window. */
     private static final int MIN_SHED_TICK_COUNT = 4;
+
+    /** Covers the network round trip and the client's delay between the answer to one run and the next run. */
+    private static final int MAX_IDLE_TICK_COUNT = 2;
 
     /** Denials delay every answer, so a logon that causes none gets one more request in flight for this many of them. */
     private static final int DENIALS_PER_EXTRA_REQUEST = 16;
@@ -30,11 +33,18 @@ final class AdmissionWindow {
     private final IntArrayQueue inFlightKinds = new IntArrayQueue();
 
     private final SendWindow sendWindow = new SendWindow();
+    private final DrainRate drainRate = new DrainRate();
 
     private int tradeCount;
     private int answerCountSinceTick;
     private boolean hasShedRunSinceTick;
     private long shedTickCount;
+
+    /** The answers until that of the newest shed run. A client sends its next run only after that one. */
+    private int answerCountUntilRun;
+
+    /** The consecutive ticks in which no run can have been unanswered. */
+    private long idleTickCount;
 
     /** Set from the denial of an order until none has been denied for the maximum age. */
     private boolean isDenying;
@@ -60,8 +70,8 @@ final class AdmissionWindow {
     boolean hasCapacity(Request request) {
         int extraCount = isDenying ? 0 : stage.inFlightDenialCount / DENIALS_PER_EXTRA_REQUEST;
         return isDenial(request)
-                ? stage.inFlightDenialCount < stage.maxInFlightDenials
-                : tradeCount < stage.inFlightLimit.getLimit() + extraCount;
+                ? hasDenialCapacity()
+                : tradeCount < stage.inFlightLimit.getLimit(stage.inFlightTradeCount) + extraCount;
     }
 
     void appendRequest(Request request) {
@@ -71,16 +81,22 @@ final class AdmissionWindow {
         } else {
             stage.journal.appendRequest(scope, request);
         }
-        hasShedRunSinceTick |= request.isShedRun();
         inFlightKinds.addInt(isDenial ? DENIAL : TRADE);
+        if (request.isShedRun()) {
+            hasShedRunSinceTick = true;
+            answerCountUntilRun = inFlightKinds.size();
+        }
         tradeCount += isDenial ? 0 : 1;
+        stage.inFlightTradeCount += isDenial ? 0 : 1;
         stage.inFlightDenialCount += isDenial ? 1 : 0;
     }
 
     void onAnswer() {
         answerCountSinceTick++;
+        answerCountUntilRun = Math.max(0, answerCountUntilRun - 1);
         int kind = inFlightKinds.pollInt();
         tradeCount -= kind == TRADE ? 1 : 0;
+        stage.inFlightTradeCount -= kind == TRADE ? 1 : 0;
         stage.inFlightDenialCount -= kind == DENIAL ? 1 : 0;
     }
 
@@ -91,8 +107,10 @@ final class AdmissionWindow {
      * @return the send window for the client: 0 for none
      */
     int updateOverload(boolean hasBacklog, boolean isSocketDrained) {
-        shedTickCount = hasShedRunSinceTick ? shedTickCount + 1 : 0;
-        if (shedTickCount >= MIN_SHED_TICK_COUNT) {
+        boolean mayAwaitRun = hasShedRunSinceTick || answerCountUntilRun > 0 || hasBacklog;
+        idleTickCount = mayAwaitRun ? 0 : idleTickCount + 1;
+        shedTickCount = idleTickCount > MAX_IDLE_TICK_COUNT ? 0 : shedTickCount + (hasShedRunSinceTick ? 1 : 0);
+        if (hasShedRunSinceTick && shedTickCount >= MIN_SHED_TICK_COUNT) {
             lastDenialTimeNs = stage.cycleTimeNs;
         }
         if (!hasBacklog && lastDenialTimeNs - lastTickTimeNs <= 0) {
@@ -101,13 +119,8 @@ final class AdmissionWindow {
         lastTickTimeNs = stage.cycleTimeNs;
         isDenying &= stage.cycleTimeNs - lastDenialTimeNs <= stage.maxOrderAgeNs;
         isOverloaded = isDenying && (isOverloaded || stage.cycleTimeNs - lastNormalTickTimeNs > stage.maxOrderAgeNs);
-        int requestCount = 0;
-        if (isOverloaded && stage.supportsShedRuns()) {
-            requestCount = sendWindow.updateRequestCount(
-                    answerCountSinceTick, hasBacklog || !isSocketDrained, hasShedRunSinceTick);
-        } else {
-            sendWindow.reset();
-        }
+        drainRate.addTick(answerCountSinceTick, hasBacklog);
+        int requestCount = stage.supportsShedRuns() ? updateSendWindow(hasBacklog || !isSocketDrained) : 0;
         answerCountSinceTick = 0;
         hasShedRunSinceTick = false;
         return requestCount;
@@ -116,25 +129,55 @@ final class AdmissionWindow {
     /** The stage then holds more requests than it can journal within the maximum age. */
     void onBacklogFull() {
         if (stage.cycleTimeNs - lastNormalTickTimeNs > stage.maxOrderAgeNs / FULL_BACKLOG_AGE_DIVISOR) {
-            isDenying = true;
-            isOverloaded = true;
-            lastDenialTimeNs = stage.cycleTimeNs;
+            beginOverload();
+        }
+    }
+
+    /** The client has exceeded what can be answered within the maximum age, and is still sending. */
+    void onShedRunRead() {
+        if (!isOverloaded && drainRate.isMeasured()) {
+            beginOverload();
         }
     }
 
     void close() {
         stage.inFlightDenialCount -= inFlightKinds.size() - tradeCount;
+        stage.inFlightTradeCount -= tradeCount;
         inFlightKinds.clear();
         tradeCount = 0;
     }
 
-    /** While orders are denied, most cancels name a denied order. No cancel is refused here. */
+    private void beginOverload() {
+        isDenying = true;
+        isOverloaded = true;
+        lastDenialTimeNs = stage.cycleTimeNs;
+    }
+
+    /**
+     * A logon that only has a backlog gets what can be answered within the maximum age. Further orders would be denied one
+     * by one, and would keep its cancels in the socket.
+     */
+    private int updateSendWindow(boolean hasQueuedRequests) {
+        if (isOverloaded) {
+            return sendWindow.updateRequestCount(answerCountSinceTick, hasQueuedRequests, hasShedRunSinceTick);
+        }
+        sendWindow.reset();
+        return drainRate.isMeasured() && stage.maxOrderAgeNs != Long.MAX_VALUE
+                ? (int) (SendWindow.MIN_REQUEST_COUNT + drainRate.estimateAnswerCount(stage.maxOrderAgeNs))
+                : 0;
+    }
+
+    private boolean hasDenialCapacity() {
+        return stage.inFlightDenialCount < stage.maxInFlightDenials;
+    }
+
+    /** While orders are denied, most cancels name a denied order. One may not, so it can use either window. */
     private boolean isDenial(Request request) {
         return request.canExpire()
                 ? isTooOld(request)
                         || (isOverloaded
                                 && stage.cycleTimeNs - request.readTimeNs > stage.maxOrderAgeNs / OVERLOAD_WAIT_DIVISOR)
-                : isDenying && request.isCancel();
+                : isDenying && request.isCancel() && hasDenialCapacity();
     }
 
     private boolean isTooOld(Request request) {

@@ -41,10 +41,8 @@ final class CreationTimes {
         }
     }
 
-    void onPoll() {
-        if (connection.isDrained()) {
-            clockOffset.onDrained();
-        }
+    void onDrained() {
+        clockOffset.onDrained();
     }
 
     void onTick() {

@@ -1,7 +1,6 @@
 package com.rakestone.gateway.strategy;
 
 import com.rakestone.gateway.pipeline.EngineChannel;
-import com.rakestone.transport.IntervalTimer;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -18,8 +17,11 @@ final class InFlightLimit {
     /** With faster answers, an engine stage that is never idle still has only a short queue. */
     static final long TARGET_LATENCY_NS = TimeUnit.MILLISECONDS.toNanos(4);
 
+    private static final int MAX_FULL_WINDOW_COUNT = 4;
+    private static final double DECREASE_FACTOR = 7.0 / 8;
+
     private final int maxLimit;
-    private final IntervalTimer timer;
+    private long lastAdjustmentTimeNs;
     private int limit;
     private long takeoverEndTimeNs;
     private long burstDurationNs;
@@ -29,11 +31,16 @@ final class InFlightLimit {
         this.maxLimit = maxLimit;
         limit = maxLimit;
         takeoverEndTimeNs = nowNs;
-        timer = new IntervalTimer(ADJUSTMENT_INTERVAL_NS, nowNs);
+        lastAdjustmentTimeNs = nowNs;
     }
 
     int getLimit() {
         return limit;
+    }
+
+    /** Bounds the stage's total, which many floods that start together exceed before the engine stage reports a backlog. */
+    int getLimit(int stageInFlightCount) {
+        return stageInFlightCount < MAX_FULL_WINDOW_COUNT * maxLimit ? limit : Math.min(limit, MIN_LIMIT);
     }
 
     /**
@@ -53,11 +60,18 @@ final class InFlightLimit {
 
     /** {@code backlogStartTimeNs} is {@link EngineChannel#backlogStartTimeNs}. */
     void adjustLimit(long backlogStartTimeNs, long nowNs) {
-        if (timer.pollTick(nowNs)) {
-            boolean isSaturated = backlogStartTimeNs <= nowNs - ADJUSTMENT_INTERVAL_NS - burstDurationNs
-                    && lastLatencyNs > TARGET_LATENCY_NS
-                    && nowNs - takeoverEndTimeNs >= 0;
-            limit = Math.min(maxLimit, isSaturated ? Math.max(MIN_LIMIT, limit - limit / 8) : limit + limit / 4);
+        long intervalCount = (nowNs - lastAdjustmentTimeNs) / ADJUSTMENT_INTERVAL_NS;
+        if (intervalCount == 0) {
+            return;
         }
+        lastAdjustmentTimeNs += intervalCount * ADJUSTMENT_INTERVAL_NS;
+        boolean isSaturated = backlogStartTimeNs <= nowNs - ADJUSTMENT_INTERVAL_NS - burstDurationNs
+                && lastLatencyNs > TARGET_LATENCY_NS
+                && nowNs - takeoverEndTimeNs >= 0;
+        // A duty cycle of a shared, saturated thread lasts several intervals.
+        int newLimit = isSaturated
+                ? Math.max(MIN_LIMIT, (int) (limit * Math.pow(DECREASE_FACTOR, (double) intervalCount)))
+                : limit + limit / 4;
+        limit = Math.min(maxLimit, newLimit);
     }
 }

@@ -20,6 +20,9 @@ final class RequestBacklog {
     /** Bounds how long one strategy delays the others in a duty cycle. */
     private static final int MAX_RECORDS_PER_POLL = 512;
 
+    /** Exceeds what a session reads in a duty cycle, so that the search for cancels keeps up. */
+    private static final int MAX_SCANNED_RECORDS_PER_POLL = 16_384;
+
     // A record is a header, then the request's body.
     private static final int TYPE = 0;
     private static final int LENGTH = 2;
@@ -120,7 +123,7 @@ final class RequestBacklog {
 
     /** A cancel keeps its position if a queued request may have its target's ID, or its own. */
     private void offerCancels(Predicate<Request> consumer) {
-        for (int count = 0; count < MAX_RECORDS_PER_POLL; count++) {
+        for (int count = 0; count < MAX_SCANNED_RECORDS_PER_POLL; count++) {
             UnsafeBuffer block = unscannedBlocks.getFirst();
             if (block.getShort(scanOffset + LENGTH) == 0) {
                 if (unscannedBlocks.size() == 1) {

@@ -6,7 +6,8 @@ package com.rakestone.gateway.strategy;
  * journal/overload.md.
  */
 final class SendWindow {
-    private static final int MIN_REQUEST_COUNT = 64;
+    static final int MIN_REQUEST_COUNT = 64;
+
     private static final int GROWTH_DIVISOR = 4;
     private static final int REDUCTION_DIVISOR = 8;
 

@@ -40,6 +40,8 @@ final class StageState {
     /** Of all logons. See {@link AdmissionWindow}. */
     int inFlightDenialCount;
 
+    int inFlightTradeCount;
+
     final int maxInFlightDenials;
 
     private int logonSerial;

@@ -22,7 +22,7 @@ import org.agrona.concurrent.Agent;
 
 /** Serves the connections of a share of the strategies. */
 public final class StrategyAgent implements Agent, AutoCloseable {
-    private static final long TICK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(25);
+    static final long TICK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(25);
     private static final int MAX_CONNECTIONS_PER_STRATEGY = 16;
     private static final int CHUNK_LIMIT = 16;
 

@@ -77,11 +77,15 @@ final class StrategyLogon implements RetryFilter.Journal {
     }
 
     /** Returns false if this strategy must wait. Its later requests stay in the socket, in order. */
-    boolean offerRequest(Request request) {
+    boolean offerRequest(Request request, boolean mayBypassBacklog) {
         request.hasHighestId = request.getClientOrderId() > highestId;
-        if (!(backlog.isEmpty() && retryFilter.offerRequest(request)) && !backlog.tryAppendRequest(request)) {
+        if (!(mayBypassBacklog && backlog.isEmpty() && retryFilter.offerRequest(request))
+                && !backlog.tryAppendRequest(request)) {
             window.onBacklogFull();
             return false;
+        }
+        if (request.isShedRun()) {
+            window.onShedRunRead();
         }
         highestId = Math.max(highestId, request.getClientOrderId());
         return true;

@@ -25,6 +25,7 @@ import com.rakestone.transport.Connection;
 import com.rakestone.transport.FrameHandler;
 import com.rakestone.transport.Principal;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,11 @@ import org.jspecify.annotations.Nullable;
 final class StrategySession implements FrameHandler, AutoCloseable {
     /** Bounds how long one busy strategy delays the others in a duty cycle. */
     private static final int FRAME_LIMIT = 256;
+
+    /** A socket that has not drained for this long is read into the logon's backlog, where a cancel can overtake. */
+    private static final long READ_AHEAD_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    private static final int MAX_READ_AHEAD_POLLS = 32;
 
     private static final long NO_TOKEN = 0;
 
@@ -59,11 +65,14 @@ final class StrategySession implements FrameHandler, AutoCloseable {
     private boolean isAnnouncementDue = true;
     private boolean hasSentSinceTick;
     private int receivedCount;
+    private long lastDrainTimeNs;
+    private boolean isReadingAhead;
 
     StrategySession(StageState stage, Principal principal, Connection connection) {
         this.stage = stage;
         this.principal = principal;
         this.connection = connection;
+        lastDrainTimeNs = stage.cycleTimeNs;
         outbox = new FrameOutbox(connection);
         creationTimes = new CreationTimes(connection, stage.clock);
         image = new ImageTransfer(stage.channel.imageRequests, outbox);
@@ -112,7 +121,13 @@ final class StrategySession implements FrameHandler, AutoCloseable {
         receivedCount = logon == null ? 0 : logon.pollRequests();
         silenceTimer.recordPoll();
         connection.poll(this, FRAME_LIMIT);
-        creationTimes.onPoll();
+        if (logon != null && stage.cycleTimeNs - lastDrainTimeNs > READ_AHEAD_DELAY_NS) {
+            readAhead();
+        }
+        if (connection.isDrained()) {
+            lastDrainTimeNs = stage.cycleTimeNs;
+            creationTimes.onDrained();
+        }
         return receivedCount;
     }
 
@@ -239,6 +254,16 @@ final class StrategySession implements FrameHandler, AutoCloseable {
         clearLogon();
     }
 
+    private void readAhead() {
+        isReadingAhead = true;
+        for (int pollCount = 0; pollCount < MAX_READ_AHEAD_POLLS; pollCount++) {
+            if (connection.poll(this, FRAME_LIMIT) == 0) {
+                break;
+            }
+        }
+        isReadingAhead = false;
+    }
+
     private boolean isBlockedByUnreadFrames() {
         return outbox.hasBacklog() || (logon != null && logon.isBlockedByUnreadEvents());
     }
@@ -257,7 +282,7 @@ final class StrategySession implements FrameHandler, AutoCloseable {
         request.copyFrom(type, buffer, offset, length);
         request.creationTimeNs = creationTimes.computeLocalTime(request.decodeClientTime(length), stage.cycleTimeNs);
         request.readTimeNs = stage.cycleTimeNs;
-        return logon.offerRequest(request);
+        return logon.offerRequest(request, !isReadingAhead);
     }
 
     private void handleLogon(LogonDecoder request) {

@@ -52,10 +52,17 @@ public final class PipelineFixture {
     public static final ClusterSecret SECRET = ClusterSecret.generate(1, new Random(1));
 
     public final StageChannels channels = StageChannels.create(1, 4096, 4096, (stage, instanceIndex) -> () -> {});
-    public final TransportContext transport =
-            new MemoryNetwork(this::getTimeNs, BUFFER_CAPACITY).createContext("host", new Random(2));
+    public final TransportContext transport;
 
     private long timeNs;
+
+    public PipelineFixture() {
+        this(BUFFER_CAPACITY);
+    }
+
+    public PipelineFixture(int socketCapacity) {
+        transport = new MemoryNetwork(this::getTimeNs, socketCapacity).createContext("host", new Random(2));
+    }
 
     /** Consumes the entries of {@code queue}, as the sequencer does. */
     public static List<Message> drainEntries(ChunkQueue queue) {

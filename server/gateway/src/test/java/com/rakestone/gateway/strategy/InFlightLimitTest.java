@@ -67,6 +67,19 @@ class InFlightLimitTest {
         assertThat(limit.getLimit()).isEqualTo(InFlightLimit.MIN_LIMIT);
     }
 
+    @Test
+    void oneLongDutyCycleLowersLimitLikeManyShortOnes() {
+        limit.adjustLimit(0, 30 * InFlightLimit.ADJUSTMENT_INTERVAL_NS);
+
+        assertThat(limit.getLimit()).isEqualTo(InFlightLimit.MIN_LIMIT);
+    }
+
+    @Test
+    void fourFullWindowsInAStageLowerLimitWithoutABacklog() {
+        assertThat(limit.getLimit(4 * MAX_LIMIT - 1)).isEqualTo(MAX_LIMIT);
+        assertThat(limit.getLimit(4 * MAX_LIMIT)).isEqualTo(InFlightLimit.MIN_LIMIT);
+    }
+
     private void runIntervals(int intervalCount, long backlogStartTimeNs) {
         for (int index = 0; index < intervalCount; index++) {
             nowNs += InFlightLimit.ADJUSTMENT_INTERVAL_NS;

@@ -3,6 +3,8 @@ package com.rakestone.gateway.strategy;
 import static com.rakestone.gateway.strategy.StrategyFixture.MAX_IN_FLIGHT_REQUESTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rakestone.gateway.pipeline.PipelineFixture;
+import com.rakestone.protocol.sbe.ShedRunEncoder;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -10,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 /** The strategy's window is full, with the requests 1 to 8. */
 class OverloadTest {
-    private final StrategyFixture fixture = new StrategyFixture();
+    private final StrategyFixture fixture = new StrategyFixture(new PipelineFixture(128 * 1024));
     private long lastId = MAX_IN_FLIGHT_REQUESTS;
     private int answeredTradeCount;
     private int answeredDenialCount;
@@ -77,6 +79,58 @@ class OverloadTest {
         int denialCount = fixture.listExpiredIds().size();
         runLoad(200, 2);
         assertThat(fixture.listExpiredIds()).hasSize(denialCount);
+    }
+
+    /** One poll reads 10 orders, so the cancel would stay in the socket for over 60 ms. */
+    @Test
+    void cancelOvertakesTheOrdersInTheSocket() {
+        LongStream.rangeClosed(301, 1_000).forEach(fixture::sendOrder);
+        fixture.sendCancel(1_001, 1);
+        fixture.runCycles(60);
+        fixture.publishOutcomes(1);
+        fixture.runCycles(2);
+
+        assertThat(listAdmittedIds()).containsExactly(1_001L);
+    }
+
+    @Test
+    void cancelDoesNotWaitForAFullWindowOfDenials() {
+        LongStream.rangeClosed(101, 200).forEach(fixture::sendOrder);
+        fixture.runCycles(1_100);
+        fixture.sendCancel(201, 1);
+        fixture.publishOutcomes(1);
+        fixture.runCycles(2);
+
+        assertThat(fixture.listExpiredIds()).hasSize(4 * MAX_IN_FLIGHT_REQUESTS);
+        assertThat(listAdmittedIds()).containsExactly(201L);
+    }
+
+    @Test
+    void backlogGetsAWindowOfTheMaximumAgeAndSheddingStartsTheOverload() {
+        runLoad(200, 2);
+        assertThat(fixture.sendWindow).isBetween(1_000, 1_100);
+        assertThat(fixture.listExpiredIds()).isEmpty();
+
+        lastId++;
+        fixture.client.claimMessage(new ShedRunEncoder()).clientOrderId(lastId).firstClientOrderId(lastId);
+        runLoad(30, 2);
+
+        assertThat(fixture.listExpiredIds()).hasSizeGreaterThan(100);
+        assertThat(fixture.sendWindow).isBetween(64, 200);
+    }
+
+    @Test
+    void slowAnswersDoNotLowerTheWindowBelowTheEarlierRate() {
+        runLoad(20, 0);
+        runLoad(1_000, 1);
+        assertThat(fixture.sendWindow).isZero();
+
+        for (int count = 0; count < 30; count++) {
+            runLoad(1, 10);
+            fixture.runCycles(9);
+        }
+
+        assertThat(fixture.sendWindow).isBetween(900, 1_100);
     }
 
     /** Answers every denial at once, and one other request in each millisecond. */

@@ -40,6 +40,7 @@ import com.rakestone.protocol.sbe.LogoutReason;
 import com.rakestone.protocol.sbe.NewOrderEncoder;
 import com.rakestone.protocol.sbe.ReplaceOrderEncoder;
 import com.rakestone.protocol.sbe.Role;
+import com.rakestone.protocol.sbe.SendWindowDecoder;
 import com.rakestone.protocol.sbe.StrategyHeartbeatEncoder;
 import com.rakestone.storage.memory.MemoryDisk;
 import com.rakestone.transport.Connection;
@@ -64,14 +65,15 @@ final class StrategyFixture {
     private static final String NAME = "KNOWN";
     private static final long EPOCH = 3;
 
-    private final PipelineFixture environment = new PipelineFixture();
-    private final StageChannels channels = environment.channels;
+    private final PipelineFixture environment;
+    private final StageChannels channels;
 
-    final StrategyChannel channel = channels.strategies().getChannel(STRATEGY_ID);
+    final StrategyChannel channel;
     final List<Long> receivedSequences = new ArrayList<>();
     final List<LogoutReason> logoutReasons = new ArrayList<>();
     final List<Event> receivedEvents = new ArrayList<>();
     Connection client;
+    int sendWindow;
     boolean areDiskLookupsStalled;
     boolean isSequencerStalled;
     boolean isClientReading = true;
@@ -83,21 +85,36 @@ final class StrategyFixture {
 
     private final List<Message> entries = new ArrayList<>();
     private final EventCodec codec = new EventCodec();
-    private final EventStore eventStore = EventStore.openEmpty(new EventStoreContext(
-            new MemoryDisk(), fileName -> {}, environment::getTimeNs, new EventStoreOptions(4096, 16, 1, 4, 4, 32)));
-    private final HistoryAgent history = new HistoryAgent(channels.history(), channels.engine());
-    private final Executable memoryLookups = channel.lookups.createAgent(channels.history().diskLookups)::doWork;
-    private final Executable diskLookups = channels.history().diskLookups.createWorker(() -> {})::doWork;
-    private final StrategyAgent stage = new StrategyAgent(
-            StrategyContext.of(channels),
-            channel,
-            environment.transport,
-            new AdmissionOptions(1, MAX_IN_FLIGHT_REQUESTS, Duration.ofSeconds(1)));
-    private final StrategyAcceptor acceptor =
-            new StrategyAcceptor(environment.transport, ADDRESS, SECRET, BUFFER_SIZES, channels);
+    private final EventStore eventStore;
+    private final HistoryAgent history;
+    private final Executable memoryLookups;
+    private final Executable diskLookups;
+    private final StrategyAgent stage;
+    private final StrategyAcceptor acceptor;
     private long lastSequence;
 
     StrategyFixture() {
+        this(new PipelineFixture());
+    }
+
+    StrategyFixture(PipelineFixture environment) {
+        this.environment = environment;
+        channels = environment.channels;
+        channel = channels.strategies().getChannel(STRATEGY_ID);
+        eventStore = EventStore.openEmpty(new EventStoreContext(
+                new MemoryDisk(),
+                fileName -> {},
+                environment::getTimeNs,
+                new EventStoreOptions(4096, 16, 1, 4, 4, 32)));
+        history = new HistoryAgent(channels.history(), channels.engine());
+        memoryLookups = channel.lookups.createAgent(channels.history().diskLookups)::doWork;
+        diskLookups = channels.history().diskLookups.createWorker(() -> {})::doWork;
+        stage = new StrategyAgent(
+                StrategyContext.of(channels),
+                channel,
+                environment.transport,
+                new AdmissionOptions(1, MAX_IN_FLIGHT_REQUESTS, Duration.ofSeconds(1)));
+        acceptor = new StrategyAcceptor(environment.transport, ADDRESS, SECRET, BUFFER_SIZES, channels);
         eventStore.startDay(TRADING_DAY);
         channels.engine().eventStore = eventStore;
         publishAccess(List.of(STRATEGY_ID), 1);
@@ -315,6 +332,8 @@ final class StrategyFixture {
         if (codec.decodeBody(type, buffer, offset, length, event)) {
             receivedSequences.add(event.sequence);
             receivedEvents.add(event);
+        } else if (type == SendWindowDecoder.TEMPLATE_ID) {
+            sendWindow = new SendWindowDecoder().wrap(buffer, offset, length, 0).requestCount();
         } else if (type == LogoutDecoder.TEMPLATE_ID) {
             logoutReasons.add(new LogoutDecoder()
                     .wrap(buffer, offset, LogoutDecoder.BLOCK_LENGTH, 0)
