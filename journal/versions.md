@@ -81,3 +81,9 @@ with an empty disk, so that snapshots also pass between the builds.
 
 The fixed duration has a cost. With a load average above 100 on 32 cores, the steps outlasted 300 s of load in all three layouts, and the
 check failed, although every request was answered. At a load average of 40, they took 134 s.
+
+## What 0.2.0 says after the activation
+
+Once columns of version 3 had values, 0.2.0 refused such a snapshot with only `cannot load the snapshot` and exit code 1, which systemd retries.
+`tools/check-upgrade` found that. A manifest with digests now has format version 4, which 0.2.0 refuses by name with exit code 2. A snapshot without
+any event file has no digest, and still gets the old message.

@@ -35,10 +35,14 @@ final class ManifestCodec {
                     .fileName(file.name())
                     .encodedLength();
         }
-        length = encodeDigests(snapshot.derivedFiles(), buffer, length);
+        boolean hasDigests =
+                snapshot.derivedFiles().stream().anyMatch(file -> file.digest().length() > 0);
+        if (hasDigests) {
+            length = encodeDigests(snapshot.derivedFiles(), buffer, length);
+        }
         new SnapshotManifestEncoder()
                 .wrap(buffer, 0)
-                .formatVersion(FormatVersion.CURRENT)
+                .formatVersion(hasDigests ? FormatVersion.DIGESTED_MANIFEST : FormatVersion.CURRENT)
                 .manifestLength(length)
                 .derivedFileCount(snapshot.derivedFiles().size())
                 .generation(snapshot.generation())
@@ -67,7 +71,8 @@ final class ManifestCodec {
             throw new IOException("The manifest does not match its checksum");
         }
         SnapshotManifestDecoder header = wrapHeader(bytes);
-        FormatVersion.require(SnapshotFiles.getManifestName(number), header.formatVersion());
+        FormatVersion.require(
+                SnapshotFiles.getManifestName(number), header.formatVersion(), FormatVersion.DIGESTED_MANIFEST);
         return new Snapshot(
                 number,
                 header.generation(),
@@ -102,9 +107,6 @@ final class ManifestCodec {
 
     /** Returns the offset after the digests. */
     private static int encodeDigests(List<DerivedFile> files, ExpandableArrayBuffer buffer, int startOffset) {
-        if (files.stream().allMatch(file -> file.digest().length() == 0)) {
-            return startOffset;
-        }
         SnapshotManifestDigestEncoder encoder = new SnapshotManifestDigestEncoder();
         int offset = startOffset;
         for (DerivedFile file : files) {
