@@ -54,6 +54,7 @@
       <validValue name="QUERY_SYMBOLS" description="From version 3">111</validValue>
       <validValue name="SET_REFERENCE_PRICES" description="From version 3. Its StagedSymbol rows have a tickSize and a lotSize of 0">112</validValue>
       <validValue name="SET_SCOPE_LIMITS" description="From version 3. The scope is the firm or a strategy">120</validValue>
+      <validValue name="SET_EXCHANGE_RATE" description="From version 3. targetName is the currency">121</validValue>
       <validValue name="REOPEN_DAY">80</validValue>
       <validValue name="OPEN_CONFIRMED_DAY">81</validValue>
       <validValue name="LOAD_CLOSING_POSITIONS">82</validValue>
@@ -416,6 +417,23 @@
     <field name="lotSize" id="3" type="int64"/>
     <field name="referencePrice" id="4" type="int64"/>
     <field name="priceBandBasisPoints" id="5" type="int32"/>
+  </sbe:message>
+
+  <!-- As StagedSymbol, for a symbol with a multiplier or a currency. From version 3. -->
+  <sbe:message name="StagedValuedSymbol" id="161">
+    <field name="symbol" id="1" type="Name"/>
+    <field name="tickSize" id="2" type="int64"/>
+    <field name="lotSize" id="3" type="int64"/>
+    <field name="referencePrice" id="4" type="int64"/>
+    <field name="priceBandBasisPoints" id="5" type="int32"/>
+    <field name="multiplier" id="6" type="int64" offset="56" description="In units of 0.0001"/>
+    <field name="exchangeRate" id="7" type="int64" description="In units of 0.00000001"/>
+    <field name="currency" id="8" type="Name" description="Empty for the currency of the limits"/>
+  </sbe:message>
+
+  <!-- The one row of SET_EXCHANGE_RATE. -->
+  <sbe:message name="StagedExchangeRate" id="162">
+    <field name="exchangeRate" id="1" type="int64" description="In units of 0.00000001"/>
   </sbe:message>
 
   <!-- One row of a limits file. An empty cell is -1. -->

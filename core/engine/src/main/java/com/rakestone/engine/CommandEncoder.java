@@ -7,7 +7,6 @@ import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.KeyIdentity;
 import com.rakestone.engine.api.LimitValues;
-import com.rakestone.engine.state.StagedLimitsLayout;
 import com.rakestone.protocol.Names;
 import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.OpeningPosition;
@@ -62,16 +61,24 @@ public final class CommandEncoder {
                 || command instanceof Command.QuerySymbols
                 || command instanceof Command.SetReferencePrices
                 || hasOptionalLimit(command)
+                || hasValuation(command)
                 || command instanceof Command.SetScopeLimits
-                || (command instanceof Command.PackedFile file && file.type() == CommandType.SET_REFERENCE_PRICES)
+                || (command instanceof Command.PackedFile file
+                        && (file.type() == CommandType.SET_REFERENCE_PRICES
+                                || PackedFrames.hasVersion3Row(file.frames())))
                 || (command instanceof Command.QueryPage page && needsVersion3(page.query()));
     }
 
+    private static boolean hasValuation(Command command) {
+        if (command instanceof Command.ApplySymbols apply) {
+            return apply.symbols().stream()
+                    .anyMatch(symbol -> symbol.valuation().isPresent());
+        }
+        return command instanceof Command.SetExchangeRate;
+    }
+
     private static boolean hasOptionalLimit(Command command) {
-        if (command instanceof Command.PackedFile file) {
-            return (file.type() == CommandType.APPLY_LIMITS || file.type() == CommandType.QUERY_LIMIT_CHANGES)
-                    && PackedFrames.unpackFrames(file.frames()).anyMatch(StagedLimitsLayout::hasOptionalLimit);
-        } else if (command instanceof Command.ApplyLimits apply) {
+        if (command instanceof Command.ApplyLimits apply) {
             return apply.limits().hasOptionalLimit();
         } else if (command instanceof Command.EditLimits edit) {
             return edit.limits().hasOptionalLimit();
@@ -148,6 +155,9 @@ public final class CommandEncoder {
         } else if (command instanceof Command.SetLimits set) {
             rows.stageLimits(set.limits());
             return CommandType.SET_LIMITS;
+        } else if (command instanceof Command.SetExchangeRate set) {
+            rows.stageExchangeRate(set.exchangeRate());
+            return encodeName(CommandType.SET_EXCHANGE_RATE, set.currency());
         } else if (command instanceof Command.SetScopeLimits set) {
             new TreeMap<>(set.limits()).forEach(rows::stageScopeLimit);
             return encodeTarget(CommandType.SET_SCOPE_LIMITS, set.target());

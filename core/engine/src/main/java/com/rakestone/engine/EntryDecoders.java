@@ -36,6 +36,7 @@ import com.rakestone.protocol.sbe.ShedRunEntryDecoder;
 import com.rakestone.protocol.sbe.StageBeginEntryDecoder;
 import com.rakestone.protocol.sbe.StagePrepareEntryDecoder;
 import com.rakestone.protocol.sbe.StagedAccountGroupDecoder;
+import com.rakestone.protocol.sbe.StagedExchangeRateDecoder;
 import com.rakestone.protocol.sbe.StagedKeyDecoder;
 import com.rakestone.protocol.sbe.StagedLimitsDecoder;
 import com.rakestone.protocol.sbe.StagedPermissionDecoder;
@@ -48,6 +49,7 @@ import com.rakestone.protocol.sbe.StagedSessionDecoder;
 import com.rakestone.protocol.sbe.StagedSettingsDecoder;
 import com.rakestone.protocol.sbe.StagedSharingDecoder;
 import com.rakestone.protocol.sbe.StagedSymbolDecoder;
+import com.rakestone.protocol.sbe.StagedValuedSymbolDecoder;
 import com.rakestone.protocol.sbe.TickEntryDecoder;
 import com.rakestone.protocol.sbe.UnknownNameOrderEntryDecoder;
 import com.rakestone.protocol.sbe.UsedIdEntryDecoder;
@@ -127,6 +129,8 @@ final class EntryDecoders {
                         new StagedPermissionDecoder(),
                         new StagedSendDeadlineDecoder(),
                         new StagedSymbolDecoder(),
+                        new StagedValuedSymbolDecoder(),
+                        new StagedExchangeRateDecoder(),
                         new StagedLimitsDecoder(),
                         new StagedScopeLimitDecoder(),
                         new StagedPositionDecoder())

@@ -7,6 +7,7 @@ import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.StagePrepareEntryEncoder;
 import com.rakestone.protocol.sbe.StagedPositionEncoder;
 import com.rakestone.protocol.sbe.StagedSymbolEncoder;
+import com.rakestone.protocol.sbe.StagedValuedSymbolEncoder;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -27,9 +28,14 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class PackedFrames {
     /** A client cannot journal any other entry through a file. */
     private static final Map<Integer, Integer> BODY_LENGTHS_BY_TYPE = Map.of(
-            StagedSymbolEncoder.TEMPLATE_ID, StagedSymbolEncoder.BLOCK_LENGTH,
-            StagedPositionEncoder.TEMPLATE_ID, StagedPositionEncoder.BLOCK_LENGTH,
-            StagePrepareEntryEncoder.TEMPLATE_ID, StagePrepareEntryEncoder.BLOCK_LENGTH);
+            StagedSymbolEncoder.TEMPLATE_ID,
+            StagedSymbolEncoder.BLOCK_LENGTH,
+            StagedValuedSymbolEncoder.TEMPLATE_ID,
+            StagedValuedSymbolEncoder.BLOCK_LENGTH,
+            StagedPositionEncoder.TEMPLATE_ID,
+            StagedPositionEncoder.BLOCK_LENGTH,
+            StagePrepareEntryEncoder.TEMPLATE_ID,
+            StagePrepareEntryEncoder.BLOCK_LENGTH);
 
     private static final long MAX_FRAME_COUNT = 2L * StagingTable.MAX_ROW_COUNT;
 
@@ -55,6 +61,12 @@ final class PackedFrames {
                 .takeWhile(Optional::isPresent)
                 .limit(MAX_FRAME_COUNT)
                 .map(Optional::orElseThrow);
+    }
+
+    static boolean hasVersion3Row(String text) {
+        return unpackFrames(text)
+                .anyMatch(frame -> Frame.getType(new UnsafeBuffer(frame), 0) == StagedValuedSymbolEncoder.TEMPLATE_ID
+                        || StagedLimitsLayout.hasOptionalLimit(frame));
     }
 
     private static Optional<byte[]> readFrame(DataInputStream input) {

@@ -13,9 +13,11 @@ import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.reference.ScopeLimitType;
 import com.rakestone.protocol.reference.SymbolDefinition;
+import com.rakestone.protocol.reference.Valuation;
 import com.rakestone.protocol.sbe.CommandType;
 import com.rakestone.protocol.sbe.StagePrepareEntryEncoder;
 import com.rakestone.protocol.sbe.StagedAccountGroupEncoder;
+import com.rakestone.protocol.sbe.StagedExchangeRateEncoder;
 import com.rakestone.protocol.sbe.StagedKeyEncoder;
 import com.rakestone.protocol.sbe.StagedLimitsEncoder;
 import com.rakestone.protocol.sbe.StagedPermissionEncoder;
@@ -28,6 +30,7 @@ import com.rakestone.protocol.sbe.StagedSessionEncoder;
 import com.rakestone.protocol.sbe.StagedSettingsEncoder;
 import com.rakestone.protocol.sbe.StagedSharingEncoder;
 import com.rakestone.protocol.sbe.StagedSymbolEncoder;
+import com.rakestone.protocol.sbe.StagedValuedSymbolEncoder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -154,13 +157,31 @@ final class StagedRows {
 
     void stageSymbol(SymbolDefinition rules) {
         requireNewKey(LimitValues.ALL_SYMBOLS, rules.symbol());
-        stageRow(new StagedSymbolEncoder()
+        StagedSymbolEncoder row = new StagedSymbolEncoder()
                 .wrap(buffer, 0)
                 .symbol(rules.symbol())
                 .tickSize(rules.tickSize())
                 .lotSize(rules.lotSize())
                 .referencePrice(rules.referencePrice())
-                .priceBandBasisPoints(rules.priceBandBasisPoints()));
+                .priceBandBasisPoints(rules.priceBandBasisPoints());
+        stageRow(rules.valuation().map(this::extendSymbolRow).orElse(row));
+    }
+
+    /** The buffer must start with the fields of a StagedSymbol. */
+    private MessageEncoderFlyweight extendSymbolRow(Valuation valuation) {
+        buffer.setMemory(
+                StagedSymbolEncoder.BLOCK_LENGTH,
+                StagedValuedSymbolEncoder.BLOCK_LENGTH - StagedSymbolEncoder.BLOCK_LENGTH,
+                (byte) 0);
+        return new StagedValuedSymbolEncoder()
+                .wrap(buffer, 0)
+                .multiplier(valuation.multiplier())
+                .exchangeRate(valuation.exchangeRate())
+                .currency(valuation.currency().isEmpty() ? "" : requireName("currency", valuation.currency()));
+    }
+
+    void stageExchangeRate(long exchangeRate) {
+        stageRow(new StagedExchangeRateEncoder().wrap(buffer, 0).exchangeRate(exchangeRate));
     }
 
     void stageLimits(LimitValues limits) {

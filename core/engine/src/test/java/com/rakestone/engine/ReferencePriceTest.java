@@ -7,6 +7,7 @@ import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.CommandResult;
 import com.rakestone.engine.api.ResultData;
+import com.rakestone.protocol.reference.Valuation;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -21,8 +22,8 @@ class ReferencePriceTest {
 
         assertThat(fixture.applyCommand(new Command.QuerySymbols("")).data())
                 .isEqualTo(new ResultData.SymbolRows(List.of(
-                        new ResultData.SymbolRow("XYZ", 40, 20, 60, 1, 1),
-                        new ResultData.SymbolRow("ABC", 20, 10, 30, 1, 1))));
+                        new ResultData.SymbolRow("XYZ", 40, 20, 60, 1, 1, Valuation.IDENTITY),
+                        new ResultData.SymbolRow("ABC", 20, 10, 30, 1, 1, Valuation.IDENTITY))));
         assertThat(fixture.getExposure().workingNotional()).isEqualTo(600);
     }
 

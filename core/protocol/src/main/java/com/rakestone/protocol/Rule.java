@@ -125,6 +125,8 @@ public enum Rule {
     OPTIONAL_LIMITS(Versions.V3),
     /** The firm and each strategy can have limits of their own. */
     SCOPE_LIMITS(Versions.V3),
+    /** A symbol can have a multiplier and a currency, which scale its notional amounts. */
+    SYMBOL_VALUATIONS(Versions.V3),
     /** A new order may have instructions, the time in force FOK, or the side SELL_SHORT, as may its executions. */
     EXTENDED_ORDER_TERMS(Versions.V3),
     ;

@@ -41,6 +41,7 @@ public sealed interface AdminRequest {
                 Command.EditLimits.class,
                 Command.ApplySymbols.class,
                 Command.SetReferencePrices.class,
+                Command.SetExchangeRate.class,
                 Command.LoadPositions.class,
                 Command.LoadClosingPositions.class,
                 Command.PackedFile.class);

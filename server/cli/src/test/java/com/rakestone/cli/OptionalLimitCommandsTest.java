@@ -82,4 +82,20 @@ class OptionalLimitCommandsTest extends ClusterTestBase {
         assertThat(run("limits set --account ACCOUNT3 --max-long-position none").errors())
                 .contains("cannot be none");
     }
+
+    @Test
+    void multiplierAndExchangeRateScaleTheNotional() {
+        Path file = writeFile(
+                "futures.csv",
+                "symbol,reference_price,tick_size,lot_size,multiplier,currency,exchange_rate\nSYM9,100,0.01,1,50,EUR,1.1\n");
+        run("symbols apply", file).expectDone();
+        run("order submit --strategy 5 --venue ALPHA --symbol SYM9 --side BUY --quantity 2 --price 95")
+                .expectDone();
+        run("exposure --account ACCOUNT5").expectOutput("10450");
+
+        run("symbols set-rate --currency eur --rate 1.2").expectDone();
+
+        run("exposure --account ACCOUNT5").expectOutput("11400");
+        assertThat(run("symbols show --symbol SYM9").output()).containsPattern("50 +EUR +1.2");
+    }
 }

@@ -9,6 +9,7 @@ import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.reference.SymbolLimits;
+import com.rakestone.protocol.reference.Valuation;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -156,7 +157,7 @@ class ReferenceFilesTest {
 
         SymbolsFile.write(file, symbols);
 
-        assertThat(file).content().endsWith("\n'=1+1,100,0.01,1,10\n");
+        assertThat(file).content().endsWith("\n'=1+1,100,0.01,1,10,1,,\n");
         assertThat(SymbolsFile.read(file)).isEqualTo(symbols);
     }
 
@@ -179,5 +180,41 @@ class ReferenceFilesTest {
         LimitsFile.write(file, limits);
         assertThat(file).content().contains("A,*,7.5,none,1,2,3,4,5,true");
         assertThat(LimitsFile.read(file)).isEqualTo(limits);
+    }
+
+    @Test
+    void valuationSurvivesARoundTrip() {
+        Path file = writeFile(
+                "symbol,reference_price,tick_size,lot_size,multiplier,currency,exchange_rate\nNK,38000,5,1,500,jpy,0.006712\nES,6100,0.25,1,50,,\nA,1,1,1,,,\n");
+        List<SymbolDefinition> symbols = SymbolsFile.read(file);
+        assertThat(symbols)
+                .map(symbol -> symbol.valuation().orElse(Valuation.IDENTITY))
+                .containsExactly(
+                        new Valuation(5_000_000, "JPY", 671_200),
+                        new Valuation(500_000, "", Valuation.UNIT),
+                        Valuation.IDENTITY);
+
+        SymbolsFile.write(file, symbols);
+        assertThat(SymbolsFile.read(file)).isEqualTo(symbols);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "GBP,|needs an exchange_rate",
+                ",2|needs a currency",
+                "EUR,1.2|differs from",
+                "GBP,0|must be positive",
+                "E1,1|letters"
+            })
+    void invalidValuationNamesItsCause(String cells, String expectedCause) {
+        Path file =
+                writeFile("symbol,reference_price,tick_size,lot_size,currency,exchange_rate\nA,1,1,1,EUR,1.1\nB,1,1,1,"
+                        + cells + "\n");
+
+        assertThatThrownBy(() -> SymbolsFile.read(file))
+                .hasMessageContaining("line 3")
+                .hasMessageContaining(expectedCause);
     }
 }

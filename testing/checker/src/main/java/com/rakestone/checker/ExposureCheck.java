@@ -139,7 +139,7 @@ final class ExposureCheck {
     private long computeOpenNotional(int symbolId) {
         SymbolRules rules = run.findSymbol(run.names.getName(symbolId));
         long quantity = Math.max(getWorstPosition(symbolId, Side.BUY), getWorstPosition(symbolId, Side.SELL));
-        return rules == null ? 0 : Math.max(0, quantity) * rules.bandTop();
+        return rules == null ? 0 : Math.max(0, quantity) * rules.getBandTopValue();
     }
 
     /** Returns the long (BUY) or short (SELL) position if every order of that side fills, less the exempt part. */

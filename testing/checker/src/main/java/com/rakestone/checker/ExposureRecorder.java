@@ -55,7 +55,7 @@ final class ExposureRecorder {
         ExposureChange change = new ExposureChange();
         change.admission = Admission.ofReport(timeNs);
         long executedQuantity = report.type() == EventType.BUSTED ? -report.quantity() : report.quantity();
-        change.filledNotional = executedQuantity * report.price();
+        change.filledNotional = executedQuantity * context.run().toUnitValue(order.symbol, report.price());
         change.position = order.side == Side.BUY ? executedQuantity : -executedQuantity;
         WorkingOrder working = workingOrders.get(order.getOrderId());
         if (working != null) {
@@ -78,11 +78,12 @@ final class ExposureRecorder {
         long quantity = sign * working.getOpenQuantity();
         if (order.side == Side.BUY) {
             change.workingBuys += quantity;
-            change.workingNotional += quantity * working.getHighestPrice();
+            change.workingNotional += quantity * context.run().toUnitValue(order.symbol, working.getHighestPrice());
         } else {
             SymbolRules symbol = context.run().findSymbol(order.symbol);
             change.workingSells += quantity;
-            change.workingNotional += quantity * (symbol == null ? working.getHighestPrice() : symbol.bandTop());
+            change.workingNotional +=
+                    quantity * (symbol == null ? working.getHighestPrice() : symbol.getBandTopValue());
         }
     }
 

@@ -77,7 +77,8 @@ final class FalseDenialCounter {
     private boolean isJustified(LimitDenial denial) {
         boolean isBuy = denial.side() == Side.BUY;
         SymbolRules rules = run.findSymbol(denial.symbol());
-        double orderNotional = (double) denial.quantity() * (isBuy || rules == null ? denial.price() : rules.bandTop());
+        double orderNotional = (double) denial.quantity()
+                * (isBuy || rules == null ? run.toUnitValue(denial.symbol(), denial.price()) : rules.getBandTopValue());
         ExposureTotals.Quantities held = totals.getQuantities(run.names.internName(denial.symbol()));
         long position = isBuy ? held.workingBuys + held.position : held.workingSells - held.position;
         return isNearLimit(

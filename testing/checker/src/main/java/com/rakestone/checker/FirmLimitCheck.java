@@ -69,7 +69,8 @@ final class FirmLimitCheck {
         ExposureTotals.Quantities held = totals.getQuantities(symbolId);
         return rules == null
                 ? 0
-                : rules.bandTop() * Math.max(held.workingBuys + held.position, held.workingSells - held.position);
+                : rules.getBandTopValue()
+                        * Math.max(held.workingBuys + held.position, held.workingSells - held.position);
     }
 
     private void checkAmount(ExposureChange change, int streamIndex, ScopeLimitType type, long amount) {

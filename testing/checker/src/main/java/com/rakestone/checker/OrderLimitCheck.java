@@ -41,7 +41,7 @@ final class OrderLimitCheck {
         }
         long maxNotional = limits.getLimit(ack, version -> version.limits().maxOrderNotional());
         // Dividing avoids the overflow of quantity * price.
-        return request.quantity > maxNotional / request.price
+        return request.quantity > maxNotional / symbol.toUnitValue(request.price)
                 ? "max_order_notional is " + Prices.format(maxNotional)
                 : null;
     }

@@ -41,6 +41,7 @@ final class RunContext {
     final List<Exemption> exemptions;
 
     private final Map<String, SymbolRules> symbols;
+    private final boolean hasValuations;
     private final Map<String, LimitSchedule> schedules;
 
     RunContext(History history, NameDictionary names, ViolationLog violations, long lastTimeNs) {
@@ -54,12 +55,20 @@ final class RunContext {
                 .sorted(Comparator.comparingLong(Exemption::startTimeNs))
                 .toList();
         symbols = history.symbols().stream().collect(Collectors.toMap(SymbolDefinition::symbol, SymbolRules::of));
+        hasValuations =
+                history.symbols().stream().anyMatch(symbol -> symbol.valuation().isPresent());
         schedules = LimitSchedule.createSchedules(history);
     }
 
     @Nullable
     SymbolRules findSymbol(String symbol) {
         return symbols.get(symbol);
+    }
+
+    /** An unknown symbol has no multiplier. */
+    long toUnitValue(String symbol, long price) {
+        SymbolRules rules = hasValuations ? symbols.get(symbol) : null;
+        return rules == null ? price : rules.toUnitValue(price);
     }
 
     LimitSchedule getLimits(String account) {

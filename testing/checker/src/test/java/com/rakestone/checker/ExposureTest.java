@@ -22,6 +22,7 @@ import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.reference.SymbolLimits;
+import com.rakestone.protocol.reference.Valuation;
 import com.rakestone.protocol.sbe.Side;
 import java.util.List;
 import java.util.Map;
@@ -73,6 +74,19 @@ class ExposureTest {
         assertThat(history.checkHistory().violations()).isEmpty();
 
         history.completeRequest(history.sendNew(3, "ALPHA", Side.SELL, 1));
+        assertThat(history.getFailedChecks()).containsExactly(Check.LEDGER_EXPOSURE, Check.JOURNAL_EXPOSURE);
+    }
+
+    @Test
+    void multiplierAndExchangeRateScaleTheNotional() {
+        history.symbols =
+                List.of(history.symbols.get(0).withValuation(new Valuation(toPrice(5), "EUR", 2 * Valuation.UNIT)));
+        history.completeFill(history.completeRequest(history.sendNew(1)), 100);
+        history.completeRequest(history.sendNew(2, "ALPHA", Side.SELL, 100));
+
+        history.limits = createLimits(toPrice(50_000), UNLIMITED, UNLIMITED);
+        assertThat(history.checkHistory().violations()).isEmpty();
+        history.limits = createLimits(toPrice(50_000) - 1, UNLIMITED, UNLIMITED);
         assertThat(history.getFailedChecks()).containsExactly(Check.LEDGER_EXPOSURE, Check.JOURNAL_EXPOSURE);
     }
 

@@ -6,8 +6,10 @@ import com.rakestone.config.Layout;
 import com.rakestone.config.StrategyConfiguration;
 import com.rakestone.config.VenueSwitches;
 import com.rakestone.engine.risk.Amounts;
+import com.rakestone.protocol.Prices;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.LimitType;
+import com.rakestone.protocol.reference.Valuation;
 import com.rakestone.simulation.cluster.ClusterOptions;
 import com.rakestone.simulation.cluster.GatewayNode;
 import com.rakestone.simulation.cluster.Node;
@@ -46,6 +48,18 @@ final class RandomOptions {
             drawContention(random, options);
         }
         return options;
+    }
+
+    /** Gives each symbol a multiplier and a currency in some runs. Their product stays near 1, as the limits assume. */
+    static void drawValuations(RandomGenerator random, ClusterOptions options) {
+        options.symbols = options.symbols.stream()
+                .map(symbol -> random.nextInt(4) == 0
+                        ? symbol.withValuation(new Valuation(
+                                random.nextLong(20 * Prices.SCALE, 50 * Prices.SCALE),
+                                symbol.symbol(),
+                                random.nextLong(Valuation.UNIT / 50, Valuation.UNIT / 25)))
+                        : symbol)
+                .toList();
     }
 
     /** Lets thousands of orders rest. */

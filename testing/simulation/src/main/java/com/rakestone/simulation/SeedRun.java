@@ -53,6 +53,7 @@ public final class SeedRun implements ClusterListener {
         if (hasOverload) {
             RandomOptions.allowOverload(options);
         }
+        RandomOptions.drawValuations(optionsRandom, options);
         cluster = new SimulatedCluster(clusterSeed, options);
         random = cluster.getRandom();
         hash = new RunHash(cluster);

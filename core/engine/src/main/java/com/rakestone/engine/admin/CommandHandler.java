@@ -16,6 +16,7 @@ import com.rakestone.protocol.sbe.CommandType;
 import com.rakestone.protocol.sbe.StagedLimitsDecoder;
 import com.rakestone.protocol.sbe.StagedPositionDecoder;
 import com.rakestone.protocol.sbe.StagedSymbolDecoder;
+import com.rakestone.protocol.sbe.StagedValuedSymbolDecoder;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.Optional;
@@ -38,7 +39,7 @@ public final class CommandHandler {
     private final StagingTable stagedRows;
     private final Staging staging;
     private final LimitReevaluation reevaluation;
-    private final SellRevaluation revaluation;
+    private final OrderRevaluation revaluation;
     private final AppliedCommands appliedCommands;
     private final TopologyCommands topology;
     private final KeyCommands keys;
@@ -62,7 +63,7 @@ public final class CommandHandler {
         Queries queries = new Queries(services);
         topology = new TopologyCommands(services, logons, queries);
         keys = new KeyCommands(services, logons);
-        revaluation = new SellRevaluation(services);
+        revaluation = new OrderRevaluation(services);
         symbols = new SymbolCommands(services, revaluation);
         limits = new LimitCommands(
                 services.state(), reevaluation, notifier, services.exposure().getOpenNotionals());
@@ -72,6 +73,8 @@ public final class CommandHandler {
                 services,
                 Map.of(
                         StagedSymbolDecoder.TEMPLATE_ID,
+                        symbols,
+                        StagedValuedSymbolDecoder.TEMPLATE_ID,
                         symbols,
                         StagedLimitsDecoder.TEMPLATE_ID,
                         limits,
@@ -195,6 +198,7 @@ public final class CommandHandler {
             case APPLY_SYMBOLS ->
                 CommandEffect.ofCount(
                         staging.requirePreparedRows(commandId, symbols).applySymbols());
+            case SET_EXCHANGE_RATE -> symbols.setExchangeRate(entry);
             case SET_LIMITS -> staging.requireValidRows(commandId, limits).setLimits(attribution);
             case SET_SCOPE_LIMITS -> new ScopeLimitCommands(services).setLimits(entry, attribution);
             case APPLY_LIMITS ->

@@ -7,6 +7,7 @@ import com.rakestone.engine.state.RequestTable;
 import com.rakestone.engine.state.ReviewTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
+import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.engine.strategy.LogonHandler;
 import com.rakestone.engine.table.SlotTable;
 import com.rakestone.engine.venue.ColdStartCheck;
@@ -156,6 +157,9 @@ final class DayCommands {
     private void carryExposureOver() {
         for (int accountId = 0; accountId < state.accounts.size(); accountId++) {
             state.accounts.set(accountId, AccountTable.FILLED_NOTIONAL, 0);
+        }
+        for (int symbolId = 0; symbolId < state.symbols.size(); symbolId++) {
+            state.symbols.set(symbolId, SymbolTable.BUST_FACTOR, state.symbols.get(symbolId, SymbolTable.FACTOR));
         }
         state.positions.carryPositionsOver(state.limits.getActiveOverrides());
         // Prepared rows may refer to the positions that were just deleted.

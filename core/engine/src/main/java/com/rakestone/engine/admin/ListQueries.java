@@ -93,6 +93,7 @@ public final class ListQueries {
                 symbols.get(symbolId, SymbolTable.MIN_PRICE),
                 symbols.get(symbolId, SymbolTable.MAX_PRICE),
                 symbols.get(symbolId, SymbolTable.TICK_SIZE),
-                symbols.get(symbolId, SymbolTable.LOT_SIZE));
+                symbols.get(symbolId, SymbolTable.LOT_SIZE),
+                symbols.getValuation(symbolId));
     }
 }

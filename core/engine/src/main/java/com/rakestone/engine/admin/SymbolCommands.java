@@ -3,28 +3,39 @@ package com.rakestone.engine.admin;
 import static com.rakestone.engine.admin.Validation.requireRange;
 
 import com.rakestone.engine.api.LimitValues;
+import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.risk.Amounts;
 import com.rakestone.engine.risk.Exposure;
+import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.StagingStatusTable;
 import com.rakestone.engine.state.StagingTable;
 import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.protocol.Rule;
+import com.rakestone.protocol.reference.Valuation;
+import com.rakestone.protocol.sbe.CommandEntryDecoder;
+import com.rakestone.protocol.sbe.StagedExchangeRateDecoder;
 import com.rakestone.protocol.sbe.StagedSymbolDecoder;
+import com.rakestone.protocol.sbe.StagedValuedSymbolDecoder;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
-/** Adds symbols and moves their price bands. */
+/** Adds symbols, and changes their price bands and valuations. */
 final class SymbolCommands implements RowHandler {
     private static final long BASIS_POINTS_PER_UNIT = 10_000;
 
     private final EngineServices services;
-    private final SellRevaluation revaluation;
+    private final OrderRevaluation revaluation;
     private final StagingTable staging;
     private final SymbolTable symbols;
-    private final StagedSymbolDecoder decoder = new StagedSymbolDecoder();
+    /** Also reads a StagedSymbol, which the staging table pads with zeros. */
+    private final StagedValuedSymbolDecoder decoder = new StagedValuedSymbolDecoder();
 
-    SymbolCommands(EngineServices services, SellRevaluation revaluation) {
+    SymbolCommands(EngineServices services, OrderRevaluation revaluation) {
         this.revaluation = revaluation;
         this.services = services;
         staging = services.state().staging;
@@ -34,6 +45,11 @@ final class SymbolCommands implements RowHandler {
     @Override
     public void validateRow(int row) {
         int symbolId = findSymbolId(row);
+        if (staging.getInt(row, StagingTable.ENTRY_TYPE) == StagedValuedSymbolDecoder.TEMPLATE_ID) {
+            requireVersion();
+            validateValuation(
+                    decoder.symbol(), new Valuation(decoder.multiplier(), decoder.currency(), decoder.exchangeRate()));
+        }
         if (isPriceUpdate()) {
             validatePriceUpdate(Validation.requireKnownName("symbol", symbols, decoder.symbol()));
             return;
@@ -62,7 +78,7 @@ final class SymbolCommands implements RowHandler {
 
     /** Returns the number of prepared rows. */
     long applySymbols() {
-        long rowCount = storeRows();
+        long rowCount = storeRows(collectValuations());
         services.output().onReferenceDataChanged(services.state().copyReferenceData());
         return rowCount;
     }
@@ -75,32 +91,151 @@ final class SymbolCommands implements RowHandler {
                 throw new CommandRefusal("row " + row + " must have only a symbol and a referencePrice");
             }
         }
-        return storeRows();
+        return storeRows(Map.of());
     }
 
-    private long storeRows() {
-        int rowCount = staging.size();
-        long[] raisedPrices = new long[symbols.size()];
-        boolean hasRaisedPrice = false;
-        for (int row = 1; row <= rowCount; row++) {
-            hasRaisedPrice |= collectRaisedPrice(row, raisedPrices);
+    CommandEffect setExchangeRate(CommandEntryDecoder entry) {
+        requireVersion();
+        requireRange("rowCount", entry.rowCount(), 1, 1);
+        List<Long> rates = staging.decodeRows(new StagedExchangeRateDecoder(), StagedExchangeRateDecoder::exchangeRate);
+        requireRange("exchange rate row count", rates.size(), 1, 1);
+        String currency = Validation.requireName("currency", entry.targetName());
+        Map<Integer, Valuation> valuations = applyRates(Map.of(currency, rates.get(0)), Map.of());
+        if (valuations.isEmpty()) {
+            throw new CommandRefusal("no symbol has currency '" + currency + "'");
         }
-        if (hasRaisedPrice) {
-            revaluation.startRevaluation(raisedPrices);
+        changeSymbols(0, valuations);
+        return new CommandEffect(
+                valuations.size(),
+                new ResultData.ExchangeRate(
+                        Valuation.IDENTITY.withExchangeRate(rates.get(0)).formatRate()));
+    }
+
+    /** Returns the valuations that the staged rows change, by symbol ID. A rate also applies to the other symbols in its currency. */
+    private Map<Integer, Valuation> collectValuations() {
+        Map<Integer, Valuation> valuations = new TreeMap<>();
+        Map<String, Long> ratesByCurrency = new HashMap<>();
+        for (int row = 1; row <= staging.size(); row++) {
+            int symbolId = staging.getInt(row, StagingTable.TARGET);
+            staging.decodeRow(row, decoder);
+            Valuation valuation = decoder.multiplier() == 0
+                    ? Valuation.IDENTITY
+                    : new Valuation(decoder.multiplier(), decoder.currency(), decoder.exchangeRate());
+            if (isPriceUpdate()) {
+                continue;
+            }
+            if (!valuation.currency().isEmpty()
+                    && ratesByCurrency.computeIfAbsent(valuation.currency(), currency -> valuation.exchangeRate())
+                            != valuation.exchangeRate()) {
+                throw new CommandRefusal("symbol '" + decoder.symbol() + "': currency " + valuation.currency()
+                        + " has another exchange_rate in an earlier row");
+            }
+            if (!valuation.equals(symbols.getValuation(symbolId))) {
+                valuations.put(symbolId, valuation);
+            }
+        }
+        return ratesByCurrency.isEmpty() ? valuations : applyRates(ratesByCurrency, valuations);
+    }
+
+    /** Returns {@code changed}, and the new valuation of each other symbol in one of the currencies. */
+    private Map<Integer, Valuation> applyRates(Map<String, Long> ratesByCurrency, Map<Integer, Valuation> changed) {
+        Map<Integer, Valuation> valuations = new TreeMap<>(changed);
+        for (int symbolId = 0; symbolId < symbols.size(); symbolId++) {
+            Valuation valuation = symbols.getValuation(symbolId);
+            Long rate = ratesByCurrency.get(valuation.currency());
+            if (rate != null && !changed.containsKey(symbolId)) {
+                valuations.put(
+                        symbolId, validateValuation(symbols.getName(symbolId), valuation.withExchangeRate(rate)));
+            }
+        }
+        return valuations;
+    }
+
+    private long storeRows(Map<Integer, Valuation> valuations) {
+        changeSymbols(staging.size(), valuations);
+        return staging.size();
+    }
+
+    /** Stores the first {@code rowCount} staged symbols and {@code valuations}, once the working orders allow for them. */
+    private void changeSymbols(int rowCount, Map<Integer, Valuation> valuations) {
+        // By symbol ID; 0 for a symbol that does not change.
+        long[] maxPrices = new long[symbols.size()];
+        valuations.keySet().forEach(symbolId -> maxPrices[symbolId] = symbols.get(symbolId, SymbolTable.MAX_PRICE));
+        for (int row = 1; row <= rowCount; row++) {
+            int symbolId = staging.getInt(row, StagingTable.TARGET);
+            staging.decodeRow(row, decoder);
+            maxPrices[symbolId] = getMaxPrice(symbolId);
+        }
+        revalueOrders(maxPrices, valuations);
+        BitSet movedSymbolIds = new BitSet();
+        boolean hasFilledNotional = !valuations.isEmpty() && hasFilledNotional();
+        valuations.forEach((symbolId, valuation) -> {
+            movedSymbolIds.set(symbolId);
+            storeValuation(symbolId, valuation, hasFilledNotional);
+        });
+        for (int row = 1; row <= rowCount; row++) {
+            int symbolId = staging.getInt(row, StagingTable.TARGET);
+            if (maxPrices[symbolId] != symbols.get(symbolId, SymbolTable.MAX_PRICE)) {
+                movedSymbolIds.set(symbolId);
+            }
+            storeRow(row);
+        }
+        Exposure exposure = services.exposure();
+        IntStream.of(exposure.getOpenNotionals().revalueSymbols(movedSymbolIds)).forEach(exposure::reviewAccount);
+    }
+
+    /** Refuses the command for now, unless every working order is valued at least as high as the change requires. */
+    private void revalueOrders(long[] maxPrices, Map<Integer, Valuation> valuations) {
+        long[] raisedPrices = new long[maxPrices.length];
+        long[] raisedFactors = new long[maxPrices.length];
+        boolean isRaised = false;
+        for (int symbolId = 0; symbolId < maxPrices.length; symbolId++) {
+            if (maxPrices[symbolId] != 0 && symbols.isSet(symbolId, SymbolTable.MAX_PRICE)) {
+                Valuation valuation = valuations.isEmpty() ? null : valuations.get(symbolId);
+                long factor =
+                        valuation == null ? symbols.getFactor(symbolId, SymbolTable.FACTOR) : valuation.computeFactor();
+                long price = Valuation.convertPrice(maxPrices[symbolId], factor);
+                raisedPrices[symbolId] = price > symbols.get(symbolId, SymbolTable.SELL_VALUATION_PRICE) ? price : 0;
+                raisedFactors[symbolId] = factor > symbols.getFactor(symbolId, SymbolTable.BUY_FACTOR) ? factor : 0;
+                isRaised |= (raisedPrices[symbolId] | raisedFactors[symbolId]) != 0;
+            }
+        }
+        if (isRaised) {
+            revaluation.startRevaluation(raisedPrices, raisedFactors);
         }
         if (revaluation.isPending()) {
             throw CommandRefusal.ofTemporary("working sells are still being revalued for the new price bands");
         }
-        BitSet movedSymbolIds = new BitSet();
-        for (int row = 1; row <= rowCount; row++) {
-            int symbolId = staging.getInt(row, StagingTable.TARGET);
-            long oldMaxPrice = symbols.get(symbolId, SymbolTable.MAX_PRICE);
-            storeRow(row);
-            movedSymbolIds.set(symbolId, symbols.get(symbolId, SymbolTable.MAX_PRICE) != oldMaxPrice);
+    }
+
+    private void storeValuation(int symbolId, Valuation valuation, boolean hasFilledNotional) {
+        boolean mayHaveFills = symbols.isSet(symbolId, SymbolTable.MAX_PRICE) && hasFilledNotional;
+        symbols.setValuation(symbolId, valuation);
+        symbols.resetWorkingValuation(symbolId);
+        long factor = symbols.getFactor(symbolId, SymbolTable.FACTOR);
+        symbols.setFactor(
+                symbolId,
+                SymbolTable.BUST_FACTOR,
+                mayHaveFills ? Math.min(factor, symbols.getFactor(symbolId, SymbolTable.BUST_FACTOR)) : factor);
+    }
+
+    private boolean hasFilledNotional() {
+        AccountTable accounts = services.state().accounts;
+        return IntStream.range(0, accounts.size())
+                .anyMatch(accountId -> accounts.isSet(accountId, AccountTable.FILLED_NOTIONAL));
+    }
+
+    private void requireVersion() {
+        if (!services.state().group.isActive(Rule.SYMBOL_VALUATIONS)) {
+            throw new CommandRefusal("a multiplier or a currency needs version 3");
         }
-        Exposure exposure = services.exposure();
-        IntStream.of(exposure.getOpenNotionals().revalueSymbols(movedSymbolIds)).forEach(exposure::reviewAccount);
-        return rowCount;
+    }
+
+    private static Valuation validateValuation(String symbol, Valuation valuation) {
+        valuation.findProblem().ifPresent(problem -> {
+            throw new CommandRefusal("symbol '" + symbol + "': " + problem);
+        });
+        return valuation;
     }
 
     /** Returns whether the decoded row keeps the symbol's tick size, lot size and band width. */
@@ -123,16 +258,6 @@ final class SymbolCommands implements RowHandler {
         return symbols.findId(staging.decodeRow(row, decoder).buffer(), StagedSymbolDecoder.symbolEncodingOffset());
     }
 
-    /** Returns whether the row raises the valuation price of a symbol that can have orders. */
-    private boolean collectRaisedPrice(int row, long[] raisedPrices) {
-        int symbolId = staging.getInt(row, StagingTable.TARGET);
-        staging.decodeRow(row, decoder);
-        boolean isRaised = symbols.isSet(symbolId, SymbolTable.MAX_PRICE)
-                && getMaxPrice(symbolId) > symbols.get(symbolId, SymbolTable.SELL_VALUATION_PRICE);
-        raisedPrices[symbolId] = isRaised ? getMaxPrice(symbolId) : 0;
-        return isRaised;
-    }
-
     private void storeRow(int row) {
         int symbolId = staging.getInt(row, StagingTable.TARGET);
         staging.decodeRow(row, decoder);
@@ -146,7 +271,7 @@ final class SymbolCommands implements RowHandler {
         }
         symbols.set(symbolId, SymbolTable.MIN_PRICE, Math.max(1, decoder.referencePrice() - getBandDistance(symbolId)));
         symbols.set(symbolId, SymbolTable.MAX_PRICE, getMaxPrice(symbolId));
-        symbols.set(symbolId, SymbolTable.SELL_VALUATION_PRICE, getMaxPrice(symbolId));
+        symbols.resetWorkingValuation(symbolId);
     }
 
     private long getMaxPrice(int symbolId) {

@@ -40,6 +40,9 @@ public sealed interface Command {
     /** Moves the price bands of known symbols. It is idempotent, so the group does not remember its command ID. */
     record SetReferencePrices(Map<String, Long> pricesBySymbol) implements Command {}
 
+    /** Changes the {@link Valuation#exchangeRate} of every symbol in this currency. The affected count is their number. */
+    record SetExchangeRate(String currency, long exchangeRate) implements Command {}
+
     /** Changes the limits that are set in {@code limits}. Returns {@link ResultData.LimitChanges}. */
     record SetLimits(LimitValues limits) implements Command {}
 

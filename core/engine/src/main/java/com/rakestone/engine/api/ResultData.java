@@ -3,6 +3,7 @@ package com.rakestone.engine.api;
 import com.rakestone.protocol.reference.ExposureAmounts;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.ScopeLimitType;
+import com.rakestone.protocol.reference.Valuation;
 import com.rakestone.protocol.sbe.Side;
 import java.util.List;
 import java.util.Map;
@@ -52,7 +53,17 @@ public sealed interface ResultData {
     record SymbolRows(List<SymbolRow> rows) implements ResultData {}
 
     /** {@code referencePrice} is 0 if the symbol was last applied before version 3. */
-    record SymbolRow(String symbol, long referencePrice, long minPrice, long maxPrice, long tickSize, long lotSize) {}
+    record SymbolRow(
+            String symbol,
+            long referencePrice,
+            long minPrice,
+            long maxPrice,
+            long tickSize,
+            long lotSize,
+            Valuation valuation) {}
+
+    /** The new rate as a decimal, for the audit trail. */
+    record ExchangeRate(String rate) implements ResultData {}
 
     record CurrentTopology(Topology topology) implements ResultData {}
 

@@ -15,6 +15,7 @@ import com.rakestone.engine.state.RequestTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
+import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.protocol.EventHistory;
 import com.rakestone.protocol.EventRecord;
 import com.rakestone.protocol.Rule;
@@ -218,15 +219,16 @@ public final class OrderLifecycle {
     /** Reserves the largest remaining quantity at the highest valuation price among the versions of an open order. */
     private void updateReservation(int order) {
         long quantity = orders.get(order, OrderTable.QUANTITY);
-        long price = orders.get(order, OrderTable.PRICE);
         if (orders.getPendingReplaceCount(order) > 0) {
             quantity = Math.max(quantity, state.replaceChainIndex.pending.getMaxQuantity(order));
-            price = Math.max(price, state.replaceChainIndex.pending.getMaxPrice(order));
         }
         setReservation(
                 order,
                 Math.max(0, quantity - orders.getFilledQuantity(order)),
-                orders.isSell(order) ? orders.get(order, OrderTable.VALUATION_PRICE) : price);
+                orders.isSell(order)
+                        ? orders.get(order, OrderTable.VALUATION_PRICE)
+                        : state.symbols.convertPrice(
+                                state.getSymbolId(order), SymbolTable.BUY_FACTOR, state.getHighestPrice(order)));
     }
 
     private void setReservation(int order, long quantity, long valuationPrice) {

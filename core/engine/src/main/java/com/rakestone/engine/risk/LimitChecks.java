@@ -11,6 +11,7 @@ import com.rakestone.engine.state.LimitColumn;
 import com.rakestone.engine.state.Limits;
 import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.State;
+import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.sbe.Reason;
@@ -63,7 +64,9 @@ public final class LimitChecks {
                 Reason.ORDER_LIMIT,
                 MAX_ORDER_NOTIONAL.get(words, account),
                 0,
-                multiplySaturated(candidate.quantity, candidate.price))) {
+                multiplySaturated(
+                        candidate.quantity,
+                        state.symbols.convertPrice(candidate.symbolId, SymbolTable.FACTOR, candidate.price)))) {
             return outcome.markNotional();
         }
         if (AccountTable.HAS_OPTIONAL_LIMIT.isSet(words, account)

@@ -3,7 +3,6 @@ package com.rakestone.engine.risk;
 import static com.rakestone.engine.risk.Amounts.addSaturated;
 import static com.rakestone.engine.risk.Amounts.multiplySaturated;
 import static com.rakestone.engine.state.Strides.POSITIONS;
-import static com.rakestone.engine.state.Strides.SYMBOLS;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.state.AccountTable;
@@ -107,7 +106,7 @@ public final class OpenNotionals {
     }
 
     private long computeNotional(int symbolId, long quantity) {
-        return multiplySaturated(quantity, SymbolTable.MAX_PRICE.get(symbols.getWords(), SYMBOLS.getOffset(symbolId)));
+        return multiplySaturated(quantity, symbols.getBandTopValue(symbolId));
     }
 
     private void setTerm(int accountId, int position, long term) {

@@ -29,7 +29,7 @@ public final class Candidate {
     /** Valid only in a new order for which {@link OrderTerms#hasInstructions} holds. */
     public final byte[] instructions = new byte[OrderInstructions.LENGTH];
 
-    /** The highest price at which the candidate can fill. */
+    /** The value of one unit at the highest price at which the candidate can fill, in the currency of the limits. */
     public long valuationPrice;
 
     /** A replace that only lowers the quantity of its order's newest version. */

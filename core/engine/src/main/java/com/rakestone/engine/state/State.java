@@ -143,6 +143,14 @@ public final class State {
         return OrderTerms.getSymbolId(orders.getAttributes(order));
     }
 
+    /** Returns the highest price among the confirmed version of an order and its pending replaces. */
+    public long getHighestPrice(int order) {
+        long price = orders.get(order, OrderTable.PRICE);
+        return orders.getPendingReplaceCount(order) > 0
+                ? Math.max(price, replaceChainIndex.pending.getMaxPrice(order))
+                : price;
+    }
+
     public int getVenueId(int order) {
         return OrderTerms.getVenueId(orders.getAttributes(order));
     }

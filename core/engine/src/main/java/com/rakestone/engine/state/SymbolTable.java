@@ -4,6 +4,7 @@ import com.rakestone.engine.table.BytesColumn;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.RowLayout;
 import com.rakestone.protocol.Names;
+import com.rakestone.protocol.reference.Valuation;
 
 /** Symbols, by the ID of their name. */
 public final class SymbolTable extends NamedTable {
@@ -19,13 +20,28 @@ public final class SymbolTable extends NamedTable {
 
     public static final Column MAX_PRICE = LAYOUT.addLong("max_price");
 
-    /** The top of the band, or the higher one to which a command is about to move it. */
+    /** Each factor is stored minus {@link Valuation#UNIT}. This one is that of the valuation in force. */
+    public static final Column FACTOR = LAYOUT.addLong("factor");
+
+    /** Values working buys: {@link #FACTOR}, or the higher one to which a command is about to move it. */
+    public static final Column BUY_FACTOR = LAYOUT.addLong("buy_factor");
+
+    /** The value of the top of the band, or the higher one to which a command is about to move it. */
     public static final Column SELL_VALUATION_PRICE = LAYOUT.addLong("sell_valuation_price");
 
     /** 0, like the band's width, if the symbol was last applied before version 3. */
     public static final Column REFERENCE_PRICE = LAYOUT.addLong("reference_price");
 
     private static final BytesColumn NAME = LAYOUT.addBytes("name", Names.LENGTH);
+
+    /** The lowest factor at which a fill of the day can have been booked. A bust releases no more than that. */
+    public static final Column BUST_FACTOR = LAYOUT.addLong("bust_factor");
+
+    /** The {@link Valuation}; all zero for the identity. */
+    private static final Column MULTIPLIER = LAYOUT.addLong("multiplier");
+
+    private static final Column EXCHANGE_RATE = LAYOUT.addLong("exchange_rate");
+    private static final BytesColumn CURRENCY = LAYOUT.addBytes("currency", Valuation.MAX_CURRENCY_LENGTH);
 
     SymbolTable(int initialCapacity) {
         super(LAYOUT, NAME, NAME_HASH, initialCapacity);
@@ -38,5 +54,43 @@ public final class SymbolTable extends NamedTable {
         set(symbolId, LOT_SIZE, 1);
         set(symbolId, MIN_PRICE, 1);
         return symbolId;
+    }
+
+    /** Returns the value of one unit at {@code price}, in the currency of the limits. */
+    public long convertPrice(int symbolId, Column factorColumn, long price) {
+        long storedFactor = factorColumn.get(getWords(), getOffset(symbolId));
+        return storedFactor == 0 ? price : Valuation.convertPrice(price, storedFactor + Valuation.UNIT);
+    }
+
+    public long getBandTopValue(int symbolId) {
+        return convertPrice(symbolId, FACTOR, get(symbolId, MAX_PRICE));
+    }
+
+    public long getFactor(int symbolId, Column factorColumn) {
+        return get(symbolId, factorColumn) + Valuation.UNIT;
+    }
+
+    public void setFactor(int symbolId, Column factorColumn, long factor) {
+        set(symbolId, factorColumn, factor - Valuation.UNIT);
+    }
+
+    /** Values working orders as the band and the valuation in force do. */
+    public void resetWorkingValuation(int symbolId) {
+        set(symbolId, SELL_VALUATION_PRICE, getBandTopValue(symbolId));
+        set(symbolId, BUY_FACTOR, get(symbolId, FACTOR));
+    }
+
+    public Valuation getValuation(int symbolId) {
+        return isSet(symbolId, MULTIPLIER)
+                ? new Valuation(get(symbolId, MULTIPLIER), getText(symbolId, CURRENCY), get(symbolId, EXCHANGE_RATE))
+                : Valuation.IDENTITY;
+    }
+
+    public void setValuation(int symbolId, Valuation valuation) {
+        boolean isIdentity = valuation.equals(Valuation.IDENTITY);
+        set(symbolId, MULTIPLIER, isIdentity ? 0 : valuation.multiplier());
+        set(symbolId, EXCHANGE_RATE, isIdentity ? 0 : valuation.exchangeRate());
+        setText(symbolId, CURRENCY, valuation.currency());
+        setFactor(symbolId, FACTOR, valuation.computeFactor());
     }
 }

@@ -228,7 +228,7 @@ final class OrderAdmission {
         candidate.attributes = attributes;
         candidate.symbolId = OrderTerms.getSymbolId(attributes);
         candidate.valuationPrice = candidate.selectBySide(
-                entry.price,
+                state.symbols.convertPrice(candidate.symbolId, SymbolTable.BUY_FACTOR, Math.max(0, entry.price)),
                 SymbolTable.SELL_VALUATION_PRICE.get(state.symbols.getWords(), SYMBOLS.getOffset(candidate.symbolId)));
     }
 

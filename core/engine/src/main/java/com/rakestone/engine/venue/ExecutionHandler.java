@@ -9,6 +9,7 @@ import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
+import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.OrderKeys;
 import com.rakestone.protocol.Rule;
@@ -55,7 +56,9 @@ public final class ExecutionHandler {
         }
         long sign = isFill ? 1 : -1;
         long quantity = report.getSide() == Side.BUY ? report.quantity : -report.quantity;
-        long notional = isCurrentDay ? Amounts.multiplySaturated(report.quantity, report.price) : 0;
+        long unitValue = state.symbols.convertPrice(
+                report.symbolId, isFill ? SymbolTable.FACTOR : SymbolTable.BUST_FACTOR, report.price);
+        long notional = isCurrentDay ? Amounts.multiplySaturated(report.quantity, unitValue) : 0;
         services.exposure().bookExecution(position, sign * quantity, sign * notional);
         if (report.tradingDay < state.group.getTradingDay()
                 && state.group.isActive(Rule.PREVIOUS_DAY_OPENING_QUANTITY)) {

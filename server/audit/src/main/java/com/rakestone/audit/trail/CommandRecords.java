@@ -33,6 +33,9 @@ final class CommandRecords {
         command.key =
                 CommandFrames.decodeKey(frame, 0).map(KeyIdentity::toString).orElse("");
         command.detail = describeTarget(entry) + describeResult(result);
+        if (result.data() instanceof ResultData.ExchangeRate exchangeRate) {
+            command.detail += ", exchange_rate " + exchangeRate.rate();
+        }
         if (result.data() instanceof ResultData.ScopeLimits scopeLimits) {
             command.detail += scopeLimits.limits().entrySet().stream()
                     .map(limit -> ", " + limit.getKey().getColumnName() + " "

@@ -13,6 +13,7 @@ import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.LimitTable;
+import com.rakestone.protocol.reference.Valuation;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
@@ -98,7 +99,11 @@ public final class LimitsCommand {
         private static Map<String, Long> queryBandTops(AdminSession session) {
             return session.query(HaltTarget.FIRM, new Command.QuerySymbols("")).results().stream()
                     .flatMap(result -> result.getData(ResultData.SymbolRows.class).rows().stream())
-                    .collect(Collectors.toMap(ResultData.SymbolRow::symbol, ResultData.SymbolRow::maxPrice, Math::max));
+                    .collect(Collectors.toMap(
+                            ResultData.SymbolRow::symbol,
+                            row -> Valuation.convertPrice(
+                                    row.maxPrice(), row.valuation().computeFactor()),
+                            Math::max));
         }
     }
 

@@ -9,10 +9,14 @@ import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.protocol.reference.SymbolDefinition;
+import com.rakestone.protocol.reference.Valuation;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -21,10 +25,17 @@ import picocli.CommandLine.Parameters;
 @CommandLine.Command(
         name = "symbols",
         description = "Show or change symbol reference data.",
-        subcommands = {SymbolsCommand.Show.class, SymbolsCommand.Apply.class, SymbolsFeedCommand.class})
+        subcommands = {
+            SymbolsCommand.Show.class,
+            SymbolsCommand.Apply.class,
+            SymbolsFeedCommand.class,
+            SymbolsCommand.SetRate.class
+        })
 public final class SymbolsCommand {
 
-    @CommandLine.Command(name = "show", description = "Print the price bands, tick sizes and lot sizes in force.")
+    @CommandLine.Command(
+            name = "show",
+            description = "Print the price bands, tick sizes, lot sizes and valuations in force.")
     static final class Show extends AdminCommand {
         @Option(names = "--symbol", paramLabel = "NAME", description = "Only this symbol.")
         String symbol = "";
@@ -37,7 +48,17 @@ public final class SymbolsCommand {
         protected int runRequests(AdminSession session, Report report) {
             GroupResults results = session.query(HaltTarget.FIRM, new Command.QuerySymbols(symbol));
             Table table = report.addTable(
-                    "symbols", "group", "symbol", "reference_price", "min_price", "max_price", "tick_size", "lot_size");
+                    "symbols",
+                    "group",
+                    "symbol",
+                    "reference_price",
+                    "min_price",
+                    "max_price",
+                    "tick_size",
+                    "lot_size",
+                    "multiplier",
+                    "currency",
+                    "exchange_rate");
             results.forEachData(
                     ResultData.SymbolRows.class,
                     (groupId, symbols) -> symbols.rows()
@@ -50,7 +71,10 @@ public final class SymbolsCommand {
                                     Report.toDecimal(row.minPrice()),
                                     Report.toDecimal(row.maxPrice()),
                                     Report.toDecimal(row.tickSize()),
-                                    row.lotSize())));
+                                    row.lotSize(),
+                                    Report.toDecimal(row.valuation().multiplier()),
+                                    Optional.of(row.valuation().currency()).filter(currency -> !currency.isEmpty()),
+                                    new BigDecimal(row.valuation().formatRate()))));
             return results.reportFailures(report);
         }
     }
@@ -82,9 +106,11 @@ public final class SymbolsCommand {
         private void warnIfVenuesDiffer(List<SymbolDefinition> symbols) {
             Path venueFile = configuration.get().symbolsFile();
             try {
-                Set<SymbolDefinition> listed = Set.copyOf(SymbolsFile.read(venueFile));
+                Set<SymbolDefinition> listed = SymbolsFile.read(venueFile).stream()
+                        .map(symbol -> symbol.withValuation(Valuation.IDENTITY))
+                        .collect(Collectors.toSet());
                 List<SymbolDefinition> differing = symbols.stream()
-                        .filter(symbol -> !listed.contains(symbol))
+                        .filter(symbol -> !listed.contains(symbol.withValuation(Valuation.IDENTITY)))
                         .toList();
                 if (!differing.isEmpty()) {
                     getErrorOutput()
@@ -98,6 +124,43 @@ public final class SymbolsCommand {
                 getErrorOutput()
                         .println("rakestone: cannot compare with the simulated venues' symbols: " + error.getMessage());
             }
+        }
+    }
+
+    @CommandLine.Command(name = "set-rate", description = "Change the exchange rate of every symbol in a currency.")
+    static final class SetRate extends ChangeCommand {
+        @Option(names = "--currency", required = true, paramLabel = "CODE")
+        String currency = "";
+
+        @Option(
+                names = "--rate",
+                required = true,
+                paramLabel = "RATE",
+                description = "The value of one unit, in the currency of the limits.")
+        String rate = "";
+
+        SetRate() {
+            super(AdminRole.RISK);
+        }
+
+        @Override
+        protected int runRequests(AdminSession session, Report report) {
+            String code = currency.toUpperCase(Locale.ROOT);
+            if (!Valuation.isValidCurrency(code)) {
+                throw new InvalidInputException(
+                        "--currency '" + currency + "' must have 3 to " + Valuation.MAX_CURRENCY_LENGTH + " letters");
+            }
+            if (!rate.matches("\\d{1,10}(\\.\\d{1,8}0*)?")) {
+                throw new InvalidInputException(
+                        "--rate '" + rate + "' must be a positive decimal with at most 8 decimal places");
+            }
+            Command command = new Command.SetExchangeRate(
+                    code,
+                    new BigDecimal(rate)
+                            .movePointRight(Valuation.RATE_DECIMAL_PLACES)
+                            .longValueExact());
+            return AllocationTables.awaitCut(
+                    session, session.execute(HaltTarget.FIRM, createOrigin(report), command), report);
         }
     }
 }

@@ -42,6 +42,9 @@ public final class ClusterOptions {
             .venueSwitches(WITHOUT_BACKGROUND_ORDERS)
             .strategies(ClusterBuilder.createStrategies(2));
 
+    /** {@link #SYMBOLS}, with any valuations. */
+    public List<SymbolDefinition> symbols = SYMBOLS;
+
     /** Gives each account its initial limits. */
     public Function<String, AccountLimits> limits = ClusterOptions::createAmpleLimits;
 

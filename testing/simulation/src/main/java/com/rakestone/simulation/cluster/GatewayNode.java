@@ -262,7 +262,7 @@ public final class GatewayNode extends Node {
                 syncMarker,
                 SimulatedAdapter.PROTOCOL,
                 () -> new InitialData(
-                        ClusterOptions.SYMBOLS,
+                        cluster.getSymbols(),
                         cluster.getInitialLimits(),
                         ClusterOptions.FIRST_TRADING_DAY,
                         cluster.getOptions().addedGroupIds));

@@ -7,6 +7,7 @@ import com.rakestone.config.Routes;
 import com.rakestone.config.VenueConfiguration;
 import com.rakestone.gateway.GatewayIdentity;
 import com.rakestone.protocol.reference.LimitTable;
+import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.sbe.Role;
 import com.rakestone.transport.ClusterSecret;
 import com.rakestone.transport.Credential;
@@ -210,6 +211,10 @@ public final class SimulatedCluster {
 
     public void resetConnections(Node first, Node second) {
         network.resetConnections(first.getHost(), second.getHost());
+    }
+
+    public List<SymbolDefinition> getSymbols() {
+        return options.symbols;
     }
 
     public LimitTable getInitialLimits() {

@@ -69,7 +69,7 @@ record DayHistory(
                                 ? RowSource.of(List.<VenueRow>of())
                                 : selectLedger(venue))
                         .toList(),
-                ClusterOptions.SYMBOLS,
+                cluster.getSymbols(),
                 new LimitTable(initialLimits, initialOverrides),
                 metadata.limitChanges(limitChanges)
                         .openingPositions(listOpeningPositions())

@@ -3,7 +3,6 @@ package com.rakestone.simulation.operator;
 import com.rakestone.engine.api.Command;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.replication.Membership;
-import com.rakestone.simulation.cluster.ClusterOptions;
 import com.rakestone.simulation.cluster.Operator;
 import com.rakestone.simulation.cluster.ReplicaGroup;
 import com.rakestone.simulation.cluster.SimulatedCluster;
@@ -124,7 +123,7 @@ public final class RandomOperator {
             case RESUME -> risk.resumeOneTarget();
             case LIMIT_CHANGE -> risk.changeLimits();
             case SCOPE_LIMIT_CHANGE -> risk.changeScopeLimits();
-            case SYMBOL_UPDATE -> operator.executeCommand(group.id(), new Command.ApplySymbols(ClusterOptions.SYMBOLS));
+            case SYMBOL_UPDATE -> operator.executeCommand(group.id(), new Command.ApplySymbols(cluster.getSymbols()));
             case HANDOVER ->
                 operator.getClient()
                         .transferPrimary(group.id(), random.nextInt(Membership.REPLICA_COUNT), HANDOVER_TIMEOUT);

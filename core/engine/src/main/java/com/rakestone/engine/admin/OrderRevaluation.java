@@ -11,15 +11,16 @@ import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.SymbolTable;
+import com.rakestone.protocol.reference.Valuation;
 import com.rakestone.protocol.sbe.HaltScope;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * Raises the valuation of working sells to {@link SymbolTable#SELL_VALUATION_PRICE}, in bounded steps. A band may rise
- * only after the last step, or orders would be checked against too low a gross notional.
+ * Raises the valuation of working orders to {@link SymbolTable#SELL_VALUATION_PRICE} and {@link SymbolTable#BUY_FACTOR},
+ * in bounded steps. A band or a factor may rise only after the last step, or orders would be checked against too low a gross notional.
  */
-final class SellRevaluation {
+final class OrderRevaluation {
     private static final int MAX_ORDERS_PER_STEP = 8192;
 
     private final EngineServices services;
@@ -27,21 +28,24 @@ final class SellRevaluation {
     private final OrderTable orders;
     private final SymbolTable symbols;
 
-    SellRevaluation(EngineServices services) {
+    OrderRevaluation(EngineServices services) {
         this.services = services;
         state = services.state();
         orders = state.orders;
         symbols = state.symbols;
     }
 
-    /** Takes the first step. {@code prices} has the new valuation prices by symbol ID, and 0 where it does not rise. */
-    void startRevaluation(long[] prices) {
-        if (mayOverflow(prices)) {
-            validateNotionals(prices);
+    /** Takes the first step. The arrays have the new values of the two columns by symbol ID, and 0 where one does not rise. */
+    void startRevaluation(long[] sellPrices, long[] buyFactors) {
+        if (mayOverflow(sellPrices, buyFactors)) {
+            validateNotionals(sellPrices, buyFactors);
         }
-        for (int symbolId = 0; symbolId < prices.length; symbolId++) {
-            if (prices[symbolId] != 0) {
-                symbols.set(symbolId, SymbolTable.SELL_VALUATION_PRICE, prices[symbolId]);
+        for (int symbolId = 0; symbolId < sellPrices.length; symbolId++) {
+            if (sellPrices[symbolId] != 0) {
+                symbols.set(symbolId, SymbolTable.SELL_VALUATION_PRICE, sellPrices[symbolId]);
+            }
+            if (buyFactors[symbolId] != 0) {
+                symbols.setFactor(symbolId, SymbolTable.BUY_FACTOR, buyFactors[symbolId]);
             }
         }
         state.group.set(NEXT_REVALUED_ORDER, NO_ROW + 1);
@@ -74,7 +78,10 @@ final class SellRevaluation {
 
     /** Returns false if orders admitted since the validation make the working notional overflow. */
     private boolean tryRevalueOrder(int order) {
-        long price = symbols.get(state.getSymbolId(order), SymbolTable.SELL_VALUATION_PRICE);
+        int symbolId = state.getSymbolId(order);
+        long price = orders.isSell(order)
+                ? symbols.get(symbolId, SymbolTable.SELL_VALUATION_PRICE)
+                : symbols.convertPrice(symbolId, SymbolTable.BUY_FACTOR, state.getHighestPrice(order));
         long increase = getNotionalIncrease(order, price);
         if (increase > 0) {
             int accountId = orders.getInt(order, OrderTable.ACCOUNT_ID);
@@ -91,38 +98,43 @@ final class SellRevaluation {
     private void abortRevaluation() {
         state.group.set(NEXT_REVALUED_ORDER, NO_ROW);
         for (int symbolId = 0; symbolId < symbols.size(); symbolId++) {
-            symbols.set(symbolId, SymbolTable.SELL_VALUATION_PRICE, symbols.get(symbolId, SymbolTable.MAX_PRICE));
+            symbols.resetWorkingValuation(symbolId);
         }
     }
 
-    /** No sell is valued below the top of its band, so no working notional grows by a larger factor than a band. */
-    private boolean mayOverflow(long[] prices) {
-        long maxFactor = 0;
+    /** No order is valued below what is in force, so no working notional grows by a larger ratio than a band or a factor. */
+    private boolean mayOverflow(long[] prices, long[] factors) {
+        long maxRatio = 0;
         for (int symbolId = 0; symbolId < prices.length; symbolId++) {
             if (prices[symbolId] != 0) {
-                maxFactor = Math.max(maxFactor, prices[symbolId] / symbols.get(symbolId, SymbolTable.MAX_PRICE));
+                maxRatio = Math.max(maxRatio, prices[symbolId] / symbols.getBandTopValue(symbolId));
             }
+            maxRatio = Math.max(maxRatio, factors[symbolId] / symbols.getFactor(symbolId, SymbolTable.FACTOR));
         }
         long maxNotional = LongStream.of(copyWorkingNotionals()).max().orElse(0);
-        return multiplySaturated(maxNotional, addSaturated(maxFactor, 1)) == SATURATED;
+        return multiplySaturated(maxNotional, addSaturated(maxRatio, 1)) == SATURATED;
     }
 
     /** Working notional must stay exact, because each order later subtracts what it added. */
-    private void validateNotionals(long[] prices) {
+    private void validateNotionals(long[] prices, long[] factors) {
         long[] notionals = copyWorkingNotionals();
         state.orderScopes.findOpenOrders(HaltScope.FIRM, 0).stream().forEach(order -> {
             int accountId = orders.getInt(order, OrderTable.ACCOUNT_ID);
-            notionals[accountId] =
-                    addSaturated(notionals[accountId], getNotionalIncrease(order, prices[state.getSymbolId(order)]));
+            int symbolId = state.getSymbolId(order);
+            long price = orders.isSell(order)
+                    ? prices[symbolId]
+                    : Valuation.convertPrice(state.getHighestPrice(order), factors[symbolId]);
+            notionals[accountId] = addSaturated(notionals[accountId], getNotionalIncrease(order, price));
             if (notionals[accountId] == SATURATED) {
                 throw PositionKey.ofPosition(state, orders.getInt(order, OrderTable.POSITION))
-                        .createRefusal("the new price band overflows the working notional");
+                        .createRefusal("the new " + (factors[symbolId] == 0 ? "price band" : "valuation")
+                                + " overflows the working notional");
             }
         });
     }
 
     private long getNotionalIncrease(int order, long price) {
-        long priceIncrease = orders.isSell(order) ? price - orders.get(order, OrderTable.VALUATION_PRICE) : 0;
+        long priceIncrease = price - orders.get(order, OrderTable.VALUATION_PRICE);
         return multiplySaturated(orders.get(order, OrderTable.RESERVED_QUANTITY), Math.max(0, priceIncrease));
     }
 
