@@ -42,6 +42,17 @@ killed.
 Jackson parses the TOML, but a small binder builds the records, so that a setting and its default are one line and an error names the key.
 The tree has no line numbers; a binary search for the shortest prefix of the document that contains the key supplies them.
 
+Jackson databind was tried in place of the binder, and rejected. With the defaults inserted into the tree first, it built the same records.
+
+| | The binder | Databind |
+|---|---|---|
+| Lines | 169 | 93, without numeric ranges, required keys and the defaults that the formatter needs |
+| First read of a file with 60 strategies, in ms: median and range of 7 alternating JVMs, each with a class archive, on a busy machine | 276 (250 to 363) | 449 (392 to 538) |
+| `id = 1.5` | `1.5 is not an integer from 1 to 65534` | ``Cannot coerce Floating-point value (1.5) to `int` value (but could if coercion was enabled ...`` |
+| A group without `id` | `line 12: groups[0].id: required key is missing` | It becomes 0, and the error names line 1 and a session |
+
+Both refuse a misspelt key. The missing checks and readable messages would bring back most of the binder, and every command would pay the slower start.
+
 The CSV readers were run on 190 generated variants of three sample files. 100 gave the clean file's result, 84 were refused with the line and
 cause, and 5 differed as the variant intended. One was misread: a totals row in a symbols file became a symbol called `Total`. A last row
 with such a name is now refused. Three other findings changed the code:
