@@ -3,14 +3,14 @@
 import contextlib
 import csv
 import json
-import os
 import re
 import subprocess
 import time
-import tomllib
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
+
+from cluster_control import create_environment, delete_sync_markers
 
 VENUES_BY_LAYOUT = {"shared": ["ALPHA"], "per-venue": ["ALPHA", "BRAVO"], "per-account": ["ALPHA", "BRAVO"]}
 SETTINGS = (
@@ -68,7 +68,7 @@ class Build:
         arguments = [word.replace("{directory}", str(self.directory)) for word in command.split()]
         return subprocess.Popen(
             [self.checkout / "bin/rakestone", *arguments],
-            env=os.environ | {"RAKESTONE_CONFIG": str(self.directory / "cluster.toml")},
+            env=create_environment(self.directory),
             stdout=subprocess.PIPE,
             stderr=subprocess.PIPE,
             text=True,
@@ -149,6 +149,4 @@ class Build:
         """Also delete its sync marker files."""
         with contextlib.suppress(CheckError):
             self.run_command("cluster stop --dir {directory}")
-            cluster_id = tomllib.loads((self.directory / "cluster.toml").read_text())["cluster_id"]
-            for marker_path in Path("/dev/shm").glob(f"rakestone-{cluster_id:016x}-*.witness"):
-                marker_path.unlink()
+            delete_sync_markers(self.directory)

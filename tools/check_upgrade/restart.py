@@ -13,6 +13,7 @@ from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 from check_upgrade.build import TIMEOUT_S, VENUES_BY_LAYOUT, Build, require, require_fields, wait_until
+from cluster_control import CONFIGURATION_FILE, read_pids
 
 Request = tuple[str, dict[str, object]]
 ORDER_COLUMNS = ("venue", "account", "symbol", "side")
@@ -38,7 +39,7 @@ class Strategy:
 
     def __init__(self, directory: Path, venues: list[str]) -> None:
         self._library = importlib.import_module("rakestone")
-        self._configuration = directory / "cluster.toml"
+        self._configuration = directory / CONFIGURATION_FILE
         self._venues = venues
         self._random = random.Random(1)
         self.requests: list[Request] = []
@@ -142,8 +143,8 @@ class RestartCheck:
         with self.released.start_command("load --rate 1000 --duration 60 --random-ids --first-strategy 3") as load:
             try:
                 wait_until(lambda: count_entries() > entry_count + 600, "the load")
-                for path in self.directory.glob("run/*.pid"):
-                    os.kill(int(path.read_text()), signal.SIGKILL)
+                for pid in read_pids(self.directory, "*"):
+                    os.kill(pid, signal.SIGKILL)
             finally:
                 load.terminate()
 
@@ -189,5 +190,5 @@ class RestartCheck:
         require(any(answer["type"].name == "ACKED" for answer in answers), f"no order was acked: {answers}")
         class_path = self.released.get_example_class_path()
         java = ["java", f"@{self.released.checkout}/conf/tool.jvm.options", "-cp", class_path]
-        example = [*java, "com.rakestone.examples.ExampleStrategy", self.directory / "cluster.toml"]
+        example = [*java, "com.rakestone.examples.ExampleStrategy", self.directory / CONFIGURATION_FILE]
         subprocess.run(example, check=True, stdout=subprocess.DEVNULL, timeout=TIMEOUT_S)

@@ -1,12 +1,12 @@
 """Upgrades one replica at a time under load, rolls back, upgrades again, activates, and checks the history."""
 
 import os
-import shutil
 import signal
 import subprocess
 import time
 
 from check_upgrade.build import TIMEOUT_S, Build, require, wait_until
+from cluster_control import read_pids, wipe_data_directory
 
 REQUESTS_PER_SECOND = 2000
 
@@ -84,12 +84,11 @@ class RollingCheck:
     ) -> None:
         self.stop_replica(replica_id, signal_number)
         for data_directory in self.directory.glob(f"data/gateway-*-{replica_id}") if is_wiped else ():
-            shutil.rmtree(data_directory)
-            data_directory.mkdir()
+            wipe_data_directory(data_directory)
         self.start_replicas(build)
 
     def stop_replica(self, replica_id: int, signal_number: int) -> None:
-        pids = [int(path.read_text()) for path in self.directory.glob(f"run/gateway-*-{replica_id}.pid")]
+        pids = read_pids(self.directory, f"gateway-*-{replica_id}")
         require(bool(pids) and all(map(is_running, pids)), f"replica {replica_id} has exited in a group")
         for pid in pids:
             os.kill(pid, signal_number)

@@ -2,7 +2,6 @@
 
 import http.client
 import re
-import shutil
 import signal
 import socket
 import subprocess
@@ -10,6 +9,8 @@ from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import NamedTuple
+
+from cluster_control import wipe_data_directory
 
 from . import disk
 from .plan import Gateway, Plan, RunError
@@ -133,7 +134,6 @@ def interrupt_process(process: NodeProcess, action: str, data_directory: Path, d
         return
     process.stop_process(signal.SIGTERM if action == "TERMINATE" else signal.SIGKILL)
     if action == "WIPE_DISK":
-        shutil.rmtree(data_directory)
-        data_directory.mkdir()
+        wipe_data_directory(data_directory)
     yield
     process.start_process()

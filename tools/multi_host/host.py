@@ -9,11 +9,12 @@ import sys
 import tempfile
 import threading
 import time
-import tomllib
 from contextlib import AbstractContextManager, ExitStack, nullcontext, suppress
 from datetime import UTC, datetime
 from functools import partial
 from pathlib import Path
+
+from cluster_control import delete_sync_markers
 
 from . import faults, idle_strategy, promise_check
 from .plan import (
@@ -277,7 +278,5 @@ class HostRun:
             raise RunError(load.describe_exit())
 
     def _delete_sync_markers(self) -> None:
-        cluster_id = tomllib.loads((self._cluster_directory / CONFIGURATION_FILE).read_text())["cluster_id"]
         for name in self._nodes:
-            for path in Path("/dev/shm").glob(f"rakestone-{cluster_id:016x}{name.removeprefix('gateway')}.witness"):
-                path.unlink()
+            delete_sync_markers(self._cluster_directory, name)

@@ -6,9 +6,10 @@ import subprocess
 from dataclasses import dataclass
 from pathlib import Path
 
+from cluster_control import CONFIGURATION_FILE
+
 LAUNCHER = Path(__file__).resolve().parents[2] / "bin/rakestone"
 PLAN_FILE = "plan.json"
-CONFIGURATION_FILE = "cluster.toml"
 RECORD_FILE = "host.json"
 GATEWAY_PORT_NAMES = ("replication", "strategy", "admin", "http")
 

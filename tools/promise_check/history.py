@@ -4,9 +4,9 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from record import BAND_TOP_PRICE, Receipt, Record, Request, StrategyRecord
-
 from rakestone import EventType, Side
+
+from .record import BAND_TOP_PRICE, Receipt, Record, Request, StrategyRecord
 
 # An exposure is keyed by the name of its limit and by a symbol.
 Exposure = Counter[tuple[str, str]]

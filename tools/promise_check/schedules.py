@@ -8,10 +8,11 @@ from collections.abc import Callable
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 
-from cluster import Cluster
-from record import ADDED_VENUE, PRICE_SCALE, SECOND_NS, SYMBOLS, Halt, Record, Setting
-
+from cluster_control import read_configuration
 from rakestone import ClientConfiguration, ClientOptions, ClientTerminatedError, GatewayClient
+
+from .cluster import Cluster
+from .record import ADDED_VENUE, PRICE_SCALE, SECOND_NS, SYMBOLS, Halt, Record, Setting
 
 VERSION = 3
 UPGRADE_TIMEOUT_S = 300
@@ -28,7 +29,7 @@ LIMITS_BY_STRATEGY: dict[int, dict[str, int]] = {
 def inject_faults(cluster: Cluster, record: Record, seed: int, is_finished: Callable[[], bool]) -> None:
     """Inject each of FAULTS at least once, one at a time, and continue until `is_finished` returns true."""
     generator = random.Random(seed)
-    group_count = len(cluster.read_configuration()["groups"])
+    group_count = len(read_configuration(cluster.directory)["groups"])
     for fault in itertools.cycle(generator.sample(FAULTS, len(FAULTS))):
         time.sleep(generator.uniform(1, 2))
         if len(record.faults) >= len(FAULTS) and is_finished():

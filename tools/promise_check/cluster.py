@@ -3,22 +3,28 @@
 import csv
 import json
 import os
-import shutil
 import signal
 import socket
 import subprocess
 import threading
 import time
-import tomllib
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-from record import LedgerRow
-
+from cluster_control import (
+    CONFIGURATION_FILE,
+    create_environment,
+    delete_sync_markers,
+    read_configuration,
+    read_pids,
+    wipe_data_directory,
+)
 from rakestone import parse_price
+
+from .record import LedgerRow
 
 UNKNOWN_OUTCOME_EXIT_CODE = 3
 COMMAND_TIMEOUT_S = 150
@@ -38,8 +44,8 @@ class Cluster:
     def __init__(self, launcher: Path, directory: Path) -> None:
         self.launcher = launcher
         self.directory = directory
-        self.configuration_path = directory / "cluster.toml"
-        self.environment = os.environ | {"RAKESTONE_CONFIG": str(self.configuration_path)}
+        self.configuration_path = directory / CONFIGURATION_FILE
+        self.environment = create_environment(directory)
         self.configuration_lock = threading.Lock()
 
     def run_command(self, command: str, *paths: Path, exit_codes: tuple[int, ...] = (0,)) -> dict[str, Any]:
@@ -53,17 +59,13 @@ class Cluster:
             if result.returncode != UNKNOWN_OUTCOME_EXIT_CODE or time.monotonic() > deadline_s:
                 raise RuntimeError(f"'{command}' exited with {result.returncode}: {result.stdout} {result.stderr}")
 
-    def read_configuration(self) -> dict[str, Any]:
-        return tomllib.loads(self.configuration_path.read_text())
-
     def start_nodes(self, options: str = "") -> None:
         """Start each node that is not running, and wait until every replica and session is up."""
         self.run_command(f"cluster start {options} --dir", self.directory)
 
     def stop_nodes(self) -> None:
         self.run_command("cluster stop --dir", self.directory)
-        for path in Path("/dev/shm").glob(f"rakestone-{self.read_configuration()['cluster_id']:016x}-*.witness"):
-            path.unlink()
+        delete_sync_markers(self.directory)
 
     def find_primary(self, group_id: int) -> int:
         deadline_s = time.monotonic() + COMMAND_TIMEOUT_S
@@ -74,16 +76,15 @@ class Cluster:
         raise TimeoutError(f"group {group_id} had no primary for {COMMAND_TIMEOUT_S} s")
 
     def send_signal(self, group_id: int, replica_id: int, signal_number: signal.Signals) -> None:
-        os.kill(int((self.directory / f"run/gateway-{group_id}-{replica_id}.pid").read_text()), signal_number)
+        (pid,) = read_pids(self.directory, f"gateway-{group_id}-{replica_id}")
+        os.kill(pid, signal_number)
 
     def wipe_replica(self, group_id: int, replica_id: int) -> None:
-        data_directory = self.directory / f"data/gateway-{group_id}-{replica_id}"
-        shutil.rmtree(data_directory)
-        data_directory.mkdir()
+        wipe_data_directory(self.directory / f"data/gateway-{group_id}-{replica_id}")
 
     def add_venue(self, name: str) -> int:
         """Add and start a venue with the first venue's groups and accounts. Return the time from which it listens."""
-        configuration = self.read_configuration()
+        configuration = read_configuration(self.directory)
         venue_id = len(configuration["venues"]) + 1
         text = f'\n[[venues]]\nid = {venue_id}\nname = "{name}"\ndata_directory = "data/venue-{venue_id}"\n'
         with socket.create_server(("127.0.0.1", 0)) as trade, socket.create_server(("127.0.0.1", 0)) as cancel:

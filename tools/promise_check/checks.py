@@ -4,10 +4,10 @@ from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-from history import NOTIONAL_KEY, History, Step, get_event_key, get_request_key
-from record import ADDED_VENUE, SECOND_NS, SYMBOLS, Receipt, Record, Request
-
 from rakestone import EventType, Reason
+
+from .history import NOTIONAL_KEY, History, Step, get_event_key, get_request_key
+from .record import ADDED_VENUE, SECOND_NS, SYMBOLS, Receipt, Record, Request
 
 ARRIVAL_METHODS = {"NEW": "submit_order", "CANCEL": "cancel_order", "REPLACE": "replace_order"}
 EXECUTION_SIGNS = {"FILLED": 1, "BUSTED": -1}

@@ -8,8 +8,6 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-from record import PRICE_SCALE, SYMBOLS, Receipt, Request, StrategyRecord
-
 from rakestone import (
     ClientConfiguration,
     ClientOptions,
@@ -22,6 +20,8 @@ from rakestone import (
     TimeInForce,
     UnansweredRequestsWarning,
 )
+
+from .record import PRICE_SCALE, SYMBOLS, Receipt, Request, StrategyRecord
 
 ACTIONS_PER_SECOND = 400
 TICK_SIZE = 100

@@ -3,11 +3,11 @@
 from collections.abc import Callable, Iterator
 from dataclasses import replace
 
-import checks
-from history import History
-from record import SECOND_NS, Halt, Record
-
 from rakestone import EventType, Reason
+
+from . import checks
+from .history import History
+from .record import SECOND_NS, Halt, Record
 
 Check = Callable[[History], Iterator[str]]
 

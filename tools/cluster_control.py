@@ -1,0 +1,38 @@
+"""The files of a cluster's nodes on this host, for check-upgrade, multi-host and promise-check.
+
+A `node_pattern` is a glob pattern of node names, such as `gateway-1-0` or `gateway-*-2`.
+"""
+
+import os
+import shutil
+import tomllib
+from pathlib import Path
+from typing import Any
+
+CONFIGURATION_FILE = "cluster.toml"
+SYNC_MARKER_DIRECTORY = Path("/dev/shm")
+
+
+def read_configuration(cluster_directory: Path) -> dict[str, Any]:
+    return tomllib.loads((cluster_directory / CONFIGURATION_FILE).read_text())
+
+
+def create_environment(cluster_directory: Path) -> dict[str, str]:
+    """Return the environment in which `rakestone` commands apply to the cluster."""
+    return os.environ | {"RAKESTONE_CONFIG": str(cluster_directory / CONFIGURATION_FILE)}
+
+
+def read_pids(cluster_directory: Path, node_pattern: str) -> list[int]:
+    """Return the process IDs that `cluster start` has recorded."""
+    return [int(path.read_text()) for path in cluster_directory.glob(f"run/{node_pattern}.pid")]
+
+
+def wipe_data_directory(data_directory: Path) -> None:
+    shutil.rmtree(data_directory)
+    data_directory.mkdir()
+
+
+def delete_sync_markers(cluster_directory: Path, node_pattern: str = "gateway-*") -> None:
+    prefix = f"rakestone-{read_configuration(cluster_directory)['cluster_id']:016x}"
+    for path in SYNC_MARKER_DIRECTORY.glob(f"{prefix}{node_pattern.removeprefix('gateway')}.witness"):
+        path.unlink()
