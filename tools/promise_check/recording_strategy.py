@@ -118,13 +118,13 @@ class RecordingStrategy:
             self.send_request("cancel_all", {})
 
     def send_new_order(self) -> None:
-        side = self.random.choice(list(Side))
+        side = self.random.choice((Side.BUY, Side.SELL))
         arguments = {
             "venue": self.random.choice(list(self.client.configuration.routes)),
             "account": f"ACCOUNT{self.record.strategy_id}",
             "symbol": self.random.choices((*SYMBOLS, "UNLISTED"), (70, 20, 9, 1))[0],
             "side": side,
-            "time_in_force": self.random.choices(list(TimeInForce), (9, 1))[0],
+            "time_in_force": self.random.choices((TimeInForce.DAY, TimeInForce.IOC), (9, 1))[0],
         }
         self.orders.append(self.send_request("submit_order", arguments | self.generate_terms(side)))
 
