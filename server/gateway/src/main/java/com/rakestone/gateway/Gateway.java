@@ -9,7 +9,7 @@ import com.rakestone.gateway.admin.ReplicaDirectory;
 import com.rakestone.gateway.allocation.AllocationLinks;
 import com.rakestone.gateway.events.EventAgent;
 import com.rakestone.gateway.lookup.MemoryLookups;
-import com.rakestone.gateway.monitoring.CommitLatencyRecorder;
+import com.rakestone.gateway.metrics.CommitLatencyRecorder;
 import com.rakestone.gateway.monitoring.MonitoringOptions;
 import com.rakestone.gateway.pipeline.Stage;
 import com.rakestone.gateway.pipeline.StageChannels;

@@ -27,7 +27,7 @@ import java.util.stream.Stream;
 public record AdminSession(
         ClusterConfiguration configuration, AdminClient client, Duration timeout, ScopedRequests scopedRequests) {
     /** A frozen replica delays a status by this long. */
-    static final Duration STATUS_TIMEOUT = Duration.ofMillis(700);
+    public static final Duration STATUS_TIMEOUT = Duration.ofMillis(700);
 
     /** Exceeds a failover. A group that is down delays the result of a command for other groups by this long. */
     private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(2);
@@ -60,7 +60,7 @@ public record AdminSession(
     }
 
     /** Returns the sender of a change's steps, each of which has the author and the reason of {@code origin}. */
-    GroupRequests createRequests(CommandOrigin origin) {
+    public GroupRequests createRequests(CommandOrigin origin) {
         return new GroupRequests(
                 configuration,
                 client,
@@ -87,7 +87,7 @@ public record AdminSession(
     }
 
     /** Journals the author and the reason of an action that {@code results} show as done, and reports both. */
-    int recordAction(
+    public int recordAction(
             CommandOrigin origin, Command.RecordReplicaAction action, List<GroupResult> results, Report report) {
         if (results.stream().anyMatch(result -> result.outcome() == Outcome.DONE)) {
             GroupResult entry = client.sendToPrimaries(
@@ -102,7 +102,7 @@ public record AdminSession(
         return new GroupResults(results).reportOutcomes(report);
     }
 
-    ClusterStatus getStatus() {
+    public ClusterStatus getStatus() {
         return client.getStatus(STATUS_TIMEOUT);
     }
 

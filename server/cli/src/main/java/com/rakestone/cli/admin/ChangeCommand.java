@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** An admin command that changes the cluster, and is recorded with its author and reason. */
-abstract class ChangeCommand extends AdminCommand {
+public abstract class ChangeCommand extends AdminCommand {
     @Option(names = "--author", paramLabel = "NAME", description = "Who makes the change. By default, the login name.")
     String author = System.getProperty("user.name");
 
@@ -22,25 +22,25 @@ abstract class ChangeCommand extends AdminCommand {
             paramLabel = "ID",
             description = "The ID of an earlier attempt whose outcome is unknown, so that the change applies once.")
     @Nullable
-    Long commandId;
+    protected Long commandId;
 
-    ChangeCommand(AdminRole requiredRole) {
+    protected ChangeCommand(AdminRole requiredRole) {
         super(requiredRole);
     }
 
     /** Returns the origin of the change, and adds its command ID to {@code report}. */
-    final CommandOrigin createOrigin(Report report) {
+    protected final CommandOrigin createOrigin(Report report) {
         CommandOrigin origin = commandId == null ? generateOrigin() : new CommandOrigin(commandId, author, reason);
         report.addValue("command_id", origin.commandId());
         return origin;
     }
 
-    final CommandOrigin generateOrigin() {
+    protected final CommandOrigin generateOrigin() {
         return CommandOrigin.generate(new SecureRandom(), author, reason);
     }
 
     /** Executes {@code command} in the groups that serve {@code target}, and returns the exit code. */
-    final int executeAndReport(AdminSession session, HaltTarget target, Command command, Report report) {
+    protected final int executeAndReport(AdminSession session, HaltTarget target, Command command, Report report) {
         return session.execute(target, createOrigin(report), command).reportOutcomes(report);
     }
 }

@@ -4,7 +4,7 @@ import com.rakestone.cli.ExitCodes;
 import com.rakestone.cli.Report;
 import com.rakestone.cli.ReportingCommand;
 import com.rakestone.cli.Table;
-import com.rakestone.cli.admin.SnapshotTakeCommand;
+import com.rakestone.cli.replica.SnapshotTakeCommand;
 import com.rakestone.eventstore.EventStoreCorruptedException;
 import com.rakestone.eventstore.EventStoreOptions;
 import com.rakestone.eventstore.EventStoreVerifier;

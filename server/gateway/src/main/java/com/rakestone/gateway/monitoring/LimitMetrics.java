@@ -1,7 +1,8 @@
 package com.rakestone.gateway.monitoring;
 
 import com.rakestone.engine.api.ResultData.AccountExposure;
-import com.rakestone.gateway.monitoring.MetricSet.Family;
+import com.rakestone.gateway.metrics.MetricSet;
+import com.rakestone.gateway.metrics.MetricSet.Family;
 import java.util.List;
 import java.util.function.UnaryOperator;
 

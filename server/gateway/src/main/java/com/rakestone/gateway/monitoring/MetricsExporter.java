@@ -1,5 +1,9 @@
 package com.rakestone.gateway.monitoring;
 
+import com.rakestone.gateway.metrics.MetricSet;
+import com.rakestone.gateway.metrics.ProbeCollector;
+import com.rakestone.gateway.metrics.ReplicationMetrics;
+import com.rakestone.gateway.metrics.TradingMetrics;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmBufferPoolMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;

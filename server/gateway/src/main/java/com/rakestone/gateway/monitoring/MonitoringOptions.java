@@ -3,6 +3,7 @@ package com.rakestone.gateway.monitoring;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.ReplicaConfiguration;
 import com.rakestone.engine.api.ExposureReport;
+import com.rakestone.gateway.metrics.Sample;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

@@ -1,5 +1,6 @@
 package com.rakestone.gateway.monitoring;
 
+import com.rakestone.gateway.metrics.ProbeCollector;
 import com.rakestone.protocol.timing.ProbeTimes;
 import java.io.IOException;
 import java.io.UncheckedIOException;

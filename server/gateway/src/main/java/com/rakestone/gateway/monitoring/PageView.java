@@ -7,6 +7,7 @@ import com.rakestone.admin.status.ReplicaStatus;
 import com.rakestone.admin.status.TakeoverReport;
 import com.rakestone.admin.status.TradingState;
 import com.rakestone.config.ClusterConfiguration;
+import com.rakestone.gateway.metrics.Sample;
 import java.util.List;
 import java.util.Optional;
 

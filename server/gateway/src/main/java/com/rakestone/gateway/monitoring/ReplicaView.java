@@ -2,6 +2,7 @@ package com.rakestone.gateway.monitoring;
 
 import com.rakestone.admin.status.ReplicaStatus;
 import com.rakestone.engine.api.ExposureReport;
+import com.rakestone.gateway.metrics.Sample;
 import java.util.Optional;
 
 /**

@@ -7,6 +7,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.rakestone.admin.AdminJson;
 import com.rakestone.admin.status.ReplicaStatus;
+import com.rakestone.gateway.metrics.ProbeCollector;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;

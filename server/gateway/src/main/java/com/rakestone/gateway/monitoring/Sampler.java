@@ -3,6 +3,7 @@ package com.rakestone.gateway.monitoring;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.rakestone.engine.api.ExposureReport;
+import com.rakestone.gateway.metrics.Sample;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

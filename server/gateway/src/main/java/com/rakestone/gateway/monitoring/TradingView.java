@@ -5,6 +5,8 @@ import com.rakestone.admin.status.ReplicaStatus;
 import com.rakestone.admin.status.SessionState;
 import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.ResultData;
+import com.rakestone.gateway.metrics.LatencyHistogram;
+import com.rakestone.gateway.metrics.Sample;
 import com.rakestone.protocol.sbe.HaltScope;
 import java.util.List;
 

@@ -4,7 +4,7 @@ import com.rakestone.engine.Engine;
 import com.rakestone.gateway.events.EventAgent;
 import com.rakestone.gateway.events.OutputMessage;
 import com.rakestone.gateway.events.OutputQueue;
-import com.rakestone.gateway.monitoring.CommitLatencyRecorder;
+import com.rakestone.gateway.metrics.CommitLatencyRecorder;
 import com.rakestone.gateway.pipeline.ReplicaMessage;
 import com.rakestone.gateway.pipeline.StageChannels;
 import com.rakestone.gateway.session.VenueFeed;

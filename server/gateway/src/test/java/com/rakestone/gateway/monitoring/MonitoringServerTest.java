@@ -7,6 +7,8 @@ import com.rakestone.admin.status.ReplicaStatus;
 import com.rakestone.config.Address;
 import com.rakestone.config.ClusterBuilder;
 import com.rakestone.config.ClusterConfiguration;
+import com.rakestone.gateway.metrics.CommitLatencyRecorder;
+import com.rakestone.gateway.metrics.Sample;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

@@ -1,4 +1,4 @@
-package com.rakestone.cli.admin;
+package com.rakestone.cli.configuration;
 
 import com.rakestone.admin.AdminRequest;
 import com.rakestone.admin.CommandOrigin;
@@ -6,6 +6,8 @@ import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.Outcome;
 import com.rakestone.cli.GroupOption;
 import com.rakestone.cli.Report;
+import com.rakestone.cli.admin.AdminSession;
+import com.rakestone.cli.admin.ChangeCommand;
 import com.rakestone.config.Address;
 import com.rakestone.config.AdminRole;
 import com.rakestone.config.GroupConfiguration;

@@ -1,4 +1,4 @@
-package com.rakestone.gateway.monitoring;
+package com.rakestone.gateway.metrics;
 
 import com.rakestone.admin.status.GroupStatus;
 import com.rakestone.admin.status.ReplicaStatus;
@@ -7,7 +7,7 @@ import com.rakestone.admin.status.TradingState;
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.AllocationSummary;
 import com.rakestone.engine.api.EngineSummary;
-import com.rakestone.gateway.monitoring.MetricSet.Family;
+import com.rakestone.gateway.metrics.MetricSet.Family;
 import com.rakestone.protocol.sbe.HaltScope;
 import com.rakestone.protocol.sbe.Reason;
 import java.util.EnumMap;
@@ -16,10 +16,10 @@ import java.util.List;
 import java.util.Map;
 
 /** The metrics of orders, venue sessions and risk controls. A scrape needs no key, so none names an account. */
-final class TradingMetrics {
+public final class TradingMetrics {
     private TradingMetrics() {}
 
-    static void addMetrics(MetricSet metrics, ReplicaStatus status, int groupId) {
+    public static void addMetrics(MetricSet metrics, ReplicaStatus status, int groupId) {
         metrics.addGauge("trading", "1 on a primary that admits new orders.")
                 .addFlag(GroupStatus.evaluate(groupId, List.of(status)).state() != TradingState.NOT_TRADING);
         addConnections(metrics, status.sessions());

@@ -1,4 +1,4 @@
-package com.rakestone.cli.admin;
+package com.rakestone.cli.configuration;
 
 import com.rakestone.admin.GroupCommands;
 import com.rakestone.admin.status.ClusterStatus;
@@ -6,6 +6,8 @@ import com.rakestone.cli.Converters;
 import com.rakestone.cli.ExitCodes;
 import com.rakestone.cli.Report;
 import com.rakestone.cli.Table;
+import com.rakestone.cli.admin.AdminCommand;
+import com.rakestone.cli.admin.AdminSession;
 import com.rakestone.config.AdminRole;
 import com.rakestone.config.SymbolsFile;
 import com.rakestone.engine.api.Command;

@@ -1,4 +1,4 @@
-package com.rakestone.gateway.monitoring;
+package com.rakestone.gateway.metrics;
 
 import com.rakestone.protocol.timing.Probe;
 import com.rakestone.protocol.timing.ProbeTimes;

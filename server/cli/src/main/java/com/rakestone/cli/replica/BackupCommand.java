@@ -1,4 +1,4 @@
-package com.rakestone.cli.admin;
+package com.rakestone.cli.replica;
 
 import com.rakestone.admin.AdminException;
 import com.rakestone.admin.AdminRequest;
@@ -8,6 +8,8 @@ import com.rakestone.cli.ExitCodes;
 import com.rakestone.cli.GroupOption;
 import com.rakestone.cli.OutputFiles;
 import com.rakestone.cli.Report;
+import com.rakestone.cli.admin.AdminSession;
+import com.rakestone.cli.admin.ChangeCommand;
 import com.rakestone.config.AdminRole;
 import com.rakestone.config.GroupConfiguration;
 import com.rakestone.engine.api.Command;

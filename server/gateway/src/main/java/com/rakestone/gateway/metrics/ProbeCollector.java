@@ -1,4 +1,4 @@
-package com.rakestone.gateway.monitoring;
+package com.rakestone.gateway.metrics;
 
 import com.rakestone.protocol.timing.Probe;
 import com.rakestone.protocol.timing.ProbeSpan;
@@ -13,7 +13,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.slf4j.LoggerFactory;
 
 /** Turns the probes' samples into histograms and the trace file, on a thread of its own. */
-final class ProbeCollector implements AutoCloseable {
+public final class ProbeCollector implements AutoCloseable {
     private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long[] UPPER_BOUNDS_US = {5, 10, 25, 50, 100, 200, 400, 800, 1_600, 5_000, 20_000, 100_000};
 
@@ -22,18 +22,18 @@ final class ProbeCollector implements AutoCloseable {
     private final CapacityMargin capacityMargin = new CapacityMargin(System.nanoTime());
     private final Thread thread = new Thread(this::collectUntilInterrupted, "probe-collector");
 
-    ProbeCollector(ProbeTimes times) {
+    public ProbeCollector(ProbeTimes times) {
         this.times = times;
         for (ProbeSpan span : ProbeSpan.values()) {
             bucketsBySpan.put(span, new LatencyBuckets(UPPER_BOUNDS_US));
         }
     }
 
-    void start() {
+    public void start() {
         thread.start();
     }
 
-    synchronized void addMetrics(MetricSet metrics) {
+    public synchronized void addMetrics(MetricSet metrics) {
         Map<String, LatencyHistogram> histograms = new LinkedHashMap<>();
         bucketsBySpan.forEach((span, buckets) -> histograms.put(span.label, buckets.copyHistogram()));
         metrics.addHistograms(

@@ -1,4 +1,4 @@
-package com.rakestone.cli.admin;
+package com.rakestone.cli.configuration;
 
 import com.rakestone.admin.CommandOrigin;
 import com.rakestone.admin.GroupCommands;
@@ -6,6 +6,9 @@ import com.rakestone.admin.Outcome;
 import com.rakestone.admin.change.ConfigurationChange;
 import com.rakestone.cli.ExitCodes;
 import com.rakestone.cli.Report;
+import com.rakestone.cli.admin.AdminSession;
+import com.rakestone.cli.admin.ChangeCommand;
+import com.rakestone.cli.admin.GroupResults;
 import com.rakestone.config.AdminRole;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;

@@ -1,4 +1,4 @@
-package com.rakestone.gateway.monitoring;
+package com.rakestone.gateway.metrics;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package com.rakestone.gateway.monitoring;
+package com.rakestone.gateway.metrics;
 
 import java.util.Arrays;
 import java.util.List;

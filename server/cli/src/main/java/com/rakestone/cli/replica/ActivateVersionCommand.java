@@ -1,6 +1,8 @@
-package com.rakestone.cli.admin;
+package com.rakestone.cli.replica;
 
 import com.rakestone.cli.Report;
+import com.rakestone.cli.admin.AdminSession;
+import com.rakestone.cli.admin.ChangeCommand;
 import com.rakestone.config.AdminRole;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;

@@ -1,21 +1,21 @@
-package com.rakestone.gateway.monitoring;
+package com.rakestone.gateway.metrics;
 
 import com.rakestone.admin.status.JournalStatus;
 import com.rakestone.admin.status.ReplicaStatus;
 import com.rakestone.admin.status.ReplicationStatus;
 import com.rakestone.admin.status.TakeoverReport;
-import com.rakestone.gateway.monitoring.MetricSet.Family;
+import com.rakestone.gateway.metrics.MetricSet.Family;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /** The metrics of one replica's role, journal, disk, peers and takeovers. */
-final class ReplicationMetrics {
+public final class ReplicationMetrics {
     private static final double MILLISECONDS_PER_SECOND = 1e3;
 
     private ReplicationMetrics() {}
 
-    static void addMetrics(MetricSet metrics, Sample sample) {
+    public static void addMetrics(MetricSet metrics, Sample sample) {
         ReplicaStatus status = sample.status();
         metrics.addGauge("role", "1 for the replica's role.").addStates("role", status.role());
         metrics.addGauge("epoch", "The highest epoch that the replica has promised.")

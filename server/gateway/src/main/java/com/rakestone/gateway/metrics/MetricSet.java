@@ -1,4 +1,4 @@
-package com.rakestone.gateway.monitoring;
+package com.rakestone.gateway.metrics;
 
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
@@ -17,7 +17,7 @@ import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 
 /** The metrics of one scrape. Every name gets the prefix {@code rakestone_}, and every series the common labels. */
-final class MetricSet {
+public final class MetricSet {
     static final double MICROSECONDS_PER_SECOND = 1e6;
 
     private static final String PREFIX = "rakestone_";
@@ -26,7 +26,7 @@ final class MetricSet {
     private final List<Supplier<MetricSnapshot>> builders = new ArrayList<>();
 
     /** The series of one metric. {@code labels} alternates names and values. */
-    interface Family {
+    public interface Family {
         void addValue(Number value, String... labels);
 
         default void addFlag(boolean isSet, String... labels) {
@@ -44,11 +44,11 @@ final class MetricSet {
         }
     }
 
-    MetricSet(Labels commonLabels) {
+    public MetricSet(Labels commonLabels) {
         this.commonLabels = commonLabels;
     }
 
-    Family addGauge(String name, String help) {
+    public Family addGauge(String name, String help) {
         GaugeSnapshot.Builder gauge =
                 GaugeSnapshot.builder().name(PREFIX + name).help(help);
         builders.add(gauge::build);
@@ -97,7 +97,7 @@ final class MetricSet {
                 .build();
     }
 
-    Stream<MetricSnapshot> buildSnapshots() {
+    public Stream<MetricSnapshot> buildSnapshots() {
         return builders.stream().map(Supplier::get);
     }
 }

@@ -1,9 +1,10 @@
-package com.rakestone.cli.admin;
+package com.rakestone.cli.configuration;
 
 import com.rakestone.admin.AdminRequest;
 import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.Outcome;
 import com.rakestone.cli.Report;
+import com.rakestone.cli.admin.AdminSession;
 import com.rakestone.config.Address;
 import com.rakestone.engine.api.Command;
 import java.time.Duration;

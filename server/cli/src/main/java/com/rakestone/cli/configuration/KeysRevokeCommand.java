@@ -1,9 +1,12 @@
-package com.rakestone.cli.admin;
+package com.rakestone.cli.configuration;
 
 import com.rakestone.admin.AdminRequest;
 import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.Outcome;
 import com.rakestone.cli.Report;
+import com.rakestone.cli.admin.AdminSession;
+import com.rakestone.cli.admin.ChangeCommand;
+import com.rakestone.cli.admin.GroupResults;
 import com.rakestone.config.AdminKeyConfiguration;
 import com.rakestone.config.AdminRole;
 import com.rakestone.config.ClusterConfiguration;

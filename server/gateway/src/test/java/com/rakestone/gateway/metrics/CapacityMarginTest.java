@@ -1,6 +1,6 @@
-package com.rakestone.gateway.monitoring;
+package com.rakestone.gateway.metrics;
 
-import static com.rakestone.gateway.monitoring.CapacityMargin.MIN_INTERVAL_NS;
+import static com.rakestone.gateway.metrics.CapacityMargin.MIN_INTERVAL_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.protocol.timing.ProbedThread;

@@ -1,4 +1,4 @@
-package com.rakestone.cli.admin;
+package com.rakestone.cli.configuration;
 
 import com.rakestone.cli.ConfigurationOption;
 import com.rakestone.cli.ExitCodes;

@@ -1,4 +1,4 @@
-package com.rakestone.gateway.monitoring;
+package com.rakestone.gateway.metrics;
 
 import com.rakestone.protocol.timing.ProbedThread;
 import java.util.HashMap;

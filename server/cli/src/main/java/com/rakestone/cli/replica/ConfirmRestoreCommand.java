@@ -1,4 +1,4 @@
-package com.rakestone.cli.admin;
+package com.rakestone.cli.replica;
 
 import com.rakestone.admin.AdminException;
 import com.rakestone.admin.CommandOrigin;
@@ -6,6 +6,9 @@ import com.rakestone.admin.Outcome;
 import com.rakestone.admin.status.GroupStatus;
 import com.rakestone.cli.GroupOption;
 import com.rakestone.cli.Report;
+import com.rakestone.cli.admin.AdminSession;
+import com.rakestone.cli.admin.ChangeCommand;
+import com.rakestone.cli.admin.GroupResults;
 import com.rakestone.config.AdminRole;
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Command;

@@ -1,0 +1,2 @@
+/** Admin commands that check and change the cluster's configuration and keys. */
+package com.rakestone.cli.configuration;

@@ -1,0 +1,2 @@
+/** Admin commands that maintain and recover a group's replicas. */
+package com.rakestone.cli.replica;

@@ -1,0 +1,2 @@
+/** A replica's measurements, and their Prometheus format. */
+package com.rakestone.gateway.metrics;
