@@ -73,7 +73,7 @@ class FileReuseTest {
     }
 
     @Test
-    void r11CrashAtEachStepLeavesACompleteSnapshotWithTheReusedFile() throws IOException {
+    void crashAtEachStepLeavesACompleteSnapshotWithTheReusedFile() throws IOException {
         long firstOperation = replica.disk.getOperationCount();
         replica.installFrom(peer);
         long operationCount = replica.disk.getOperationCount() - firstOperation;

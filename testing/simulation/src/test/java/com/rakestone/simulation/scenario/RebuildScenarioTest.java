@@ -108,7 +108,7 @@ class RebuildScenarioTest extends ClusterScenario {
 
     /** No strategy reads the flipped bit, so only the verification after the installation can find it. */
     @Test
-    void r9CorruptedReusedFileIsRebuilt() {
+    void corruptedReusedFileIsRebuilt() {
         startWithHistory(100);
         stopStandbyUntilJournalIsPruned();
         flipBitInEventFile(standbyA, 0);
@@ -125,7 +125,7 @@ class RebuildScenarioTest extends ClusterScenario {
 
     /** An event file is replaced by another of equal length, so every page still matches its checksum. */
     @Test
-    void r9ReplacedEventFileIsNotReused() {
+    void replacedEventFileIsNotReused() {
         startWithHistory(100);
         stopStandbyUntilJournalIsPruned();
         List<String> names = listEventFiles(standbyA);
@@ -189,7 +189,7 @@ class RebuildScenarioTest extends ClusterScenario {
 
     /** A lagging standby loses power in each disk operation of an installation that reuses its event files. */
     @Test
-    void r11PowerLossAtEachStepOfReusingFilesKeepsTheDigest() {
+    void powerLossAtEachStepOfReusingFilesKeepsTheDigest() {
         verifyPowerLossAtEachOperation(this::stopStandbyUntilJournalIsPruned, () -> {
             AtomicLong offerCount = countFrames(
                     frame -> frame.hasType(WireFrame.Schema.REPLICATION, SnapshotFileOfferDecoder.TEMPLATE_ID));
