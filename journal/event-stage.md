@@ -30,7 +30,7 @@ so the array grows instead of failing.
 
 ## The event store
 
-`EventRateBenchmark` on eight cores of an overloaded machine, one run of each, so the times are no speed claims. The ranges cover the last
+`EventRateBenchmark`, a paced program that `EventStoreBenchmark` and `bench` have since replaced, on eight cores of an overloaded machine, one run of each, so the times are no speed claims. The ranges cover the last
 two thirds of a run. Both formats held the offered rate there.
 
 | | Before | Now |

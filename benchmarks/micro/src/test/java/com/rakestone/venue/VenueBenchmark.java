@@ -15,60 +15,66 @@ import com.rakestone.transport.Connection;
 import com.rakestone.transport.Dialer;
 import com.rakestone.transport.FrameHandler;
 import com.rakestone.transport.TransportContext;
-import com.rakestone.venue.ledger.LedgerReader;
-import com.rakestone.venue.ledger.LedgerRow;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
-import org.HdrHistogram.Histogram;
 import org.agrona.DirectBuffer;
 import org.agrona.IoUtil;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.openjdk.jmh.annotations.Benchmark;
+import org.openjdk.jmh.annotations.BenchmarkMode;
+import org.openjdk.jmh.annotations.Fork;
+import org.openjdk.jmh.annotations.Measurement;
+import org.openjdk.jmh.annotations.Mode;
+import org.openjdk.jmh.annotations.OperationsPerInvocation;
+import org.openjdk.jmh.annotations.OutputTimeUnit;
+import org.openjdk.jmh.annotations.Param;
+import org.openjdk.jmh.annotations.Scope;
+import org.openjdk.jmh.annotations.Setup;
+import org.openjdk.jmh.annotations.State;
+import org.openjdk.jmh.annotations.TearDown;
+import org.openjdk.jmh.annotations.Warmup;
 
-/**
- * Drives one simulated venue over loopback TCP, and prints its rate and the delay from each socket write to the arrival's
- * timestamp. Arguments: requests per second (0 for as many as it answers), resting orders, request count.
- */
-public final class VenueBenchmark {
-    private static final int MAX_REQUESTS_PER_WRITE = 256;
+/** The requests per second that one simulated venue answers over loopback TCP, with its ledger in java.io.tmpdir. */
+@State(Scope.Thread)
+@BenchmarkMode(Mode.Throughput)
+@OutputTimeUnit(TimeUnit.SECONDS)
+@Warmup(iterations = 2, time = 1)
+@Measurement(iterations = 3, time = 1)
+@Fork(1)
+public class VenueBenchmark {
+    private static final int REQUESTS_PER_WRITE = 256;
     private static final int MAX_UNANSWERED_COUNT = 2000;
     private static final int BUFFER_CAPACITY = 256 * 1024;
 
-    private final RandomRequests requests;
-    private final VenueRequestCodec codec;
+    @Param("500000")
+    public int restingOrderCount;
+
     private final TransportContext transport = TransportContext.createTcp();
     private final long[] record = RequestRecord.allocateRecords(1);
     private final UnsafeBuffer frames =
-            new UnsafeBuffer(new byte[MAX_REQUESTS_PER_WRITE * VenueRequestCodec.MAX_FRAME_LENGTH]);
+            new UnsafeBuffer(new byte[REQUESTS_PER_WRITE * VenueRequestCodec.MAX_FRAME_LENGTH]);
     private final FrameHandler reportHandler = this::onFrame;
-    private final long[] writeTimesNs;
+    private RandomRequests requests;
+    private VenueRequestCodec codec;
+    private Path directory;
+    private VenueProcess process;
+    private Dialer dialer;
+    private Connection connection;
     private int sentCount;
     private long answeredCount;
 
-    private VenueBenchmark(int restingOrderCount, int requestCount) {
+    @Setup
+    public void startVenue() throws IOException {
         requests = new RandomRequests(restingOrderCount);
         codec = new VenueRequestCodec(requests.accounts, requests.symbols);
-        writeTimesNs = new long[requestCount];
-    }
-
-    public static void main(String[] arguments) throws IOException {
-        Path directory = Files.createTempDirectory("venue-benchmark");
-        try {
-            new VenueBenchmark(Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]))
-                    .measureVenue(directory, Long.parseLong(arguments[0]));
-        } finally {
-            IoUtil.delete(directory.toFile(), false);
-        }
-    }
-
-    private void measureVenue(Path directory, long requestsPerSecond) {
+        directory = Files.createTempDirectory("rakestone-venue");
         ClusterConfiguration configuration = new ClusterBuilder()
                 .venueNames(List.of("ALPHA"))
                 .strategies(List.of())
@@ -77,21 +83,46 @@ public final class VenueBenchmark {
         keys.generateKeys(new SplittableRandom(1));
         SymbolsFile.write(configuration.symbolsFile(), requests.listSymbols());
         VenueConfiguration venue = configuration.getVenue("ALPHA");
-        VenueProcess process = VenueProcess.start(configuration, venue.name());
-        try (process;
-                Dialer dialer = new Dialer(
-                        transport,
-                        venue.address().toSocketAddress(),
-                        keys.loadVenueTradeKey(venue.id()),
-                        new BufferSizes(BUFFER_CAPACITY, BUFFER_CAPACITY),
-                        TimeUnit.SECONDS.toNanos(1))) {
-            sendRequests(logOn(dialer), requestsPerSecond);
+        process = VenueProcess.start(configuration, venue.name());
+        dialer = new Dialer(
+                transport,
+                venue.address().toSocketAddress(),
+                keys.loadVenueTradeKey(venue.id()),
+                new BufferSizes(BUFFER_CAPACITY, BUFFER_CAPACITY),
+                TimeUnit.SECONDS.toNanos(1));
+        logOn();
+        while (sentCount < restingOrderCount) {
+            sendRequests();
         }
-        printResults(LedgerReader.getLedgerPath(venue.dataDirectory()));
     }
 
-    private Connection logOn(Dialer dialer) {
-        Connection connection = null;
+    @TearDown
+    public void stopVenue() {
+        dialer.close();
+        process.close();
+        IoUtil.delete(directory.toFile(), false);
+    }
+
+    @Benchmark
+    @OperationsPerInvocation(REQUESTS_PER_WRITE)
+    public void sendRequests() {
+        int length = 0;
+        for (int index = 0; index < REQUESTS_PER_WRITE; index++) {
+            requests.generateRequest(++sentCount, record, 0);
+            length += codec.encodeFrame(record, 0, frames.byteArray(), length);
+        }
+        connection.offerFrames(frames, 0, length);
+        do {
+            if (!connection.isOpen()) {
+                throw new IllegalStateException("the connection closed at answeredCount " + answeredCount);
+            }
+            connection.flush();
+            transport.poller().poll();
+            connection.poll(reportHandler);
+        } while (connection.getUnsentByteCount() > 0 || sentCount - answeredCount > MAX_UNANSWERED_COUNT);
+    }
+
+    private void logOn() {
         while (connection == null) {
             transport.poller().await(1);
             connection = dialer.poll(System.nanoTime());
@@ -104,34 +135,6 @@ public final class VenueBenchmark {
                 .sessionId(1)
                 .incarnation(0)
                 .cancelsOrders((short) 0);
-        return connection;
-    }
-
-    private void sendRequests(Connection connection, long requestsPerSecond) {
-        long startNs = System.nanoTime();
-        while (answeredCount < writeTimesNs.length && connection.isOpen()) {
-            long dueCount = requestsPerSecond == 0
-                    ? answeredCount + MAX_UNANSWERED_COUNT
-                    : (System.nanoTime() - startNs) * requestsPerSecond / TimeUnit.SECONDS.toNanos(1);
-            if (connection.getUnsentByteCount() == 0) {
-                appendRequests(connection, (int)
-                        Math.min(Math.min(dueCount, writeTimesNs.length), sentCount + MAX_REQUESTS_PER_WRITE));
-            }
-            connection.flush();
-            transport.poller().poll();
-            connection.poll(reportHandler);
-        }
-    }
-
-    private void appendRequests(Connection connection, int lastNumber) {
-        int length = 0;
-        for (int number = sentCount + 1; number <= lastNumber; number++) {
-            requests.generateRequest(number, record, 0);
-            length += codec.encodeFrame(record, 0, frames.byteArray(), length);
-        }
-        connection.offerFrames(frames, 0, length);
-        Arrays.fill(writeTimesNs, sentCount, lastNumber, System.nanoTime());
-        sentCount = lastNumber;
     }
 
     private boolean onFrame(int type, DirectBuffer buffer, int offset, int length) {
@@ -140,27 +143,6 @@ public final class VenueBenchmark {
                     answeredCount, buffer.getLong(offset + VenueOrderReportDecoder.requestNumberEncodingOffset()));
         }
         return true;
-    }
-
-    /** The first half of the requests is the warm-up. */
-    private void printResults(Path ledgerPath) {
-        int firstIndex = sentCount / 2;
-        Histogram delaysUs = new Histogram(3);
-        try (LedgerReader reader = LedgerReader.open(ledgerPath)) {
-            for (LedgerRow row = reader.readRow(); row != null; row = reader.readRow()) {
-                if (row.getType().isArrival() && row.getRequestNumber() > firstIndex) {
-                    delaysUs.recordValue(TimeUnit.NANOSECONDS.toMicros(
-                            row.getTimeNs() - writeTimesNs[(int) row.getRequestNumber() - 1]));
-                }
-            }
-        }
-        System.out.printf(
-                "%.0f requests/s; write to timestamp in us: p50=%d p99=%d p99.9=%d max=%d%n",
-                1e9 * (sentCount - firstIndex) / (writeTimesNs[sentCount - 1] - writeTimesNs[firstIndex]),
-                delaysUs.getValueAtPercentile(50),
-                delaysUs.getValueAtPercentile(99),
-                delaysUs.getValueAtPercentile(99.9),
-                delaysUs.getMaxValue());
     }
 
     private static Address findFreeAddress() {

@@ -1,9 +1,8 @@
-package com.rakestone.cli;
+package com.rakestone.micro;
 
 import com.rakestone.admin.AdminClient;
 import com.rakestone.admin.AdminRequest;
 import com.rakestone.admin.CommandOrigin;
-import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.status.ReplicaStatus;
 import com.rakestone.client.GatewayClient;
 import com.rakestone.client.NewOrder;
@@ -25,63 +24,98 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.agrona.concurrent.SystemEpochNanoClock;
+import org.openjdk.jmh.annotations.AuxCounters;
+import org.openjdk.jmh.annotations.Benchmark;
+import org.openjdk.jmh.annotations.BenchmarkMode;
+import org.openjdk.jmh.annotations.Fork;
+import org.openjdk.jmh.annotations.Level;
+import org.openjdk.jmh.annotations.Measurement;
+import org.openjdk.jmh.annotations.Mode;
+import org.openjdk.jmh.annotations.OutputTimeUnit;
+import org.openjdk.jmh.annotations.Param;
+import org.openjdk.jmh.annotations.Scope;
+import org.openjdk.jmh.annotations.Setup;
+import org.openjdk.jmh.annotations.State;
+import org.openjdk.jmh.annotations.TearDown;
+import org.openjdk.jmh.annotations.Warmup;
 
 /**
- * Times kills of one strategy with many working orders, on a one-group cluster that runs on this host.
- * Arguments: {@code CLUSTER_TOML STRATEGY_ID}.
+ * The time from a kill of one strategy with 100,000 working orders to its last confirmed cancel, plus one status query. It
+ * trades on the running one-group cluster of {@code -p configurationPath=FILE}, which must be on this host.
+ * The account's {@code max_orders_per_second} must be at least 1,000,000.
  */
-public final class KillSwitchBenchmark {
-    private static final int ROUND_COUNT = 5;
+@State(Scope.Thread)
+@BenchmarkMode(Mode.SingleShotTime)
+@OutputTimeUnit(TimeUnit.MILLISECONDS)
+@Warmup(iterations = 0)
+@Measurement(iterations = 5)
+@Fork(1)
+public class KillSwitchBenchmark {
     private static final int ORDER_COUNT = 100_000;
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
-    private final Map<EventType, Integer> eventCounts = new EnumMap<>(EventType.class);
-    private final ClusterConfiguration configuration;
-    private final int strategyId;
-    private final AdminClient admin;
-    private final GatewayClient client;
+    @Param("")
+    public String configurationPath = "";
 
-    private KillSwitchBenchmark(ClusterConfiguration configuration, int strategyId) {
-        this.configuration = configuration;
-        this.strategyId = strategyId;
+    @Param("1")
+    public int strategyId;
+
+    private final Map<EventType, Integer> eventCounts = new EnumMap<>(EventType.class);
+    private ClusterConfiguration configuration;
+    private AdminClient admin;
+    private GatewayClient client;
+    private int groupId;
+    private int primaryId;
+
+    /** The times from the kill to its journal entry and to its reply. */
+    @State(Scope.Thread)
+    @AuxCounters(AuxCounters.Type.EVENTS)
+    public static class Totals {
+        public double journalingTimeMs;
+        public double replyTimeMs;
+    }
+
+    @Setup
+    public void connectClients() {
+        if (configurationPath.isEmpty()) {
+            throw new IllegalArgumentException("-p configurationPath must name the cluster.toml of a running cluster");
+        }
+        configuration = ClusterConfiguration.read(Path.of(configurationPath));
+        groupId = configuration.groups().get(0).id();
         admin = AdminClient.open(configuration, AdminRole.RISK);
         client = GatewayClient.connect(
                 StrategyClients.buildOptions(configuration, strategyId).build(),
-                (groupId, event) -> eventCounts.merge(event.type, 1, Integer::sum));
+                (eventGroupId, event) -> eventCounts.merge(event.type, 1, Integer::sum));
+        pollUntil(client::isReady);
     }
 
-    public static void main(String[] arguments) {
-        KillSwitchBenchmark benchmark = new KillSwitchBenchmark(
-                ClusterConfiguration.read(Path.of(arguments[0])), Integer.parseInt(arguments[1]));
-        try (benchmark.admin;
-                benchmark.client) {
-            benchmark.pollUntil(benchmark.client::isReady);
-            for (int round = 0; round < ROUND_COUNT; round++) {
-                benchmark.runRound();
-            }
-        }
+    @TearDown
+    public void closeClients() {
+        client.close();
+        admin.close();
     }
 
-    private void runRound() {
-        HaltTarget target = HaltTarget.ofStrategy(strategyId);
-        executeCommand(new Command.Resume(target));
+    @Setup(Level.Iteration)
+    public void prepareKill() {
+        admin.execute(groupId, new Command.Resume(HaltTarget.ofStrategy(strategyId)), TIMEOUT);
         submitRestingOrders();
-        int groupId = configuration.groups().get(0).id();
-        int primaryId =
-                admin.getStatus(TIMEOUT).findPrimary(groupId).orElseThrow().replicaId();
+        primaryId = admin.getStatus(TIMEOUT).findPrimary(groupId).orElseThrow().replicaId();
+    }
+
+    @Benchmark
+    public void killStrategy(Totals totals) {
+        HaltTarget target = HaltTarget.ofStrategy(strategyId);
         AdminRequest kill = new AdminRequest.Execute(
                 CommandOrigin.generate(new SplittableRandom(), "", ""), new Command.Kill(target));
         long sendTimeNs = new SystemEpochNanoClock().nanoTime();
-        long killTimeNs = System.nanoTime();
+        long startNs = System.nanoTime();
         admin.sendToReplica(groupId, primaryId, kill, TIMEOUT).getData(ResultData.class);
-        double replyMs = getElapsedMs(killTimeNs);
+        totals.replyTimeMs = (System.nanoTime() - startNs) / 1e6;
         pollUntil(() -> eventCounts.getOrDefault(EventType.CANCELED, 0) == ORDER_COUNT);
-        double confirmedMs = getElapsedMs(killTimeNs);
-        System.out.printf(
-                "kill journaled %.1f ms, reply %.1f ms, last of %d cancels confirmed %.0f ms%n",
-                (queryJournalingTimeNs(target) - sendTimeNs) / 1e6, replyMs, ORDER_COUNT, confirmedMs);
+        totals.journalingTimeMs = (queryJournalingTimeNs(target) - sendTimeNs) / 1e6;
     }
 
     /** Every order that is journaled after this wall-clock time is denied. */
@@ -123,18 +157,10 @@ public final class KillSwitchBenchmark {
         pollUntil(() -> eventCounts.getOrDefault(EventType.ACCEPTED, 0) == ORDER_COUNT);
     }
 
-    private GroupResult executeCommand(Command command) {
-        return admin.execute(configuration.groups().get(0).id(), command, TIMEOUT);
-    }
-
     private void pollUntil(BooleanSupplier condition) {
         if (!client.pollUntil(condition, TIMEOUT)) {
             throw new IllegalStateException(
                     "timeout with event counts " + eventCounts + ": " + client.describeStatus());
         }
-    }
-
-    private static double getElapsedMs(long startTimeNs) {
-        return (System.nanoTime() - startTimeNs) / 1e6;
     }
 }
