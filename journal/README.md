@@ -96,3 +96,4 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [Stage timestamps](stage-timestamps.md)
 - [The sequencer and the journal writer](commit-path.md)
 - [Partial partitions and packet loss](partial-partitions.md)
+- [Splitting the flat packages, and sharing the harnesses' code](package-splits.md)
