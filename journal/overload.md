@@ -176,3 +176,29 @@ and a cancel overtakes only once it has been read. Meanwhile each client queued 
 **Wrong guess: an overloaded client sheds in every tick.** It has one run unanswered at a time. With answers after 80 ms, no four consecutive ticks had a run, so the
 overload ended after a second and the backlog formed again. The count is now reset only by three ticks in which no run is unanswered.
 `DistantClientScenarioTest` fails without that.
+
+## Every run
+
+The load is as in [the earlier runs](#every-run-with-shedding), without the gateway's warm-up, and only the eight busiest strategies cancel a working order
+every 30 ms. A cancel's wait includes the time in which the client refused it. Each row is one run. Pairs are the first 3 s of the flood, and the rest.
+
+Floods of 6 s on an idle 32-vCPU machine, alternating. The prototype had the read-ahead, the window, the reserve and the decrease by elapsed time, which were not measured apart.
+
+| Layout | Offered, thousands/s | Build | Acked | Quiet strategy's longest wait, ms | Cancel to its venue, ms |
+|---|---|---|---|---|---|
+| `single` | 1,800 | Before | 349 | 234; 38 | 982; 144 |
+| | | Prototype | 622 | 141; 45 | 494; 54 |
+| `split` | 2,700 | Before | 1,080 | 109; 107 | 308; 99 |
+| | | Prototype | 1,092 | 100; 28 | 255; 31 |
+| `pipelined` | 3,600 | Before | 1,648 | 51; 23 | 90; 30 |
+| | | Prototype | 2,156 | 83; 34 | 132; 45 |
+
+Runs with one order-path thread on a machine that builds had saturated, which show no more than the behaviour without enough CPU:
+
+| Load | Build | Load average | Acked, thousands/s | Quiet strategy's longest wait, ms | Other |
+|---|---|---|---|---|---|
+| 1,500,000/s for 6 s | Before | 24 | 281 | 323 | A cancel took 2,022 ms. |
+| The same | A prototype in which a shed run did not start the overload | 45 | 75 | 692, with 2,270 denials | A cancel took 8,015 ms. Waits were 651 ms before the flood. |
+| 1,650,000/s from 20 equal strategies for 10 s, on 12 cores | Final | 86 | | 183, without a denial | |
+| 1,650,000/s for 20 s, on 12 cores | Final | 82 | 248 | 466 | |
+| A cancel-all of a million orders, on 12 cores | Final | 49 | | 67, without a denial | |
