@@ -79,6 +79,7 @@ final class WarmUpStrategy implements ClientListener, AutoCloseable {
                 .setSide(isBuy(orderId) ? Side.BUY : Side.SELL)
                 .setQuantity(drawQuantity())
                 .setPrice(drawPrice(orderId))
+                .setUserTag(drawOneIn(20) ? "warm-up" : "")
                 .setTimeInForce(drawOneIn(20) ? TimeInForce.IOC : TimeInForce.DAY);
         client.submitOrder(order);
         if (drawOneIn(100)) {
