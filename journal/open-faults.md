@@ -34,7 +34,7 @@ cause is a full client window or socket, in which no cancel overtakes. With one 
 See [order-cache.md](order-cache.md) and [risk-desk.md](risk-desk.md).
 
 - A price update that raises a band revalues the open orders in steps, as `symbols apply` does. The effect of a continuous feed on latency is not measured.
-- A drop copy's acks and cancels lack the order's terms.
+- A drop copy's acks and cancels lack the order's terms, and its fills lack the tags. [order-terms.md](order-terms.md#not-built-terms-in-acks-and-cancels) has the cost of adding them.
 
 ## Catching up after an outage
 

@@ -1,0 +1,66 @@
+# One definition of an order's optional terms
+
+## The problem
+
+Time in force appeared in about 41 files, because each layer named each field: the clients, four journal entries, the order table, the fingerprint,
+state images, the venue request, the audit export and the checker. Six more terms were needed. The first three words of an order
+(quantity, price and attributes) were already copied opaquely, but had no spare byte.
+
+## Options
+
+Only the last was built. The others were rejected from their layouts, without a measurement.
+
+| Option | Result |
+|---|---|
+| One new entry type with every field | The four released types must stay readable, so it would be a fifth. A plain order would grow from 40 bytes to over 100. |
+| More columns in the order table | A row is exactly one cache line, and full. |
+| The high bits of the side and the time in force | Enough for flags, but not for tags. |
+| A 64-byte composite that follows the existing message or entry, only if the order has one | Chosen. A plain order keeps its bytes in every format. |
+
+`OrderInstructions` has 15 spare bytes, which must be zero, so that a later client's field is denied and not ignored. The engine keeps it in a table beside the orders.
+In the request stream it lies in the second half of the array, so that plain requests stay dense.
+
+The released fields were not moved into the composite: their layout is frozen in four entry types, and renaming their accessors would have changed no byte.
+
+## Older builds
+
+A gateway of 0.2.0 ignores bytes after a message, so it would have sent a post-only order as a plain one. Bit 7 of the time in force therefore announces the
+instructions. Under version 2 that code is undefined, and every build denies the order, with no version check in either client. The same bit is the order table's flag.
+
+Each combination was run once with the processes of 0.2.0:
+
+| Old part | Result |
+|---|---|
+| Gateways | Post-only and `SELL_SHORT` were denied with `INVALID_ORDER`. After the upgrade and activation, a retry repeated the denial. |
+| Simulated venue | Post-only and `FOK` were acked, withheld and canceled as `UNSENT`. A plain order traded. |
+| Java and Python clients | A tagged short sale appeared in their state images as a plain `SELL`. |
+
+## Files for each term
+
+| Change | Source | Tests and benchmarks | Documents | Remark |
+|---|---|---|---|---|
+| The composite, with three tags | 70 | 22 | 12 | Includes the heap size |
+| Post-only | 10 | 4 | 6 | None in the gateway, engine or audit. It also added the first flag and a reason. |
+| `FOK` | 18 | 4 | 6 | 6 in the venue, 3 in the checker; it also replaced four lists of constants. |
+| `SELL_SHORT` | 11 | 4 | 3 | Two change only a comment. |
+
+The target was 10 files. A field of the composite meets it in source files, but not with tests and documents; a further tag would take 5 source files.
+A new side or time in force misses it, because the venue, the checker and older clients each need behaviour for it. As flags of the composite they would have been
+cheaper, but users expect them as values, as in FIX.
+
+## Cost
+
+The table takes 122 MiB at the default 2,000,000 orders, whether or not any has instructions, so the default heap rose from 1,312 to 1,440 MiB. A capacity
+of its own would have avoided that, and denied orders at a firm that tags every one.
+
+## What went wrong
+
+- `order show` serialized the image's record as JSON, and failed on the new component.
+- With tags, a flood no longer fitted the simulator's backlog of 256-byte blocks, which its overload schedule assumes. A quiet strategy was then denied
+  (seed 49 of `per-account`). The flooding strategy now sends no instructions. In production too, a tagged order takes 180 bytes of the backlog instead of 116.
+- The changed workload reached a removed session whose venue had moved (seed 84 of `shared`). The simulated operator waited for it, instead of running `clear-breaks` as its alarm asks.
+
+## Not built: terms in acks and cancels
+
+An ack has three unused words, which could hold the quantity, price and order key, but not the venue or the instructions. Filling them would enlarge the event files
+for every order, and change what released clients read in an ack. A cancel would need the same lookup in the engine. So only a client with a cache has the order of each event.
