@@ -31,6 +31,7 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [Open notional and the reduce-only mode](open-notional.md)
 - [Limits of strategies and of the firm, and the breaker](strategy-limits.md)
 - [Multipliers and exchange rates](valuations.md)
+- [Self-trade prevention](self-trade-prevention.md)
 - [The engine stage's instruction count](engine-instruction-count.md)
 - [The state machine's order path](state-machine-order-path.md)
 - [Engine snapshots by copy-on-write](engine-snapshots.md)

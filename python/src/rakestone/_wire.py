@@ -96,6 +96,7 @@ _LIMIT_NAMES = (
     "max_order_notional",
     "max_open_notional",
     "reduce_only",
+    "prevent_self_trades",
 )
 _REASONS = dict.fromkeys(range(256), Reason.UNKNOWN) | {reason.value: reason for reason in Reason}
 _EVENT_TYPES = {event_type.value: event_type for event_type in EventType}

@@ -69,6 +69,7 @@ class Reason(IntEnum):
     REDUCE_ONLY = 25
     STRATEGY_RATE_LIMIT = 26
     FIRM_LIMIT = 27
+    SELF_TRADE = 28
     ORDER_TOO_OLD = 36
     CANCEL_REQUESTED = 40
     CANCEL_ALL = 41
@@ -237,6 +238,7 @@ _OPEN_NOTIONAL_CAUSE = "open notional {used} plus {requested} exceeds max_open_n
 _REDUCE_ONLY_CAUSE = "the account is reduce-only, and quantity {requested} exceeds the {reducible} left to reduce"
 # By the reason, and whether the amounts are notional.
 _LIMIT_CAUSES = {
+    (Reason.SELF_TRADE, True): "price {requested} crosses the account's own order at {limit}",
     (Reason.OPEN_NOTIONAL_LIMIT, True): _OPEN_NOTIONAL_CAUSE,
     (Reason.REDUCE_ONLY, False): _REDUCE_ONLY_CAUSE,
     (Reason.STRATEGY_RATE_LIMIT, False): "the strategy has reached its max_orders_per_second {limit}",

@@ -85,6 +85,7 @@
     <validValue name="REDUCE_ONLY">25</validValue>
     <validValue name="STRATEGY_RATE_LIMIT">26</validValue>
     <validValue name="FIRM_LIMIT">27</validValue>
+    <validValue name="SELF_TRADE">28</validValue>
     <validValue name="ORDER_TOO_OLD">36</validValue>
     <validValue name="CANCEL_REQUESTED">40</validValue>
     <validValue name="CANCEL_ALL">41</validValue>

@@ -29,7 +29,7 @@ public class EngineBenchmark {
     public int oldOrderPercent;
 
     /** The optional limit that every account has, too high to deny an order; STRATEGY for those of strategies; empty for none. */
-    @Param({"", "MAX_OPEN_NOTIONAL", "STRATEGY"})
+    @Param({"", "MAX_OPEN_NOTIONAL", "PREVENT_SELF_TRADES", "STRATEGY"})
     public String optionalLimit = "";
 
     private final SyntheticLoad load = new SyntheticLoad(Capacities.DEFAULTS, 1_000_000);
@@ -49,7 +49,8 @@ public class EngineBenchmark {
         if (optionalLimit.equals("STRATEGY")) {
             load.setStrategyLimits(LimitType.NONE - 1);
         } else if (!optionalLimit.isEmpty()) {
-            load.setLimit(LimitType.valueOf(optionalLimit), LimitType.NONE - 1);
+            LimitType type = LimitType.valueOf(optionalLimit);
+            load.setLimit(type, type.isMode() ? 1 : LimitType.NONE - 1);
         }
         writeSnapshot();
         // Write barriers cost more on old objects, and a gateway's objects are old.

@@ -131,6 +131,9 @@ final class NaiveRiskModel {
                         || version.quantity() * version.price() > limits.get(LimitType.MAX_ORDER_NOTIONAL))) {
             return Reason.ORDER_LIMIT;
         }
+        if (!isReducing && limits.get(LimitType.PREVENT_SELF_TRADES) == 1 && crossesOwnOrder(version)) {
+            return Reason.SELF_TRADE;
+        }
         long maxUsage = Math.max(getPositionUsage(version.symbol(), version.side()), getPositionLimit(version.side()));
         long maxWorking =
                 Math.max(getWorkingNotional(), limits.get(LimitType.MAX_GROSS_NOTIONAL) - getFilledNotional());
@@ -153,6 +156,18 @@ final class NaiveRiskModel {
             order.versions.remove(version);
         }
         return reason;
+    }
+
+    private boolean crossesOwnOrder(TestOrder request) {
+        return orders.stream()
+                .filter(order -> order.isOpen)
+                .flatMap(order -> order.versions.stream())
+                .filter(other -> other.side() != request.side()
+                        && other.venueId() == request.venueId()
+                        && other.symbol().equals(request.symbol()))
+                .anyMatch(other -> request.side() == Side.BUY
+                        ? request.price() >= other.price()
+                        : request.price() <= other.price());
     }
 
     private Reason checkRate(long timeNs) {

@@ -187,6 +187,7 @@ final class RandomTrading {
             case MAX_ORDER_QUANTITY -> random.nextInt(80, 110);
             case MAX_ORDER_NOTIONAL -> random.nextInt(1800, 3000);
             case MAX_OPEN_NOTIONAL -> random.nextBoolean() ? LimitType.NONE : random.nextInt(3000, 20_000);
+            case PREVENT_SELF_TRADES -> random.nextInt(3) == 0 ? 1 : 0;
             case REDUCE_ONLY -> !model.executions.isEmpty() && random.nextBoolean() ? 1 : 0;
         };
         model.limits.put(type, value);

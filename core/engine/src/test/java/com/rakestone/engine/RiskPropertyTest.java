@@ -29,6 +29,7 @@ class RiskPropertyTest {
                         Reason.NOTIONAL_LIMIT,
                         Reason.OPEN_NOTIONAL_LIMIT,
                         Reason.REDUCE_ONLY,
+                        Reason.SELF_TRADE,
                         Reason.POSITION_LIMIT,
                         Reason.RATE_LIMIT,
                         Reason.ORDER_LIMIT,

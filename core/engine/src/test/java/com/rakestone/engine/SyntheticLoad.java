@@ -136,7 +136,7 @@ final class SyntheticLoad extends DiscardingOutput {
                         .clientOrderId(generateId(strategyId))
                         .origClientOrderId(workingOrderIds[index])
                         .quantity(200)
-                        .price(PRICE);
+                        .price(getPrice(index));
             }
             appendEntry(cancel)
                     .strategyId(strategyId)
@@ -177,9 +177,14 @@ final class SyntheticLoad extends DiscardingOutput {
                 1 + drawSkewed(SESSION_COUNT),
                 random.nextBoolean() ? Side.BUY : Side.SELL,
                 TimeInForce.DAY);
-        appendOrder(strategyId, workingAttributes[index], PRICE);
+        appendOrder(strategyId, workingAttributes[index], getPrice(index));
         workingStrategyIds[index] = (byte) strategyId;
         workingOrderIds[index] = lastIds[strategyId];
+    }
+
+    /** Sells are one tick above buys, so that no order crosses another. */
+    private long getPrice(int index) {
+        return OrderTerms.isSell(workingAttributes[index]) ? PRICE + 100 : PRICE;
     }
 
     private void appendOrder(int strategyId, long attributes, long price) {
@@ -211,7 +216,7 @@ final class SyntheticLoad extends DiscardingOutput {
                 .symbol("S" + (OrderTerms.getSymbolId(workingAttributes[index]) - FIRST_SYMBOL_ID))
                 .side(OrderTerms.getSide(workingAttributes[index]))
                 .quantity(40)
-                .price(PRICE);
+                .price(getPrice(index));
     }
 
     private void applyBatch() {

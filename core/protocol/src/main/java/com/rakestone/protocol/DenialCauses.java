@@ -18,6 +18,9 @@ final class DenialCauses {
                 event.isNotional
                         ? "the firm's " + describeOpenNotional(event)
                         : "the firm has reached its max_orders_per_second " + event.limitAmount;
+            case SELF_TRADE ->
+                "price " + Prices.format(event.requestedAmount) + " crosses the account's own order at "
+                        + Prices.format(event.limitAmount);
             default -> InvalidOrders.describeCause(event);
         };
     }

@@ -98,4 +98,13 @@ class OptionalLimitCommandsTest extends ClusterTestBase {
         run("exposure --account ACCOUNT5").expectOutput("11400");
         assertThat(run("symbols show --symbol SYM9").output()).containsPattern("50 +EUR +1.2");
     }
+
+    @Test
+    void selfTradeIsDenied() {
+        String order = "order submit --strategy 6 --venue ALPHA --symbol SYM2 --quantity 1 --price 95";
+        run(order + " --side BUY").expectDone();
+        run("limits set --account ACCOUNT6 --prevent-self-trades true").expectDone();
+
+        run(order + " --side SELL").expectRefusal("SELF_TRADE", "price 95 crosses the account's own order at 95");
+    }
 }

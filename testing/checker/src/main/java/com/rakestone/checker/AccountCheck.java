@@ -30,6 +30,9 @@ final class AccountCheck {
         Scope scope = spansGroups ? Scope.ONE_OF_SEVERAL_JOURNALS : Scope.ONLY_JOURNAL;
         for (List<StrategyStream> journal : streams.journalsByGroup().values()) {
             tasks.add(() -> new ExposureCheck(run, account, scope).checkStreams(journal));
+            if (run.hasSelfTradePrevention) {
+                tasks.add(() -> new SelfTradeCheck(run, account).checkJournal(journal));
+            }
             tasks.add(() -> mergeAcks(
                     journal, ExposureChange.ORDERING_KEY_COLUMN, new RateCheck(run, account)::checkJournalTime));
         }

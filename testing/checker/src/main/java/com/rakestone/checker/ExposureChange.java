@@ -5,7 +5,7 @@ import java.util.function.ObjIntConsumer;
 
 /** The effect of one {@link Admission} or one report on an account. */
 final class ExposureChange {
-    static final int COLUMN_COUNT = 12;
+    static final int COLUMN_COUNT = 16;
     static final int ORDERING_KEY_COLUMN = 0;
     static final int LATEST_TIME_COLUMN = 3;
 
@@ -19,6 +19,17 @@ final class ExposureChange {
     long position;
     long workingBuys;
     long workingSells;
+
+    /** The rest is 0 unless some account prevents self-trades. Prices of sells are negated. */
+    int venueId;
+
+    /** The most aggressive price at which the order can rest, before and after the change; 0 for none. */
+    long oldRestingPrice;
+
+    long newRestingPrice;
+
+    /** Of an admission that is not a mere reduction. */
+    long requestedPrice;
 
     /** Passes the changes in {@code streams}, each with its strategy ID, in the order of {@code keyColumn}. */
     static void mergeChanges(List<StrategyStream> streams, int keyColumn, ObjIntConsumer<ExposureChange> consumer) {
@@ -46,7 +57,11 @@ final class ExposureChange {
                 filledNotional,
                 position,
                 workingBuys,
-                workingSells);
+                workingSells,
+                venueId,
+                oldRestingPrice,
+                newRestingPrice,
+                requestedPrice);
     }
 
     private void readFrom(PackedRows.Cursor cursor) {
@@ -59,5 +74,9 @@ final class ExposureChange {
         position = cursor.readLong();
         workingBuys = cursor.readLong();
         workingSells = cursor.readLong();
+        venueId = cursor.readInt();
+        oldRestingPrice = cursor.readLong();
+        newRestingPrice = cursor.readLong();
+        requestedPrice = cursor.readLong();
     }
 }

@@ -3,6 +3,7 @@ package com.rakestone.checker;
 import com.rakestone.checker.history.Action;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Side;
+import com.rakestone.protocol.sbe.TimeInForce;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.Map;
@@ -34,6 +35,10 @@ final class ExposureRecorder {
         ExposureChange change = new ExposureChange();
         change.admission = admission;
         WorkingOrder working = workingOrders.get(order.getOrderId());
+        if (context.run().hasSelfTradePrevention
+                && (request.action == Action.NEW || (working != null && !working.isReducedBy(request)))) {
+            change.requestedPrice = order.side == Side.BUY ? request.price : -request.price;
+        }
         if (request.action == Action.NEW) {
             working = new WorkingOrder(request);
             workingOrders.put(order.getOrderId(), working);
@@ -76,6 +81,9 @@ final class ExposureRecorder {
 
     private void addWorkingAmounts(ExposureChange change, Order order, WorkingOrder working, int sign) {
         long quantity = sign * working.getOpenQuantity();
+        if (context.run().hasSelfTradePrevention) {
+            setRestingPrice(change, order, working, sign);
+        }
         if (order.side == Side.BUY) {
             change.workingBuys += quantity;
             change.workingNotional += quantity * context.run().toUnitValue(order.symbol, working.getHighestPrice());
@@ -84,6 +92,18 @@ final class ExposureRecorder {
             change.workingSells += quantity;
             change.workingNotional +=
                     quantity * (symbol == null ? working.getHighestPrice() : symbol.getBandTopValue());
+        }
+    }
+
+    private void setRestingPrice(ExposureChange change, Order order, WorkingOrder working, int sign) {
+        change.venueId = context.run().names.internName(order.newRequest.venue);
+        if (order.timeInForce == TimeInForce.DAY && !working.isEnded()) {
+            long price = order.side == Side.BUY ? working.getHighestPrice() : -working.getLowestPrice();
+            if (sign < 0) {
+                change.oldRestingPrice = price;
+            } else {
+                change.newRestingPrice = price;
+            }
         }
     }
 

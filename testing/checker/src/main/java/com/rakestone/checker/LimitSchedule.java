@@ -46,6 +46,15 @@ final class LimitSchedule {
         return schedules;
     }
 
+    boolean isEverEnabled(LimitType mode) {
+        return versions.stream().anyMatch(version -> version.limits.getLimit(mode) > 0);
+    }
+
+    /** Returns whether every version that can have been in force for {@code admission} enables the mode. */
+    boolean isCertainlyEnabled(Admission admission, LimitType mode) {
+        return getLimit(admission, version -> version.limits.getLimit(mode) > 0 ? 0 : 1) == 0;
+    }
+
     /** Returns the highest value of {@code limit} among the versions that can have been in force for {@code admission}. */
     long getLimit(Admission admission, ToLongFunction<Version> limit) {
         long highest = UNDEFINED;

@@ -4,6 +4,7 @@ import com.rakestone.checker.history.Exemption;
 import com.rakestone.checker.history.History;
 import com.rakestone.checker.history.RunMetadata;
 import com.rakestone.checker.result.Check;
+import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import java.util.Comparator;
 import java.util.EnumSet;
@@ -33,6 +34,7 @@ final class RunContext {
     final ViolationLog violations;
     final long endTimeNs;
     final boolean hasLedgers;
+    final boolean hasSelfTradePrevention;
 
     /** Whether there are ledger times that compare with the strategies' times. */
     final boolean hasArrivalTimes;
@@ -58,6 +60,8 @@ final class RunContext {
         hasValuations =
                 history.symbols().stream().anyMatch(symbol -> symbol.valuation().isPresent());
         schedules = LimitSchedule.createSchedules(history);
+        hasSelfTradePrevention =
+                schedules.values().stream().anyMatch(schedule -> schedule.isEverEnabled(LimitType.PREVENT_SELF_TRADES));
     }
 
     @Nullable

@@ -58,4 +58,8 @@ final class WorkingOrder {
         }
         return price;
     }
+
+    long getLowestPrice() {
+        return pendingReplaces.stream().mapToLong(replace -> replace.price).reduce(liveVersion.price, Math::min);
+    }
 }

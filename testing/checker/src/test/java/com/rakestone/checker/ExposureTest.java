@@ -91,6 +91,19 @@ class ExposureTest {
     }
 
     @Test
+    void ackThatCrossesAnOwnOrderAtItsVenueIsReported() {
+        history.limits = new LimitTable(
+                List.of(history.limits.accounts().get(0).withLimit(LimitType.PREVENT_SELF_TRADES, 1)), List.of());
+        history.completeFill(history.completeRequest(history.sendNew(1, "BRAVO", Side.BUY, 100)), 100);
+        history.completeRequest(history.sendNew(2, "ALPHA", Side.BUY, 100));
+        history.completeRequest(history.sendNew(3, "BRAVO", Side.SELL, 100));
+        assertThat(history.checkHistory().violations()).isEmpty();
+
+        history.completeRequest(history.sendNew(4, "ALPHA", Side.SELL, 100));
+        assertThat(history.getFailedChecks()).containsExactly(Check.SELF_TRADE);
+    }
+
+    @Test
     void releaseBeforeTheJournaledCancelIsReportedEvenIfTheVenueHadCanceled() {
         limitPosition(100);
         TraceRow order = history.completeRequest(history.sendNew(1));

@@ -115,6 +115,7 @@ final class RandomOptions {
         if (random.nextInt(10) == 0) {
             limits = limits.withLimit(LimitType.MAX_GROSS_NOTIONAL, LimitType.NONE);
         }
+        limits = limits.withLimit(LimitType.PREVENT_SELF_TRADES, random.nextInt(4) == 0 ? 1 : 0);
         return limits;
     }
 

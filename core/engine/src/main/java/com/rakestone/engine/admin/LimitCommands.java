@@ -96,6 +96,7 @@ final class LimitCommands implements RowHandler {
             reevaluation.scheduleReview(accountId, AccountTable.HAS_NEW_LIMITS);
         }
         openNotionals.reviewLimit(accountId);
+        state.ownBooks.reviewModes();
         state.limitHistory.appendChanges(changes);
         notifier.notifyLimitChange(id -> id == accountId && !changes.isEmpty());
         return new CommandEffect(changes.size(), new ResultData.LimitChanges(changes));
@@ -119,6 +120,7 @@ final class LimitCommands implements RowHandler {
                 storeAccountLimits(accountId);
             }
         }
+        state.ownBooks.reviewModes();
         notifier.notifyLimitChange(id -> accounts.isSet(id, AccountTable.HAS_STAGED_CHANGE));
         return createEffect(changes);
     }

@@ -59,6 +59,7 @@ public final class OrderLifecycle {
                 candidate.attributes,
                 candidate.quantity,
                 candidate.quantity * candidate.valuationPrice);
+        state.ownBooks.updateOrder(candidate.accountId, order);
         queueRequest(order, RequestTable.NEW, sendDeadlineNs);
     }
 
@@ -165,6 +166,7 @@ public final class OrderLifecycle {
         long quantity = OrderTable.RESERVED_QUANTITY.get(words, offset);
         countOpenOrder(OrderTable.STRATEGY_ID.getInt(words, offset), -1);
         state.orderScopes.removeOrder(order);
+        state.ownBooks.removeOrder(OrderTable.ACCOUNT_ID.getInt(words, offset), order);
         exposure.addReservation(
                 OrderTable.ACCOUNT_ID.getInt(words, offset),
                 OrderTable.POSITION.getInt(words, offset),
@@ -240,6 +242,7 @@ public final class OrderLifecycle {
                 quantity - oldQuantity,
                 quantity * valuationPrice - oldQuantity * orders.get(order, OrderTable.VALUATION_PRICE));
         orders.setReservation(order, quantity, valuationPrice);
+        state.ownBooks.updateOrder(orders.getInt(order, OrderTable.ACCOUNT_ID), order);
     }
 
     private void countOpenOrder(int strategyId, int increment) {

@@ -6,6 +6,7 @@ import static com.rakestone.engine.state.Strides.ACCOUNTS;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.Candidate;
 import com.rakestone.engine.state.LimitColumn;
+import com.rakestone.engine.state.OwnBooks;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.reference.LimitType;
@@ -17,6 +18,7 @@ final class OptionalLimitChecks {
     private static final LimitColumn REDUCE_ONLY = LimitColumn.of(LimitType.REDUCE_ONLY);
 
     private final AccountTable accounts;
+    private final OwnBooks ownBooks;
     private final Exposure exposure;
     private final OpenNotionals openNotionals;
     private final Outcome outcome;
@@ -25,6 +27,7 @@ final class OptionalLimitChecks {
         this.exposure = exposure;
         this.outcome = outcome;
         accounts = state.accounts;
+        ownBooks = state.ownBooks;
         openNotionals = exposure.getOpenNotionals();
     }
 
@@ -32,6 +35,11 @@ final class OptionalLimitChecks {
     boolean checkCandidate(Candidate candidate, long addedQuantity) {
         long[] words = accounts.getWords();
         long account = ACCOUNTS.getOffset(candidate.accountId);
+        long crossedPrice =
+                AccountTable.PREVENTS_SELF_TRADES.isSet(words, account) ? ownBooks.findCrossedPrice(candidate) : 0;
+        if (crossedPrice != 0) {
+            return outcome.deny(Reason.SELF_TRADE, crossedPrice, 0, candidate.price) || outcome.markNotional();
+        }
         // The allocations enforce a shared account's reduce-only mode, as position limits of 0.
         if (addedQuantity <= 0 || AccountTable.IS_SHARED.isSet(words, account)) {
             return true;

@@ -30,6 +30,9 @@ public final class AccountTable extends NamedTable {
     /** Some optional limit is enabled. Without one, an order reads none of their values. */
     public static final Column HAS_OPTIONAL_LIMIT = LAYOUT.addFlag("has_optional_limit");
 
+    /** The account's orders that can rest are in the {@link RestingOrderTable}. */
+    public static final Column PREVENTS_SELF_TRADES = LAYOUT.addFlag("prevents_self_trades");
+
     /** The positions that exceed a limit; for a shared account, the allocation rows that do. */
     public static final Column EXCEEDED_LIMIT_COUNT = LAYOUT.addBits("exceeded_limit_count", Integer.SIZE);
 

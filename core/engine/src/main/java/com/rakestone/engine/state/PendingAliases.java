@@ -75,6 +75,21 @@ public final class PendingAliases {
         return newest;
     }
 
+    /** Visits every pending replace of the order. */
+    long findMinPrice(int order) {
+        return Math.min(
+                findMinPriceBelow(extensions.getInt(order, PENDING_ALIASES)),
+                findMinPriceBelow(extensions.getInt(order, OLDER_PENDING_ALIASES)));
+    }
+
+    private long findMinPriceBelow(int top) {
+        long price = Long.MAX_VALUE;
+        for (int alias = top; alias != NO_ROW; alias = replaceChains.getInt(alias, NEXT_ALIAS)) {
+            price = Math.min(price, replaceChains.get(alias, PRICE));
+        }
+        return price;
+    }
+
     private boolean isQueueLong(int order) {
         return extensions.get(order, PENDING_REPLACE_COUNT) > MAX_SCANNED_COUNT;
     }

@@ -50,6 +50,7 @@ public final class State {
     public final ShedRangeTable shedRanges;
     public final RateWindowTable rateWindow;
     public final Limits limits;
+    public final OwnBooks ownBooks;
     public final OrderScopeIndex orderScopes;
     public final CancelableOrderIndex cancelableOrders;
     public final TableSet tables = new TableSet();
@@ -68,6 +69,7 @@ public final class State {
         shedRanges = new ShedRangeTable(strategies);
         rateWindow = new RateWindowTable(preallocation.maxOrdersPerSecond(), group, accounts, strategies);
         limits = new Limits(this, HeapEstimate.countFileRows(preallocation));
+        ownBooks = new OwnBooks(this);
         orderScopes = new OrderScopeIndex(this, preallocation.maxOpenOrders());
         cancelableOrders = new CancelableOrderIndex(orderScopes, preallocation.maxOpenOrders());
         tables.addTable("group", group)
@@ -101,6 +103,8 @@ public final class State {
                 .addExtension("orders", orders.extensions)
                 .addTable("order_instructions", orders.instructions)
                 .addTable("aliases", replaceChains)
+                .addTable("resting_orders", ownBooks.heaps)
+                .addTable("own_books", ownBooks.roots)
                 .addTable("requests", requests)
                 .addTable("request_pages", requests.pages)
                 .addTable("held_requests", heldRequests)

@@ -18,7 +18,9 @@ public enum LimitType {
     MAX_ORDER_NOTIONAL,
     MAX_OPEN_NOTIONAL,
     /** A mode: while it is 1, both position limits are 0 in every symbol. */
-    REDUCE_ONLY;
+    REDUCE_ONLY,
+    /** A mode: while it is 1, an order that could trade with another of the account is denied. */
+    PREVENT_SELF_TRADES;
 
     public static final List<LimitType> ALL = List.of(values());
 
@@ -54,7 +56,7 @@ public enum LimitType {
 
     /** Returns whether the values are 0 for false and 1 for true. */
     public boolean isMode() {
-        return this == REDUCE_ONLY;
+        return this == REDUCE_ONLY || this == PREVENT_SELF_TRADES;
     }
 
     /** Returns whether a user may give the value {@link #NONE}. */

@@ -69,7 +69,7 @@ public record LimitUsage(
                         .sum());
             case MAX_ORDERS_PER_SECOND -> Optional.of(exposure.ordersInLastSecond());
             case MAX_OPEN_NOTIONAL -> exposure.openNotional().map(ResultData.OpenNotional::amount);
-            case MAX_ORDER_QUANTITY, MAX_ORDER_NOTIONAL, REDUCE_ONLY -> Optional.empty();
+            case MAX_ORDER_QUANTITY, MAX_ORDER_NOTIONAL, REDUCE_ONLY, PREVENT_SELF_TRADES -> Optional.empty();
         };
     }
 }

@@ -17,6 +17,7 @@ public enum Check {
     CROSS_GROUP_RATE_LIMIT(3),
     STRATEGY_LIMIT(3),
     FIRM_LIMIT(3),
+    SELF_TRADE(3),
     EXPOSURE_MISMATCH(3),
     SEQUENCE(4),
     JOURNAL_ORDER(4),

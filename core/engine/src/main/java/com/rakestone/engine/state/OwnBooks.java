@@ -1,0 +1,133 @@
+package com.rakestone.engine.state;
+
+import static com.rakestone.engine.table.SlotTable.NO_ROW;
+
+import com.rakestone.engine.table.Column;
+import com.rakestone.engine.table.KeyedTable;
+import com.rakestone.engine.table.RowLayout;
+import com.rakestone.protocol.OrderTerms;
+import com.rakestone.protocol.reference.LimitType;
+import com.rakestone.protocol.sbe.HaltScope;
+import com.rakestone.protocol.sbe.TimeInForce;
+import java.util.BitSet;
+
+/**
+ * The best prices of the accounts that prevent self-trades, for each symbol, session and side. An order counts at the most
+ * aggressive price of its versions. One that cannot rest does not count, because its venue ends it before the session's next request.
+ */
+public final class OwnBooks {
+    /** The lowest price of more pending replaces than this is not searched for after each answer, so it can stay too low. */
+    private static final int MAX_SCANNED_REPLACE_COUNT = 8;
+
+    private static final RowLayout ROOT_LAYOUT = KeyedTable.createKeyedLayout();
+    private static final Column ROOT = ROOT_LAYOUT.addRowNumber("root");
+
+    /** A buy's priority is its price, and a sell's is its negated price. */
+    final RestingOrderTable heaps = new RestingOrderTable();
+
+    /** Keyed by the session ID and {@link #toKey}. */
+    final KeyedTable roots = new KeyedTable(ROOT_LAYOUT, 0);
+
+    private final State state;
+    private final AccountTable accounts;
+    private final OrderTable orders;
+
+    OwnBooks(State state) {
+        this.state = state;
+        accounts = state.accounts;
+        orders = state.orders;
+    }
+
+    /** Returns the price of the account's best order on the other side if the candidate crosses it; otherwise 0. */
+    public long findCrossedPrice(Candidate candidate) {
+        int book = roots.findRow(candidate.sessionId, toKey(candidate.position, !candidate.isSell()));
+        long priority = heaps.getPriority(roots.getInt(book, ROOT));
+        return priority + candidate.selectBySide(candidate.price, -candidate.price) >= 0 ? Math.abs(priority) : 0;
+    }
+
+    /** Follows the admission of an order, and each change of its versions. */
+    public void updateOrder(int accountId, int order) {
+        if (isEnabled(accountId)) {
+            setPriority(order, computePriority(order));
+        }
+    }
+
+    public void removeOrder(int accountId, int order) {
+        if (isEnabled(accountId)) {
+            setPriority(order, 0);
+        }
+    }
+
+    /** Follows a change of limits. Visits the open orders once if the mode of any account has changed. */
+    public void reviewModes() {
+        BitSet changedIds = new BitSet();
+        for (int accountId = 0; accountId < accounts.size(); accountId++) {
+            if (state.limits.isEnabled(accountId, LimitType.PREVENT_SELF_TRADES) != isEnabled(accountId)) {
+                accounts.setFlag(accountId, AccountTable.PREVENTS_SELF_TRADES, !isEnabled(accountId));
+                changedIds.set(accountId);
+            }
+        }
+        if (changedIds.isEmpty()) {
+            return;
+        }
+        BitSet openOrders = changedIds.cardinality() == 1
+                ? state.orderScopes.findOpenOrders(HaltScope.ACCOUNT, changedIds.nextSetBit(0))
+                : state.orderScopes.findOpenOrders(HaltScope.FIRM, 0);
+        openOrders.stream().forEach(order -> {
+            int accountId = orders.getInt(order, OrderTable.ACCOUNT_ID);
+            if (changedIds.get(accountId)) {
+                setPriority(order, isEnabled(accountId) ? computePriority(order) : 0);
+            }
+        });
+    }
+
+    private boolean isEnabled(int accountId) {
+        return AccountTable.PREVENTS_SELF_TRADES.isSet(accounts.getWords(), Strides.ACCOUNTS.getOffset(accountId));
+    }
+
+    private long computePriority(int order) {
+        long attributes = OrderTerms.removeInstructionsFlag(orders.getAttributes(order));
+        if (OrderTerms.getTimeInForceCode(attributes) != TimeInForce.DAY.value()) {
+            return 0;
+        }
+        if (!OrderTerms.isSell(attributes)) {
+            return state.getHighestPrice(order);
+        }
+        PendingAliases pending = state.replaceChainIndex.pending;
+        int pendingCount = orders.getPendingReplaceCount(order);
+        long oldPriority = heaps.getPriority(order);
+        if (pendingCount > MAX_SCANNED_REPLACE_COUNT && oldPriority != 0) {
+            return Math.max(
+                    oldPriority, -state.replaceChains.get(pending.findNewestAlias(order), ReplaceChainTable.PRICE));
+        }
+        long price = orders.get(order, OrderTable.PRICE);
+        return pendingCount == 0 ? -price : -Math.min(price, pending.findMinPrice(order));
+    }
+
+    /** A priority of 0 removes the order. */
+    private void setPriority(int order, long priority) {
+        long oldPriority = heaps.getPriority(order);
+        if (priority == oldPriority) {
+            return;
+        }
+        int book = roots.findOrInsertRow(
+                orders.getInt(order, OrderTable.SESSION_ID),
+                toKey(orders.getInt(order, OrderTable.POSITION), orders.isSell(order)));
+        int root = roots.getInt(book, ROOT);
+        if (oldPriority != 0) {
+            root = heaps.removeOrder(root, order);
+        }
+        if (priority != 0) {
+            root = heaps.insertOrder(root, order, priority);
+        }
+        if (root == NO_ROW) {
+            roots.deleteRow(book);
+        } else {
+            roots.set(book, ROOT, root);
+        }
+    }
+
+    private static long toKey(int position, boolean isSell) {
+        return 2L * position + (isSell ? 1 : 0);
+    }
+}
