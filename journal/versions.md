@@ -84,6 +84,7 @@ check failed, although every request was answered. At a load average of 40, they
 
 ## What 0.2.0 says after the activation
 
-Once columns of version 3 had values, 0.2.0 refused such a snapshot with only `cannot load the snapshot` and exit code 1, which systemd retries.
-`tools/check-upgrade` found that. A manifest with digests now has format version 4, which 0.2.0 refuses by name with exit code 2. A snapshot without
+Once columns of version 3 had values, 0.2.0 refused such a snapshot with only `cannot load the snapshot`, without the cause.
+`tools/check-upgrade` found that. A manifest with digests now has format version 4, which 0.2.0 refuses by name. The guess that it would then exit
+with 2 was wrong: it exits with 1 for every storage error, so systemd retries it, and the check now accepts both codes. A snapshot without
 any event file has no digest, and still gets the old message.

@@ -135,8 +135,8 @@ class Build:
         )
 
     def require_refusal(self, command: str) -> None:
-        """Check that this build refuses data of a later version."""
-        _, errors = self.run_command(command, exit_codes=(2,))
+        """Check that this build refuses data of a later version. Release 0.2.0 exits with 1 for a later format."""
+        _, errors = self.run_command(command, exit_codes=(1, 2))
         require(bool(REFUSAL_PATTERN.search(errors)), f"'{command}' did not name the version as the cause: {errors}")
 
     def get_example_class_path(self) -> str:
