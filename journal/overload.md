@@ -202,3 +202,9 @@ Runs with one order-path thread on a machine that builds had saturated, which sh
 | 1,650,000/s from 20 equal strategies for 10 s, on 12 cores | Final | 86 | | 183, without a denial | |
 | 1,650,000/s for 20 s, on 12 cores | Final | 82 | 248 | 466 | |
 | A cancel-all of a million orders, on 12 cores | Final | 49 | | 67, without a denial | |
+
+## A burst beside a flood that fills the memory
+
+About 1 seed in 20,000 failed with `STARVED_STRATEGY`. A flood held nearly all of the backlog memory. Another strategy's burst of 84 requests found it full
+for 200 ms, which marked that strategy as overloaded too, and its orders were denied at an age of 183 ms. A full memory now marks only a logon that holds at least
+half of an equal share. The others wait in their sockets.

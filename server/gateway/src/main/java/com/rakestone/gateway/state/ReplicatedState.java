@@ -216,7 +216,8 @@ final class ReplicatedState implements AutoCloseable {
             engine.loadSnapshot(input);
             return EventStore.open(context, input.readAllBytes());
         } catch (IOException cause) {
-            throw new UncheckedIOException("cannot load the snapshot at " + snapshot.position() + ": " + cause.getMessage(), cause);
+            throw new UncheckedIOException(
+                    "cannot load the snapshot at " + snapshot.position() + ": " + cause.getMessage(), cause);
         }
     }
 

@@ -13,12 +13,25 @@ final class BlockPool {
 
     private final Deque<UnsafeBuffer> freeBlocks = new ArrayDeque<>();
     private final int blockLength;
+    private final int totalBlockCount;
     private int unallocatedCount;
+    private int holderCount;
 
     /** Blocks are allocated when they are first needed. */
     BlockPool(int capacityBytes) {
         blockLength = Math.max(MIN_BLOCK_LENGTH, capacityBytes / MAX_BLOCK_COUNT);
-        unallocatedCount = capacityBytes / blockLength;
+        totalBlockCount = capacityBytes / blockLength;
+        unallocatedCount = totalBlockCount;
+    }
+
+    /** Counts the backlogs that hold a block. */
+    void addToHolderCount(int difference) {
+        holderCount += difference;
+    }
+
+    /** Returns whether {@code blockCount} is at least half of an equal share among the backlogs that hold a block. */
+    boolean isLargeShare(int blockCount) {
+        return 2L * blockCount * holderCount >= totalBlockCount;
     }
 
     @Nullable

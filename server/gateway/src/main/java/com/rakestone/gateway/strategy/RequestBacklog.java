@@ -63,11 +63,16 @@ final class RequestBacklog {
         return size == 0;
     }
 
+    /** Returns false if only other logons' backlogs can have made {@link #tryAppendRequest} fail. */
+    boolean isLarge() {
+        return pool.isLargeShare(getBlockCount()) || hasMaxUnorderedIds();
+    }
+
     /** Returns false if the request must wait in the socket. */
     boolean tryAppendRequest(Request source) {
         int length = BODY + source.getLength();
         UnsafeBuffer block = unscannedBlocks.peekLast();
-        if (unorderedIds != null && unorderedIds.size() >= MAX_UNORDERED_ID_COUNT) {
+        if (hasMaxUnorderedIds()) {
             return false;
         }
         // A length of 0 follows the last record of a block.
@@ -76,6 +81,7 @@ final class RequestBacklog {
             if (block == null) {
                 return false;
             }
+            pool.addToHolderCount(getBlockCount() == 0 ? 1 : 0);
             unscannedBlocks.addLast(block);
             tailOffset = 0;
         }
@@ -111,6 +117,7 @@ final class RequestBacklog {
     }
 
     void clear() {
+        pool.addToHolderCount(getBlockCount() == 0 ? 0 : -1);
         while (!scannedBlocks.isEmpty() || !unscannedBlocks.isEmpty()) {
             pool.releaseBlock((scannedBlocks.isEmpty() ? unscannedBlocks : scannedBlocks).removeFirst());
         }
@@ -191,6 +198,14 @@ final class RequestBacklog {
             headOffset = 0;
             scanOffset = isScanBlock ? 0 : scanOffset;
         }
+    }
+
+    private boolean hasMaxUnorderedIds() {
+        return unorderedIds != null && unorderedIds.size() >= MAX_UNORDERED_ID_COUNT;
+    }
+
+    private int getBlockCount() {
+        return scannedBlocks.size() + unscannedBlocks.size();
     }
 
     private UnsafeBuffer getHeadBlock() {

@@ -81,7 +81,9 @@ final class StrategyLogon implements RetryFilter.Journal {
         request.hasHighestId = request.getClientOrderId() > highestId;
         if (!(mayBypassBacklog && backlog.isEmpty() && retryFilter.offerRequest(request))
                 && !backlog.tryAppendRequest(request)) {
-            window.onBacklogFull();
+            if (backlog.isLarge()) {
+                window.onBacklogFull();
+            }
             return false;
         }
         if (request.isShedRun()) {
