@@ -5,16 +5,18 @@ import com.rakestone.protocol.Prices;
 import com.rakestone.protocol.reference.LimitType;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Replays one account's journal in one group, and checks that no ack crosses one of its working orders at the same venue. */
 final class SelfTradeCheck {
     private record BookSide(int venueId, int symbolId, boolean isBuy) {}
 
-    private record Ack(int strategyId, Admission admission, BookSide otherSide, long price) {}
+    private record Ack(int strategyId, Admission admission, BookSide otherSide, long price, boolean canRest) {}
 
     private final RunContext run;
     private final String account;
@@ -24,6 +26,11 @@ final class SelfTradeCheck {
 
     /** Changes at one journal index have no known order, so its acks are checked after the last of them. */
     private final List<Ack> uncheckedAcks = new ArrayList<>();
+
+    /** The prices that acks at the current index have added. Each may have followed an order that cannot rest. */
+    private final Set<Map.Entry<BookSide, Long>> addedPrices = new HashSet<>();
+
+    private long currentIndex;
 
     SelfTradeCheck(RunContext run, String account) {
         this.run = run;
@@ -36,15 +43,21 @@ final class SelfTradeCheck {
     }
 
     private void applyChange(ExposureChange change, int strategyId) {
-        if (!uncheckedAcks.isEmpty() && uncheckedAcks.get(0).admission.journalIndex() != change.orderingKey) {
+        if (change.orderingKey != currentIndex) {
             checkAcks();
+            currentIndex = change.orderingKey;
+        }
+        if (change.isAdmission() && change.newRestingPrice != change.oldRestingPrice) {
+            addedPrices.add(Map.entry(
+                    new BookSide(change.venueId, change.symbolId, change.newRestingPrice > 0), change.newRestingPrice));
         }
         countOrder(change, change.oldRestingPrice, -1);
         countOrder(change, change.newRestingPrice, 1);
         if (change.requestedPrice != 0
                 && run.getLimits(account).isCertainlyEnabled(change.admission, LimitType.PREVENT_SELF_TRADES)) {
             BookSide otherSide = new BookSide(change.venueId, change.symbolId, change.requestedPrice < 0);
-            uncheckedAcks.add(new Ack(strategyId, change.admission, otherSide, change.requestedPrice));
+            uncheckedAcks.add(new Ack(
+                    strategyId, change.admission, otherSide, change.requestedPrice, change.newRestingPrice != 0));
         }
     }
 
@@ -59,6 +72,11 @@ final class SelfTradeCheck {
     private void checkAcks() {
         for (Ack ack : uncheckedAcks) {
             Long crossedPrice = getBook(ack.otherSide).ceilingKey(-ack.price);
+            while (crossedPrice != null
+                    && !ack.canRest
+                    && addedPrices.contains(Map.entry(ack.otherSide, crossedPrice))) {
+                crossedPrice = getBook(ack.otherSide).higherKey(crossedPrice);
+            }
             if (crossedPrice != null) {
                 run.violations.addViolation(
                         Check.SELF_TRADE,
@@ -69,6 +87,7 @@ final class SelfTradeCheck {
             }
         }
         uncheckedAcks.clear();
+        addedPrices.clear();
     }
 
     private NavigableMap<Long, Integer> getBook(BookSide side) {
