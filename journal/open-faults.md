@@ -25,9 +25,10 @@ See [retries.md](retries.md#slow-lookups) and [overload.md](overload.md).
 
 ## The start of an overload
 
-Until its client sheds, which takes 1 to 3 s, a flooding strategy's cancel of a working order waited up to 1,117 ms, against a target of 100 ms. The likely
-cause is a full client window or socket, in which no cancel overtakes. With one order-path thread, a quiet strategy waited up to 278 ms.
-[overload.md](overload.md#every-run-with-shedding) has the runs.
+The target is 100 ms for a flooding strategy's cancel of a working order, and for a quiet strategy. In the first 3 s on an idle machine, a prototype of the
+present design took up to 494 and 141 ms. The final build ran only on a saturated machine, where it missed both. A flood that cannot be shed, because
+its IDs are not consecutive or its client is Python's, can still fill the gateway's backlog memory, and its cancels then wait in the socket.
+[overload.md](overload.md#every-run) has the runs.
 
 ## The order cache, the price feed and the drop copy
 

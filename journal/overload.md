@@ -203,6 +203,20 @@ Runs with one order-path thread on a machine that builds had saturated, which sh
 | 1,650,000/s for 20 s, on 12 cores | Final | 82 | 248 | 466 | |
 | A cancel-all of a million orders, on 12 cores | Final | 49 | | 67, without a denial | |
 
+Floods of 20 s with the final build, on that saturated machine. The rates are 1.5 and 3 times the idle machine's approximate capacity, so they are a larger
+multiple of this one's. Its capacity is unknown: a run at 900,000/s without an age limit, meant to measure it, waited 11 s before its flood, and acked 206,000/s.
+
+| Layout | Offered, thousands/s | Load average | Acked | Quiet strategy's longest wait, ms | Cancel to its venue, ms | Longest wait in the 2 s after the flood, ms |
+|---|---|---|---|---|---|---|
+| `single` | 1,050 | 82 | 332 | 272; 489 | 395; 280 | 67, 54 |
+| `single` | 2,100 | 66 | 237 | 274; 185 | 347; 258 | 78, 26 |
+| `split` | 1,800 | 59 | 960 | 127; 255 | 268; 299 | 55, 20 |
+| `split` | 3,600 | 92 | 618 | 284; 403 | 442; 390 | 62, 13 |
+| `pipelined` | 3,300 | 177 | 4 | 5,734; 5,832 | 4,495; 11,849 | 8,847, 7,864 |
+
+The `pipelined` run had waits of 25 s before its flood, seven takeovers, and 71,728 denials for the quiet strategy, which had none in the other four.
+At 2,100,000/s the busiest generator fell 11 s behind its schedule, and at 3,600,000/s 5 s.
+
 ## A burst beside a flood that fills the memory
 
 About 1 seed in 20,000 failed with `STARVED_STRATEGY`. A flood held nearly all of the backlog memory. Another strategy's burst of 84 requests found it full
