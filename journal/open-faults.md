@@ -43,3 +43,13 @@ See [order-cache.md](order-cache.md) and [risk-desk.md](risk-desk.md).
 
 - A standby that was down for 20 s rejoined in 3.5 to 6.1 s; the target is 3 s. With random IDs, a large index merge during the outage is copied whole.
 - In one such restart, at a load average of about 36 on 32 vCPUs, orders waited **1,265 ms**. The cause is not established.
+
+## Optional limits
+
+See [open-notional.md](open-notional.md), [strategy-limits.md](strategy-limits.md), [valuations.md](valuations.md) and [self-trade-prevention.md](self-trade-prevention.md).
+
+- `per-venue` refuses `max_open_notional`, and only `shared` accepts limits of the firm.
+- Limits of strategies and of the firm have no metric, notice to clients, row in `limits history` or line in `order explain`. The firm's open notional raises no `OVER_LIMIT`.
+- A price update revalues every affected position in one entry, and setting a mode or an open notional limit visits the account's orders or positions in one. The pause with a million positions is not measured.
+- The heap estimate omits the tables of self-trade prevention.
+- The simulator moves no band and no exchange rate during a run; only the engine's tests do.
