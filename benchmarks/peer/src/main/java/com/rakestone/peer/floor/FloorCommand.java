@@ -27,7 +27,10 @@ public final class FloorCommand extends BenchmarkCommand {
 
     @Override
     protected List<List<String>> listThreadGroups() {
-        return Stream.of(Role.values()).map(role -> List.of(role.name())).toList();
+        Stream<String> readerNames = clientCount > 1 ? ClientSockets.READER_NAMES.stream() : Stream.empty();
+        return Stream.concat(Stream.of(Role.values()).map(Role::name), readerNames)
+                .map(List::of)
+                .toList();
     }
 
     @Override

@@ -19,7 +19,8 @@ final class FloorPrimary {
         StandbyLink first = new StandbyLink(settings.targetPorts().get(1));
         StandbyLink second = new StandbyLink(settings.targetPorts().get(2));
         IdleStrategy idleStrategy = settings.prepareNetworkThread();
-        ClientSockets clients = new ClientSockets(settings.clientCount());
+        ClientSockets clients =
+                new ClientSockets(settings.clientCount(), settings.load().cpus());
         long forwardedPosition = 0;
         while (true) {
             long retainedPosition = Math.min(forwardedPosition, Math.min(first.sentPosition, second.sentPosition));

@@ -9,14 +9,16 @@ import java.nio.channels.SocketChannel;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.IdleStrategy;
+import org.agrona.concurrent.MessageHandler;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * One replica's copy of the byte stream: a ring buffer that the network thread fills and a writer thread syncs. Each
  * write takes whatever arrived during the previous one. A position is a count of bytes since the start.
  */
-final class ReplicaLog {
+final class ReplicaLog implements MessageHandler {
     private static final int CAPACITY = 8 << 20;
     private static final long BACKGROUND_SYNC_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
@@ -67,6 +69,21 @@ final class ReplicaLog {
         readTimes.recordPosition(position + length);
         receivedPosition = position + length;
         return length;
+    }
+
+    /** Returns whether {@code length} more bytes would overwrite no unsynced byte and none from {@code retainedPosition}. */
+    boolean hasCapacity(int length, long retainedPosition) {
+        return receivedPosition + length <= Math.min(retainedPosition, syncedPosition) + CAPACITY;
+    }
+
+    /** Appends bytes for which {@link #hasCapacity} was true. */
+    @Override
+    public void onMessage(int type, MutableDirectBuffer buffer, int offset, int length) {
+        long position = receivedPosition;
+        int firstLength = getContiguousLength(position, position + length);
+        buffer.getBytes(offset, ring.clear(), toOffset(position), firstLength);
+        buffer.getBytes(offset + firstLength, ring, 0, length - firstLength);
+        receivedPosition = position + length;
     }
 
     /** Writes as much of the range as the socket accepts. Returns the byte count. */
