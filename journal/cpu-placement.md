@@ -50,3 +50,40 @@ other. No scheduling change helped, so the time is the device's:
 | Each on a CPU of its own | 214, 243 |
 
 Reducing the strategies' timer slack gave no clear result either.
+
+## What remains in the tail
+
+In memory mode with pinned threads, each sampled request that took over 0.9 ms was listed with its time and its longest stage. In four runs of 10 s with at
+most 64 ms/s of steal, most were sent in the first 0.5 s, and waited 2 to 9 ms. The generator's lag, the venue's read and the engine's queue all had such waits.
+They are in separate processes, two of them on reserved CPUs, so the likely cause is the host placing vCPUs that have just become busy. That is not proven.
+
+## The generator's share
+
+`floor --strategy-processes 60` sends from 60 parked processes on the CPUs that `bench` gives its strategies. It sends no answers. Runs of 8 to 15 s in disk mode:
+
+| System | Runs, with their steal in ms/s |
+|---|---|
+| Floor, one thread reading all sockets | 863 / 1,628 / 3,232 (7); 779 / 1,440 / 2,048 (5); 952 / 1,739 / 3,215 (9) |
+| Gateway, four strategy threads | 901 / 3,782 / 5,558 (770); 641 / 1,239 / 2,210 (8); 683 / 1,658 / 13,235 (26) |
+| Gateway, two strategy threads | 707 / 1,560 / 2,909 (25); 645 / 1,236 / 2,579 (7); 681 / 1,379 / 2,971 (14) |
+| Release 0.1.0 | 946 / 4,080 / 5,958 (567); 727 / 1,439 / 2,557 (17); 636 / 1,146 / 1,683 (8) |
+| Floor, four reader threads, on another host | 600 / 1,497 / 3,213 (84); 698 / 3,908 / 6,230 (717); 584 / 1,826 / 3,856 (110) |
+
+The first version of this floor was slower than the gateway, because 200,000 reads a second nearly saturate one thread.
+
+The gateway's quietest run, by stage:
+
+| Stage | Mean, µs | p99, µs | Floor of the mean, µs |
+|---|---|---|---|
+| The strategy's lag | 112 | 475 | A parked thread's wakeup: about 50 to 100 |
+| Ingress | 47 | 221 | One hop: 8 |
+| Sequencing and replication | 24 | | One hop: 8 |
+| Waiting for the sync in progress | 135 | 417 | Half a sync: 126 |
+| Sync | 266 | 549 | 252, with three writers |
+| Acknowledgement and commit | 21 | | One hop: 8 |
+| The engine's queue, and applying | 22 | | Under 1 |
+| Egress | 39 | 102 | One hop: 8 |
+
+The generator and the disk take 513 of 666 µs. So half of Aeron Cluster's latency is at or below what this generator and disk allow.
+
+Two strategy threads save two cores and give the same latency on disk. In memory mode their p50 was 139 to 169 µs against 108 to 134, so four stay the default.
