@@ -50,6 +50,14 @@ cheaper, but users expect them as values, as in FIX.
 
 ## Cost
 
+`EngineBenchmark.applyBatch` with plain orders and `oldOrderPercent=10`, in nanoseconds for each entry. The builds alternated on a shared machine at a load average of about 80,
+so the runs exclude only a large regression. Latency in a cluster, and the cost of orders with instructions, were not measured.
+
+| Build | Runs | Median |
+|---|---|---|
+| 84b2c0d0 | 344, 283, 297, 308, 295, 255 | 296 |
+| With all terms, and no other change | 269, 328, 271, 285, 242, 289 | 278 |
+
 The table takes 122 MiB at the default 2,000,000 orders, whether or not any has instructions, so the default heap rose from 1,312 to 1,440 MiB. A capacity
 of its own would have avoided that, and denied orders at a firm that tags every one.
 
