@@ -28,16 +28,13 @@ A venue report executed about 4,000 instructions:
 
 ## Method
 
-`EngineStageBenchmark` prints thread CPU time for prefetching, applying, storing and encoding, in duty cycles of about 130 entries.
+`EngineStageBenchmark` reports thread CPU time for prefetching, applying, storing and encoding, in duty cycles of about 130 entries.
 The synthetic journal has batches of at most seven entries, as a cluster has at the peak rate, and no fills or denials. The benchmark
 also accepts a replica's data directory. It has no sockets, and no other thread shares its cache lines.
+The figures here precede its move to JMH, which dropped the minimum of each slice over the passes.
 
 ```sh
-mvn -q -pl server/cli -am -Dquick -DskipTests package dependency:build-classpath -Dmdep.outputFile=target/classpath
-classes="core/engine/target/test-classes:server/gateway/target/test-classes:server/cli/target/lib/*:$(cat core/engine/target/classpath)"
-java @conf/node.jvm.options -cp "$classes" com.rakestone.engine.SyntheticJournal target/batches 2500000 20000 INCREASING
-java @conf/node.jvm.options @conf/gateway.jvm.options -Xms2g -Xmx2g -cp "$classes" \
-  com.rakestone.gateway.state.EngineStageBenchmark target/batches
+benchmarks/micro/run EngineStageBenchmark
 ```
 
 Every figure is from JDK 25 on eight virtual cores that builds and simulations shared. One build's passes ranged from 353 to 898 ns.

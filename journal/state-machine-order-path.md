@@ -21,10 +21,7 @@ three processes. JDK 25; the variants ran at the same time on a 32-core machine 
 For each new order the journal has one cancel, 0.14 replaces, 0.1 fills and 0.05 denials. Its fills are single entries.
 
 ```sh
-run() { RAKESTONE_JAVA_OPTIONS='-Xms4g -XX:+AlwaysPreTouch' benchmarks/micro/run --main "com.rakestone.engine.$1" "${@:2}"; }
-run SyntheticJournal /tmp/batches 12000000 20000 INCREASING
-run StateMachineBenchmark /tmp/batches 4
-run StateMachineFloor 20000
+RAKESTONE_JAVA_OPTIONS='-Xms4g -XX:+AlwaysPreTouch' benchmarks/micro/run StateMachine
 ```
 
 ## One thread or partitions

@@ -15,13 +15,11 @@ limits the rate, so the replication window, the buffer sizes and the snapshot in
 ## Method
 
 `EngineStageBenchmark` replays a journal through the engine, the event store, the event queues and the venue encoders. It
-prints thread CPU time per entry, allocated bytes and the digest. It needs a replica's data directory whose journal or
+reports thread CPU time and the entry count, and with `-prof gc` the allocated bytes. It needs a replica's data directory whose journal or
 archives start at index 1, such as that of a stopped cluster after `load`.
 
 ```sh
-mvn -q -pl server/cli -am -Dquick -DskipTests package
-java @conf/node.jvm.options @conf/gateway.jvm.options -cp 'server/gateway/target/test-classes:server/cli/target/lib/*' \
-  com.rakestone.gateway.state.EngineStageBenchmark /tmp/cluster/data/gateway-1-0
+benchmarks/micro/run EngineStageBenchmark -p dataDirectory=/tmp/cluster/data/gateway-1-0
 ```
 
 Two things failed on this machine, and scripts that are not in the repository worked around them:

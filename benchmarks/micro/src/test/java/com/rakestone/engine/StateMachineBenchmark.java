@@ -5,19 +5,44 @@ import com.rakestone.engine.api.EngineOutput;
 import com.rakestone.protocol.EventRecord;
 import com.rakestone.protocol.RecordBuffer;
 import com.rakestone.storage.journal.Batch;
-import java.io.File;
-import java.lang.management.ManagementFactory;
 import java.lang.reflect.Proxy;
-import org.agrona.IoUtil;
+import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.openjdk.jmh.annotations.Benchmark;
+import org.openjdk.jmh.annotations.BenchmarkMode;
+import org.openjdk.jmh.annotations.Fork;
+import org.openjdk.jmh.annotations.Level;
+import org.openjdk.jmh.annotations.Measurement;
+import org.openjdk.jmh.annotations.Mode;
+import org.openjdk.jmh.annotations.OutputTimeUnit;
+import org.openjdk.jmh.annotations.Param;
+import org.openjdk.jmh.annotations.Scope;
+import org.openjdk.jmh.annotations.Setup;
+import org.openjdk.jmh.annotations.State;
+import org.openjdk.jmh.annotations.Warmup;
 
 /**
- * Prints the thread CPU time that prefetching and applying take per entry, over the second half of a file that {@link
- * SyntheticJournal} wrote. Arguments: the file and the number of passes. {@link StateMachineFloor} is its lower bound.
+ * Prefetching and applying the second half of a {@link SyntheticJournal}. The time per entry is {@code cpuTimeNs} divided by
+ * {@code entryCount}. {@link StateMachineFloor} is its lower bound.
  */
-final class StateMachineBenchmark {
+@State(Scope.Thread)
+@BenchmarkMode(Mode.SingleShotTime)
+@OutputTimeUnit(TimeUnit.MILLISECONDS)
+@Warmup(iterations = 1)
+@Measurement(iterations = 3)
+@Fork(value = 1, jvmArgsAppend = "-Xmx4g")
+public class StateMachineBenchmark {
     /** What one sync commits at the peak rate: about 130 entries. */
     private static final int WINDOW_LENGTH = 7 << 10;
+
+    @Param("12000000")
+    public int journalEntryCount;
+
+    @Param({"20000", "1000000"})
+    public int workingOrderCount;
+
+    @Param({"false", "true"})
+    public boolean hasRandomIds;
 
     private final RecordBuffer events = new DiscardingOutput().getEventRecords();
 
@@ -25,41 +50,44 @@ final class StateMachineBenchmark {
     private final EngineOutput output = (EngineOutput) Proxy.newProxyInstance(
             getClass().getClassLoader(), new Class<?>[] {EngineOutput.class}, (proxy, method, arguments) -> events);
 
-    private final Engine engine = new Engine(Capacities.DEFAULTS, new DiscardingOutput(), output);
     private final UnsafeBuffer window = new UnsafeBuffer(new byte[WINDOW_LENGTH]);
     private final Batch batch = new Batch();
+
+    private UnsafeBuffer journal;
+    private Engine engine;
+    private int secondHalfOffset;
 
     /** Each request and each report of a run counts as one entry, and has one event. */
     private long eventCount;
 
-    private StateMachineBenchmark() {}
-
-    public static void main(String[] arguments) {
-        UnsafeBuffer journal = new UnsafeBuffer(
-                IoUtil.mapExistingFile(new File(arguments[0]), "batches").load());
-        for (int pass = 0; pass < Integer.parseInt(arguments[1]); pass++) {
-            new StateMachineBenchmark().measureReplay(journal);
-        }
+    @Setup
+    public void generateJournal() {
+        journal = SyntheticJournal.generateBatches(journalEntryCount, workingOrderCount, hasRandomIds);
     }
 
-    private void measureReplay(UnsafeBuffer journal) {
+    @Setup(Level.Iteration)
+    public void applyFirstHalf() {
+        engine = new Engine(Capacities.DEFAULTS, new DiscardingOutput(), output);
         // Write barriers cost more on old objects, and a gateway's objects are old.
         System.gc();
-        int offset = 0;
-        while (offset < journal.capacity() / 2) {
-            offset += applyWindow(journal, offset);
+        secondHalfOffset = 0;
+        while (secondHalfOffset < journal.capacity() / 2) {
+            secondHalfOffset += applyWindow(secondHalfOffset);
         }
         eventCount = 0;
-        long timeNs = -ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-        while (offset < journal.capacity()) {
-            offset += applyWindow(journal, offset);
+    }
+
+    @Benchmark
+    public void applySecondHalf(ReplayTotals totals) {
+        totals.startTimer();
+        for (int offset = secondHalfOffset; offset < journal.capacity(); ) {
+            offset += applyWindow(offset);
         }
-        timeNs += ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-        System.out.printf("ns_per_entry=%d digest=%016x%n", timeNs / eventCount, engine.getDigest());
+        totals.stopTimer(eventCount);
     }
 
     /** Returns the length of the batches applied. */
-    private int applyWindow(UnsafeBuffer journal, int journalOffset) {
+    private int applyWindow(int journalOffset) {
         byte[] bytes = window.byteArray();
         int copiedLength = Math.min(WINDOW_LENGTH, journal.capacity() - journalOffset);
         journal.getBytes(journalOffset, bytes, 0, copiedLength);

@@ -7,13 +7,11 @@ import static com.rakestone.engine.FloorJournal.getAccount;
 import static com.rakestone.engine.FloorJournal.getSymbol;
 import static com.rakestone.engine.FloorJournal.getType;
 
-import java.lang.management.ManagementFactory;
 import java.util.stream.LongStream;
 
 /**
  * A lower bound for {@link StateMachineBenchmark}: new orders, cancels and their answers on plain arrays, with the same
- * lookups and limit checks. It has no replaces, fills, request queues, capacities, digest or snapshots. The argument is
- * the number of working orders.
+ * lookups and limit checks. It has no replaces, fills, request queues, capacities, digest or snapshots.
  */
 final class StateMachineFloor {
     static final int OUTPUT_WORDS = 8;
@@ -47,20 +45,8 @@ final class StateMachineFloor {
     private int admissionCount;
     private int freeOrder;
     private int lastOrder;
-    private long loadedSum;
-
-    public static void main(String[] arguments) {
-        long[] entries = FloorJournal.generateEntries(Integer.parseInt(arguments[0]));
-        for (int pass = 0; pass < 4; pass++) {
-            StateMachineFloor floor = new StateMachineFloor();
-            long timeNs = -ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-            for (int offset = 0; offset < entries.length; offset += WINDOW_WORDS) {
-                floor.applyEntries(entries, offset, Math.min(entries.length, offset + WINDOW_WORDS));
-            }
-            timeNs += ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-            System.out.printf("ns_per_entry=%d checksum=%x%n", timeNs / floor.outputCount, floor.loadedSum);
-        }
-    }
+    /** Keeps the prefetching loads from being eliminated. */
+    long loadedSum;
 
     void applyEntries(long[] entries, int startOffset, int endOffset) {
         long sum = 0;

@@ -7,19 +7,13 @@ import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.BatchHeaderEncoder;
 import com.rakestone.protocol.sbe.OrderReportEntryDecoder;
 import com.rakestone.protocol.sbe.ReportRunEntryDecoder;
-import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.nio.ByteBuffer;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/**
- * Writes the entries of a {@link SyntheticLoad} as consecutive batches, for the gateway's EngineStageBenchmark.
- * Arguments: the file, the entry count, the working order count, and {@code INCREASING} or {@code RANDOM} IDs.
- */
-final class SyntheticJournal implements SyntheticLoad.BatchListener {
+/** The entries of a {@link SyntheticLoad} as consecutive batches. */
+public final class SyntheticJournal implements SyntheticLoad.BatchListener {
     /** The mean in a cluster at the peak rate. */
     private static final int ENTRIES_PER_BATCH = 7;
 
@@ -32,23 +26,16 @@ final class SyntheticJournal implements SyntheticLoad.BatchListener {
     private int batchesLength;
     private long lastIndex;
 
-    private enum IdPattern {
-        INCREASING,
-        RANDOM
-    }
-
     private SyntheticJournal() {}
 
-    public static void main(String[] arguments) throws IOException {
+    public static UnsafeBuffer generateBatches(int entryCount, int workingOrderCount, boolean hasRandomIds) {
         SyntheticJournal journal = new SyntheticJournal();
-        boolean hasRandomIds = IdPattern.valueOf(arguments[3]) == IdPattern.RANDOM;
-        SyntheticLoad load = new SyntheticLoad(Integer.parseInt(arguments[2]), hasRandomIds, journal);
-        while (load.entryCount < Long.parseLong(arguments[1])) {
+        SyntheticLoad load = new SyntheticLoad(workingOrderCount, hasRandomIds, journal);
+        while (load.entryCount < entryCount) {
             load.runBatches(1, OLD_ORDER_PERCENT);
         }
-        try (OutputStream output = Files.newOutputStream(Path.of(arguments[0]))) {
-            output.write(journal.batches.byteArray(), 0, journal.batchesLength);
-        }
+        return new UnsafeBuffer(ByteBuffer.allocateDirect(journal.batchesLength)
+                .put(journal.batches.byteArray(), 0, journal.batchesLength));
     }
 
     @Override
