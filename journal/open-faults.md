@@ -7,6 +7,8 @@ Each was seen once. None lost or repeated an order.
 - `demo` broke the one-second limit on commit 847b798, on a machine that other work had saturated. At its lowest rate of 500 requests/s the
   median to the venue was 200 ms. The takeover after the kill was reported after 11,254 ms, and 451 waits exceeded one second, by up to
   2,469 ms. Lack of CPU or disk capacity is the likely cause, but the logs were not kept.
+- `tools/promise-check` at 2,000 requests/s, at a load average of about 60 on 32 vCPUs, had waits of up to 2,672 ms, and the orders in them were denied as too old.
+  The first began 11 s after a primary was wiped, with no takeover or warning in the logs. Every other check passed. The cause is not established.
 
 ## Found on separate machines
 

@@ -55,6 +55,10 @@ import org.openjdk.jmh.annotations.Warmup;
 @Fork(1)
 public class KillSwitchBenchmark {
     private static final int ORDER_COUNT = 100_000;
+
+    /** A larger backlog can be denied as an overload on a busy host. */
+    private static final int MAX_UNACCEPTED_COUNT = 100;
+
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     @Param("")
@@ -150,6 +154,8 @@ public class KillSwitchBenchmark {
                     .setSymbol(symbol.symbol())
                     .setQuantity(symbol.lotSize())
                     .setPrice(symbol.referencePrice() - 500 * symbol.tickSize());
+            int minAcceptedCount = index - MAX_UNACCEPTED_COUNT;
+            pollUntil(() -> eventCounts.getOrDefault(EventType.ACCEPTED, 0) >= minAcceptedCount);
             while (client.submitOrder(order) == SendResult.BACK_PRESSURED) {
                 client.poll();
             }
