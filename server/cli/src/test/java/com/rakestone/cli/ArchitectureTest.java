@@ -37,7 +37,7 @@ class ArchitectureTest {
             admin, protocol transport engine.api config
             venue, protocol transport storage config
             gateway, protocol transport storage replication engine eventstore config admin
-            warmup,      protocol transport storage replication engine.api eventstore client config venue gateway
+            warmup,      protocol transport storage replication engine eventstore client config venue gateway
             audit, protocol storage engine eventstore config venue.ledger
             checker, protocol config venue.ledger
             supervisor, protocol config admin

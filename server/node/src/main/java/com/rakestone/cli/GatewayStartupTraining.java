@@ -12,7 +12,8 @@ public final class GatewayStartupTraining {
     public static void main(String[] arguments) {
         NodeLibraries.loadAsync().join();
         // From JDK 25, the archive keeps the profiles of the methods that this makes hot.
-        WarmUp.start(Duration.ofSeconds(2), Layout.SHARED, () -> false).join();
+        WarmUp.startReplay().join();
+        WarmUp.start(Duration.ofSeconds(1), Layout.SHARED, () -> false).join();
         GatewayMain.main(new String[] {"gateway", "--help"});
     }
 }

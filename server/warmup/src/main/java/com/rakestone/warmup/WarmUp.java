@@ -17,6 +17,7 @@ public final class WarmUp {
     /** The log configuration drops this thread's records, since they describe no real replica. */
     public static final String THREAD_NAME = "warm-up";
 
+    private static final int REPLAY_REQUEST_COUNT = 200_000;
     private static final long FAULT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(400);
     private static final long FIRST_ORDER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
     private static final long SUSPENSION_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -32,6 +33,17 @@ public final class WarmUp {
             return CompletableFuture.completedFuture(null);
         }
         return CompletableFuture.runAsync(() -> runFor(duration, layout, isSuspended), WarmUp::startThread);
+    }
+
+    /** Applies entries to a private state machine on a daemon thread, which takes about 0.5 s in a cold JVM. */
+    public static CompletableFuture<Void> startReplay() {
+        return CompletableFuture.runAsync(WarmUp::runReplay, WarmUp::startThread);
+    }
+
+    private static void runReplay() {
+        try (WarmUpEngine engine = new WarmUpEngine()) {
+            new ReplayWarmUp(engine).applyRequests(REPLAY_REQUEST_COUNT);
+        }
     }
 
     /** A suspension can last all day, so it closes the private cluster. Returns the number of accepted orders. */

@@ -29,7 +29,9 @@ final class WarmUpGateway implements AutoCloseable {
     private static final int KIB = 1024;
 
     /** The lowest value at which a disk chunk holds a whole event page, as its verification requires. */
-    private static final int SECTOR_LENGTH = 256;
+    static final int SECTOR_LENGTH = 256;
+
+    static final EventStoreOptions EVENT_STORE_OPTIONS = new EventStoreOptions(4 * KIB, 1024, 16, 256, 64, 4096);
 
     private static final long FAILURE_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(40);
     private static final long PAUSE_DURATION_NS = 2 * FAILURE_TIMEOUT_NS;
@@ -113,8 +115,7 @@ final class WarmUpGateway implements AutoCloseable {
                 .failureTimeoutNs(FAILURE_TIMEOUT_NS)
                 .heartbeatIntervalNs(FAILURE_TIMEOUT_NS / 10)
                 .maxUnappliedEntries(1024);
-        StateOptions state = new StateOptions(
-                HeapBudget.UNCHECKED, new EventStoreOptions(4 * KIB, 1024, 16, 256, 64, 4096), 4096, 100_000, 0);
+        StateOptions state = new StateOptions(HeapBudget.UNCHECKED, EVENT_STORE_OPTIONS, 4096, 100_000, 0);
         BufferSizes buffers = new BufferSizes(32 * KIB, 32 * KIB);
         return new GatewayOptions(2, 64 * KIB, 512, buffers, buffers, storage, replica, state);
     }

@@ -29,6 +29,11 @@ public final class GatewayCommand extends NodeCommand {
     }
 
     @Override
+    boolean hasStateMachine() {
+        return true;
+    }
+
+    @Override
     RunningNode startNode() {
         int groupId = groupOption.selectGroup(configuration.get()).id();
         GatewayProcess gateway = GatewayProcess.start(

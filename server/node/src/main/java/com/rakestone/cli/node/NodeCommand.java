@@ -20,9 +20,6 @@ import picocli.CommandLine.Option;
 
 /** Runs one node in the foreground until it fails or the JVM gets SIGTERM or SIGINT. */
 abstract class NodeCommand extends BaseCommand {
-    /** Compiles the engine while the snapshot loads, and ends before the replay. See journal/restart-time.md. */
-    private static final Duration STARTUP_WARM_UP_DURATION = Duration.ofMillis(300);
-
     /** A started node. {@code awaitTermination} throws if the node fails. */
     record RunningNode(Runnable awaitCatchUp, BooleanSupplier isUnderLoad, Runnable awaitTermination, Runnable close) {}
 
@@ -43,6 +40,11 @@ abstract class NodeCommand extends BaseCommand {
 
     abstract RunningNode startNode();
 
+    /** Returns whether a start replays a journal through the engine. */
+    boolean hasStateMachine() {
+        return false;
+    }
+
     @Override
     public final Integer call() {
         try {
@@ -62,8 +64,9 @@ abstract class NodeCommand extends BaseCommand {
             startWarmUp(warmUpDuration, () -> false).join();
             // The order path allocates nothing, so an empty young generation then postpones the next pause.
             System.gc();
-        } else if (!warmUpDuration.isZero()) {
-            var unused = startWarmUp(STARTUP_WARM_UP_DURATION, () -> false);
+        } else if (!warmUpDuration.isZero() && hasStateMachine()) {
+            // Compiles the engine while the snapshot is loaded or copied. See journal/catch-up.md.
+            var unused = logFailure(WarmUp.startReplay());
         }
         RunningNode node = startNode();
         if (!isWarmUpFirst) {
@@ -84,14 +87,17 @@ abstract class NodeCommand extends BaseCommand {
     }
 
     private CompletableFuture<@Nullable Void> startWarmUp(Duration duration, BooleanSupplier isSuspended) {
-        return WarmUp.start(duration, configuration.get().deriveLayout(), isSuspended)
-                .handleAsync((result, failure) -> {
-                    if (failure != null) {
-                        LoggerFactory.getLogger(NodeCommand.class)
-                                .warn("The warm-up failed, so the first orders will be slow", failure);
-                    }
-                    return null;
-                });
+        return logFailure(WarmUp.start(duration, configuration.get().deriveLayout(), isSuspended));
+    }
+
+    private static CompletableFuture<@Nullable Void> logFailure(CompletableFuture<Void> warmUp) {
+        return warmUp.handleAsync((result, failure) -> {
+            if (failure != null) {
+                LoggerFactory.getLogger(NodeCommand.class)
+                        .warn("The warm-up failed, so the first orders will be slow", failure);
+            }
+            return null;
+        });
     }
 
     private static void closeNode(RunningNode node) {

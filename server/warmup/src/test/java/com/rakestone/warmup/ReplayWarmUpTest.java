@@ -1,0 +1,24 @@
+package com.rakestone.warmup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rakestone.engine.api.VenueQueue;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ReplayWarmUpTest {
+    @Test
+    void nearlyEveryRequestIsAdmittedAndAnsweredWithoutAnAlarm() {
+        try (WarmUpEngine target = new WarmUpEngine()) {
+            new ReplayWarmUp(target).applyRequests(20_000);
+
+            List<VenueQueue> queues = List.of(target.engine.getVenueQueue(1), target.engine.getVenueQueue(2));
+            assertThat(queues.stream()
+                            .mapToLong(VenueQueue::getLastRequestNumber)
+                            .sum())
+                    .isGreaterThan(19_000);
+            assertThat(queues).allMatch(queue -> queue.getUnansweredCount() == 0);
+            assertThat(target.engine.getSummary().alarms()).isEmpty();
+        }
+    }
+}
