@@ -55,6 +55,36 @@ That suggests a lack of CPU, but the cause is not established.
 | An empty 0.3.0 replica with 0.2.0 peers, and the reverse | Both installed a snapshot and caught up. |
 | Simulator, 500 seeds | None failed; 33 offered files. `digest-ignores-contents` was detected at seed 17, `linked-file-truncated` at 395. |
 
+## Can a rejoining standby stall the primary?
+
+No mechanism was found, and the long waits follow the lack of CPU. The primary sends no snapshot while the other standby can, and its order path takes no lock
+that a catch-up holds.
+
+| Run at 200,000 requests/s | Longest wait during the restart, ms | Primary's engine and sequencer: share of the time runnable without a CPU | Primary's safepoints |
+|---|---|---|---|
+| Shared machine, load average rising to 65 | 2,437; 5,838 in the last second of the load | 50% | None |
+| Idle machine with 2,700 to 10,500 ms/s of steal, three runs | 203 to 231 | Under 3% | None |
+| Idle machine with at most 34 ms/s of steal, three runs | 6 to 10 | Under 2% | None |
+
+The first run reproduced the failure, with its time in `ingress` and `apply_queue`. **Its waits of over 2 s came 5 s before the standby connected to
+any peer.** The new JVM's start had taken the last spare CPU time from a primary that was already short of it.
+
+## The start-up warm-up compiled nothing useful
+
+A compilation log showed the engine's handlers reaching C2 only 0.5 to 1.1 s into the replay. In a cold JVM the private cluster needed 0.6 to 1.4 s for its
+election and initial commands, so a warm-up of 1 s traded between none and a few hundred orders. So did the class archive's training.
+
+| Option | Result |
+|---|---|
+| Count the duration from the first order, and train for 2 s | The first handlers reach C2 before the replay, but the three C2 threads then stay busy with a primary's code. |
+| **Apply 200,000 generated requests to a private engine, and start no cluster** (`ReplayWarmUp`) | See below. The full warm-up still follows the catch-up. |
+| `-XX:+SkipTier2IfPossible`; eight compiler threads | No gain in two and three runs on a shared machine |
+| Replay the local journal during the transfer | Not built: a restarted replica does not know its commit index. |
+| A snapshot on request | Not built: it takes about as long as the mean replay that it saves. |
+| More frequent snapshots while a replica is absent | Not built: both remaining disks are then on the commit path. |
+
+RESULTS
+
 ## What still grows
 
 - With random IDs, a merge that the receiver has not completed and digested is copied: about 400 MB every 25 million IDs, and 2.4 GB every 151 million.
