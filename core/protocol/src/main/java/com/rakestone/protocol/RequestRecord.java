@@ -42,6 +42,21 @@ public final class RequestRecord {
         return new long[2 * recordCount * WORD_COUNT];
     }
 
+    /** Copies the first {@code recordCount} records of {@code source}, with their instructions. */
+    public static void copyRecords(long[] source, int recordCount, long[] target, int targetOffset) {
+        System.arraycopy(source, 0, target, targetOffset, recordCount * WORD_COUNT);
+        for (int offset = 0; offset < recordCount * WORD_COUNT; offset += WORD_COUNT) {
+            if (OrderTerms.hasInstructions(getAttributes(source, offset))) {
+                System.arraycopy(
+                        source,
+                        getInstructionsOffset(source, offset),
+                        target,
+                        getInstructionsOffset(target, targetOffset + offset),
+                        OrderInstructions.WORD_COUNT);
+            }
+        }
+    }
+
     /** The words there are valid only in a NEW request for which {@link OrderTerms#hasInstructions} holds. */
     public static int getInstructionsOffset(long[] words, int offset) {
         return words.length / 2 + offset;

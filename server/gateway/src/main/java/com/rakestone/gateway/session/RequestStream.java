@@ -12,6 +12,7 @@ import org.agrona.BitUtil;
 public final class RequestStream {
     private static final int MIN_CAPACITY = 16;
     private static final int MAX_CAPACITY = 4096;
+    private static final int MAX_RECORDS_PER_COPY = 64;
 
     // Indexes in positions. The two threads write different cache lines.
     private static final int HEAD = 8;
@@ -23,6 +24,12 @@ public final class RequestStream {
     private final int capacity;
     private final long[] words;
     private final Runnable producerWakeup;
+
+    /**
+     * The consumer's core holds the ring's cache lines. A bulk copy overlaps those misses, which the stores of single
+     * records take one after another. See journal/engine-thread-cost.md.
+     */
+    private final long[] stagedWords = RequestRecord.allocateRecords(MAX_RECORDS_PER_COPY);
 
     RequestStream(long previousNumber, int preferredCapacity, Runnable producerWakeup) {
         this.producerWakeup = producerWakeup;
@@ -75,8 +82,16 @@ public final class RequestStream {
         long tail = positions.getPlain(TAIL);
         long endPosition = getHead() + capacity;
         long number = queue.findNextRequestNumber(previousNumber);
-        for (; number != VenueQueue.NO_REQUEST && tail < endPosition; number = queue.findNextRequestNumber(number)) {
-            queue.copyRequest(number, words, getOffset(tail++));
+        while (number != VenueQueue.NO_REQUEST && tail < endPosition) {
+            long unwrappedCount = Math.min(endPosition - tail, capacity - (tail & (capacity - 1)));
+            long maxCount = Math.min(MAX_RECORDS_PER_COPY, unwrappedCount);
+            int recordCount = 0;
+            for (; number != VenueQueue.NO_REQUEST && recordCount < maxCount; recordCount++) {
+                queue.copyRequest(number, stagedWords, recordCount * RequestRecord.WORD_COUNT);
+                number = queue.findNextRequestNumber(number);
+            }
+            RequestRecord.copyRecords(stagedWords, recordCount, words, getOffset(tail));
+            tail += recordCount;
         }
         long filledNumber = number == VenueQueue.NO_REQUEST ? lastNumber : number - 1;
         positions.setRelease(TAIL, tail);
