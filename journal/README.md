@@ -67,6 +67,8 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [The event stage, and applying before the commit](event-stage.md)
 - [JIT warm-up](warm-up.md)
 - [Throughput](throughput.md)
+- [Where the engine thread's time goes](engine-thread-cost.md)
+- [Prefetching the rows of venue reports](answer-prefetch.md)
 - [The peer and floor benchmarks](peer-benchmark.md)
 
 ## Testing

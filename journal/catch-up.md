@@ -83,8 +83,6 @@ election and initial commands, so a warm-up of 1 s traded between none and a few
 | A snapshot on request | Not built: it takes about as long as the mean replay that it saves. |
 | More frequent snapshots while a replica is absent | Not built: both remaining disks are then on the commit path. |
 
-RESULTS
-
 ## What still grows
 
 - With random IDs, a merge that the receiver has not completed and digested is copied: about 400 MB every 25 million IDs, and 2.4 GB every 151 million.

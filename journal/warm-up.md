@@ -15,7 +15,7 @@ or primary code, and reconciliation took about 107 ms whether 2,668 or 36,732 re
 | JDK 25's ahead-of-time profiles | No replacement, since JDK 17 must work too. Added later to [shorten restarts](restart-time.md). |
 | A private cluster in the node's JVM, on loopback TCP and in-memory disks, with a takeover every 400 ms | Chosen. p99 of the first second fell from 1,678 ms to 17 ms (one run each). |
 
-A whole cluster's first start waits for the 8 s. A restarted replica [trades for 0.3 s](catch-up.md) while it loads, and fully only after it has rejoined, because its group has no
+A whole cluster's first start waits for the 8 s. A restarted replica [warms up only its engine](catch-up.md) while it loads, and fully only after it has rejoined, because its group has no
 redundancy until then. With fewer than two cores per gateway the warm-up is off, since it would compete with trading.
 
 ## The remaining 17 ms
