@@ -4,7 +4,7 @@
 
 The journal holds about 10 s at the peak, so a standby that was down for 20 s needed a snapshot, and copied every event file with it: 1.4 s after
 30 s of load, and up to 8.7 s after 120 s. The target is to be caught up within 3 s of the start on one host, at 5 and at 200 million entries.
-**The target is not met, and 200 million entries were not measured.**
+**At 6 million entries it is met without a margin, and 200 million entries were not measured.**
 
 ## Options
 
@@ -34,7 +34,7 @@ The window grew from 1 to 4 MiB, by calculation only, and the rate limit from 25
 
 ## Every run
 
-No run had an idle machine. These two had 200,000 requests/s for 96 s and two outages of 20 s, on 32 shared vCPUs with a load average of 21 to 38.
+The [later runs](#on-an-idle-machine) had an idle machine. These two had 200,000 requests/s for 96 s and two outages of 20 s, on 32 shared vCPUs with a load average of 21 to 38.
 
 | Build | Entries | Sent | Transfer, s | Rejoin, s | Longest wait of the run, ms | Steal, ms/s |
 |---|---|---|---|---|---|---|
@@ -45,7 +45,7 @@ No run had an idle machine. These two had 200,000 requests/s for 96 s and two ou
 
 At 5 million entries only the rate limit and the window differ. The outage at 19 million began just after an event file was complete, which is the best case.
 The failed wait began 3.3 s after that restart, by estimate after its transfer. Its time was in `ingress` and `apply_queue`, not in the disk stages.
-That suggests a lack of CPU, but the cause is not established.
+The cause was [a lack of CPU](#can-a-rejoining-standby-stall-the-primary).
 
 | Other run | Result |
 |---|---|
@@ -77,15 +77,37 @@ election and initial commands, so a warm-up of 1 s traded between none and a few
 | Option | Result |
 |---|---|
 | Count the duration from the first order, and train for 2 s | The first handlers reach C2 before the replay, but the three C2 threads then stay busy with a primary's code. |
-| **Apply 200,000 generated requests to a private engine, and start no cluster** (`ReplayWarmUp`) | See below. The full warm-up still follows the catch-up. |
+| **Apply 200,000 generated requests to a private engine, and start no cluster** (`ReplayWarmUp`) | The replay is about 0.3 s shorter, but the whole restart shows no gain beyond the noise. The full warm-up still follows the catch-up. |
 | `-XX:+SkipTier2IfPossible`; eight compiler threads | No gain in two and three runs on a shared machine |
 | Replay the local journal during the transfer | Not built: a restarted replica does not know its commit index. |
 | A snapshot on request | Not built: it takes about as long as the mean replay that it saves. |
 | More frequent snapshots while a replica is absent | Not built: both remaining disks are then on the commit path. |
+
+## On an idle machine
+
+`bench --rate 200000` on 32 vCPUs, with a standby killed at 4 s and restarted at 24 s. It rejoined at about 6 million entries, and replayed about
+0.9 million. The first six runs alternated. Every run passed the checker. Times are in seconds; the replay ends at a lag of 500 ms.
+
+| Build | Steal, ms/s | Start, with the old snapshot | Until the transfer | Transfer | Load and replay | **Rejoin** | During the restart: p99 and longest latency, ms |
+|---|---|---|---|---|---|---|---|
+| 0.2.0 | 2,749 | 3.91 | 0.15 | 2.47 | 3.80 | 10.4 | 85; 220 |
+| | 10,458 | 3.72 | 0.26 | 2.41 | 3.68 | 10.1 | 145; 203 |
+| | 14 | 0.95 | 0.02 | 0.57 | 1.32 | **3.0** | 2.0; 6.8 |
+| Duration from the first order | 5,164 | 3.77 | 0.48 | 2.56 | 3.21 | 10.1 | 150; 231 |
+| | 34 | 1.06 | 0.17 | 0.46 | 1.38 | **3.2** | 4.4; 10.4 |
+| | 2 | 0.69 | 0.19 | 0.39 | 1.26 | **2.6** | 1.6; 5.8 |
+| `ReplayWarmUp` | 45 | 0.93 | 0.17 | 0.41 | 1.14 | **2.8** | 1.8; 5.8 |
+| | 371 | 1.13 | 0.21 | 0.56 | 0.94 | **3.0** | 6.3; 14.5 |
+
+Only the new builds ran with `order_path_cpus`, which `bench` sets. Loading the affinity library for it probably explains their 0.2 s before the transfer.
+
+**Wrong guesses.** The snapshot that is then replaced loaded in 0.12 s, with 20,000 working orders. The catch-up's rate limit was no bottleneck: the journal
+arrived at 2 to 4 million entries a second, faster than it is applied. Both figures are from single runs on the shared machine. There, the rest of
+a start was the JVM, the command line and the configuration, and reading 4 MiB of each spare segment.
 
 ## What still grows
 
 - With random IDs, a merge that the receiver has not completed and digested is copied: about 400 MB every 25 million IDs, and 2.4 GB every 151 million.
 - A start opens each file, and a transfer reads one sector of each and links it.
 
-The start, with the load of a snapshot that is then replaced, and the replay after the installation each take over a second. Neither depends on the day's length.
+Two costs do not depend on the day's length, but on the moment. The replay can have 2 million entries, and the transfer can repeat 256 MiB. By calculation they add up to 0.7 and 0.5 s.

@@ -42,10 +42,16 @@ See [order-cache.md](order-cache.md) and [risk-desk.md](risk-desk.md).
 
 ## Catching up after an outage
 
-[catch-up.md](catch-up.md#every-run) has the runs, all on a shared machine.
+[catch-up.md](catch-up.md#on-an-idle-machine) has the runs.
 
-- A standby that was down for 20 s rejoined in 3.5 to 6.1 s; the target is 3 s. With random IDs, a large index merge during the outage is copied whole.
-- In one such restart, at a load average of about 36 on 32 vCPUs, orders waited **1,265 ms**. The cause is not established.
+- A standby that was down for 20 s rejoined in 2.8 and 3.0 s at 6 million entries; the target is 3 s. By calculation, an older snapshot and a longer event file add up to 1.2 s.
+  200 million entries were not measured. With random IDs, a large index merge during the outage is copied whole.
+- On a host without spare CPU time, a restarting gateway's JVM delays the primary beside it. At a load average of up to 65 on 32 vCPUs, orders waited over 2 s.
+
+## A saturated group
+
+With 1,500,000 requests/s offered for 5 s and a profiler attached, six runs of six ended with `FAILED`. Their longest latency to the venue was 1,006 to 1,028 ms,
+and their violations were not kept. [engine-thread-cost.md](engine-thread-cost.md) has the runs.
 
 ## Optional limits
 

@@ -3,7 +3,7 @@
 ## Problem
 
 The target is 2,000,000 requests/s for 30 s with p99 under 10 ms. That is 4.1 million journal entries a second, or 240 ns
-per entry on the primary's engine thread. **It is not met: the cluster saturates at 610,000 to 660,000 requests/s.**
+per entry on the primary's engine thread. **It is not met: the cluster saturated at 610,000 to 660,000 requests/s**, and at about a million after [later work](engine-thread-cost.md).
 
 Every figure is from a shared 32-vCPU virtual machine with a load average of 15 to 55, on JDK 25 unless stated. There, a
 dependent load took 7 ns within 768 KiB, 19 ns within 2 MiB and 165 ns within 8 MiB: an L2 miss costs a memory access.
