@@ -37,7 +37,7 @@ its IDs are not consecutive or its client is Python's, can still fill the gatewa
 See [order-cache.md](order-cache.md) and [risk-desk.md](risk-desk.md).
 
 - A price update that raises a band revalues the open orders in steps, as `symbols apply` does. The effect of a continuous feed on latency is not measured.
-- The effect of the optional order terms on latency is not measured, and their cost in the engine only on a busy machine.
+- The cost of an order with tags or post-only is not measured.
 - A drop copy's acks and cancels lack the order's terms, and its fills lack the tags. [order-terms.md](order-terms.md#not-built-terms-in-acks-and-cancels) has the cost of adding them.
 
 ## Catching up after an outage

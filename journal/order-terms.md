@@ -50,13 +50,17 @@ cheaper, but users expect them as values, as in FIX.
 
 ## Cost
 
-`EngineBenchmark.applyBatch` with plain orders and `oldOrderPercent=10`, in nanoseconds for each entry. The builds alternated on a shared machine at a load average of about 80,
-so the runs exclude only a large regression. Latency in a cluster, and the cost of orders with instructions, were not measured.
+Commit 84b2c0d0 alternated with itself plus these changes, on an otherwise idle machine with 32 cores. All orders were plain; the cost of one with
+instructions was not measured. Each new median is inside the old range, and the runs cannot resolve a change below about 10%.
 
-| Build | Runs | Median |
+| Figure | Before | After |
 |---|---|---|
-| 84b2c0d0 | 344, 283, 297, 308, 295, 255 | 296 |
-| With all terms, and no other change | 269, 328, 271, 285, 242, 289 | 278 |
+| `EngineBenchmark.applyBatch`, `oldOrderPercent=10`, ns for each entry | 268, 266, 282 | 242, 297, 279 |
+| The same on a shared machine at a load average of about 80 | 344, 283, 297, 308, 295, 255 | 269, 328, 271, 285, 242, 289 |
+| `bench --rate 200000 --duration 6`, median to the venue, µs | 593, 477, 575 | 796, 496, 502 |
+| Its 99th percentile, µs | 2,707, 929, 1,214 | 4,224, 1,034, 1,191 |
+
+In the first pair of runs the virtual CPUs waited for the host for 22 and 11 s, against under 4 s in the others.
 
 The table takes 122 MiB at the default 2,000,000 orders, whether or not any has instructions, so the default heap rose from 1,312 to 1,440 MiB. A capacity
 of its own would have avoided that, and denied orders at a firm that tags every one.
