@@ -208,7 +208,7 @@ public final class Gateway implements AutoCloseable {
                 identity.listRelayAddresses(),
                 this::onVenueRefusal);
         VenueStage stage =
-                addResource(new VenueStage(context, environment.venueProtocol(), channels.venue(), channels.engine()));
+                addResource(new VenueStage(context, environment.venueProtocol(), channels.venue(), channels.engine(), channels.strategies()));
         addAgent(Stage.VENUE, stage);
         return stage;
     }

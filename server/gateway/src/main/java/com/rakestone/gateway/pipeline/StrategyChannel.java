@@ -41,6 +41,9 @@ public final class StrategyChannel {
     /** The longest current wait of a request for its ID lookup. */
     public volatile long lookupWaitNs;
 
+    /** By how much the stage's smoothed answer latency exceeds that at which writes are paced. */
+    public volatile long excessLatencyNs;
+
     private final Queue<RoleChange> roleChanges = new ConcurrentLinkedQueue<>();
 
     StrategyChannel(

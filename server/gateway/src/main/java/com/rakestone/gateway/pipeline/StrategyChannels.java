@@ -30,6 +30,15 @@ public record StrategyChannels(List<StrategyChannel> list) {
         return hasChannel(channel -> channel.hasRecentFrame);
     }
 
+    /** Returns the highest {@link StrategyChannel#excessLatencyNs}. */
+    public long getExcessLatencyNs() {
+        long latencyNs = 0;
+        for (int index = 0; index < list.size(); index++) {
+            latencyNs = Math.max(latencyNs, list.get(index).excessLatencyNs);
+        }
+        return latencyNs;
+    }
+
     private boolean hasChannel(Predicate<StrategyChannel> condition) {
         for (int index = 0; index < list.size(); index++) {
             if (condition.test(list.get(index))) {

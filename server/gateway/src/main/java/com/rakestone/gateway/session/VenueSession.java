@@ -15,6 +15,7 @@ final class VenueSession implements AutoCloseable {
 
     final SessionJournal journal;
     final VenueAdapter adapter;
+    final SendPacer pacer;
 
     private final IntervalTimer downTimer;
     private SessionEndpoint endpoint;
@@ -25,6 +26,7 @@ final class VenueSession implements AutoCloseable {
         this.endpoint = endpoint;
         this.journal = journal;
         this.adapter = adapter;
+        pacer = new SendPacer(nowNs);
         downTimer = new IntervalTimer(SESSION_DOWN_TIMEOUT_NS / TICKS_PER_DOWN_TIMEOUT, nowNs);
     }
 

@@ -3,6 +3,7 @@ package com.rakestone.gateway.session;
 import com.rakestone.admin.status.SessionStatus;
 import com.rakestone.admin.status.TakeoverReport;
 import com.rakestone.gateway.pipeline.EngineChannel;
+import com.rakestone.gateway.pipeline.StrategyChannels;
 import com.rakestone.gateway.pipeline.VenueChannel;
 import com.rakestone.replication.Takeover;
 import com.rakestone.transport.Principal;
@@ -30,6 +31,7 @@ public final class VenueStage implements Agent, AutoCloseable {
     private final VenueProtocol protocol;
     private final VenueChannel venueChannel;
     private final EngineChannel engineChannel;
+    private final StrategyChannels strategyChannels;
     private final NanoClock clock;
     private final TakeoverLog takeoverLog;
     private final Map<Integer, VenueSession> sessionsById = new TreeMap<>();
@@ -42,11 +44,12 @@ public final class VenueStage implements Agent, AutoCloseable {
     private long servingEpoch;
 
     public VenueStage(
-            SessionContext context, VenueProtocol protocol, VenueChannel venueChannel, EngineChannel engineChannel) {
+            SessionContext context, VenueProtocol protocol, VenueChannel venueChannel, EngineChannel engineChannel, StrategyChannels strategyChannels) {
         this.context = context;
         this.protocol = protocol;
         this.venueChannel = venueChannel;
         this.engineChannel = engineChannel;
+        this.strategyChannels = strategyChannels;
         clock = context.transport().clock();
         takeoverLog = new TakeoverLog(() -> sessions, context.wallClock());
     }
@@ -183,7 +186,11 @@ public final class VenueStage implements Agent, AutoCloseable {
     private int sendRequests(long nowNs) {
         int requestCount = 0;
         for (VenueSession session : sessions) {
-            requestCount += session.adapter.sendRequests(nowNs);
+            int sentCount = session.pacer.isSendDue(nowNs) ? session.adapter.sendRequests(nowNs) : 0;
+            if (sentCount > 0) {
+                session.pacer.onSend(sentCount, strategyChannels.getExcessLatencyNs(), nowNs);
+                requestCount += sentCount;
+            }
         }
         return requestCount;
     }

@@ -17,6 +17,9 @@ final class InFlightLimit {
     /** With faster answers, an engine stage that is never idle still has only a short queue. */
     static final long TARGET_LATENCY_NS = TimeUnit.MILLISECONDS.toNanos(4);
 
+    /** Slow commits raise the maximum by up to this factor. Otherwise 15 ms would limit a strategy to 273,000 requests/s. */
+    static final int MAX_LATENCY_FACTOR = 4;
+
     private static final int MAX_FULL_WINDOW_COUNT = 4;
     private static final double DECREASE_FACTOR = 7.0 / 8;
 
@@ -24,7 +27,8 @@ final class InFlightLimit {
     private long lastAdjustmentTimeNs;
     private int limit;
     private long takeoverEndTimeNs;
-    private long burstDurationNs;
+    private long excessLatencyNs;
+    private boolean hasRecentAnswer;
     private long lastLatencyNs;
 
     InFlightLimit(int maxLimit, long nowNs) {
@@ -40,7 +44,8 @@ final class InFlightLimit {
 
     /** Bounds the stage's total, which many floods that start together exceed before the engine stage reports a backlog. */
     int getLimit(int stageInFlightCount) {
-        return stageInFlightCount < MAX_FULL_WINDOW_COUNT * maxLimit ? limit : Math.min(limit, MIN_LIMIT);
+        int maxStageCount = (MAX_FULL_WINDOW_COUNT - 1) * maxLimit + Math.max(maxLimit, limit);
+        return stageInFlightCount < maxStageCount ? limit : Math.min(limit, MIN_LIMIT);
     }
 
     /**
@@ -55,7 +60,15 @@ final class InFlightLimit {
     /** Slow commits arrive in bursts, each of which is a backlog for an engine that keeps up. */
     void onAnswer(long latencyNs, long excessLatencyNs) {
         lastLatencyNs = latencyNs;
-        burstDurationNs = 2 * excessLatencyNs;
+        this.excessLatencyNs = excessLatencyNs;
+        hasRecentAnswer = true;
+    }
+
+    /** Returns the excess latency at the last answer, or 0 if there was none since the previous call. */
+    long pollExcessLatencyNs() {
+        long latencyNs = hasRecentAnswer ? excessLatencyNs : 0;
+        hasRecentAnswer = false;
+        return latencyNs;
     }
 
     /** {@code backlogStartTimeNs} is {@link EngineChannel#backlogStartTimeNs}. */
@@ -65,13 +78,17 @@ final class InFlightLimit {
             return;
         }
         lastAdjustmentTimeNs += intervalCount * ADJUSTMENT_INTERVAL_NS;
-        boolean isSaturated = backlogStartTimeNs <= nowNs - ADJUSTMENT_INTERVAL_NS - burstDurationNs
+        boolean isSaturated = backlogStartTimeNs <= nowNs - ADJUSTMENT_INTERVAL_NS - 2 * excessLatencyNs
                 && lastLatencyNs > TARGET_LATENCY_NS
                 && nowNs - takeoverEndTimeNs >= 0;
         // A duty cycle of a shared, saturated thread lasts several intervals.
         int newLimit = isSaturated
                 ? Math.max(MIN_LIMIT, (int) (limit * Math.pow(DECREASE_FACTOR, (double) intervalCount)))
                 : limit + limit / 4;
-        limit = Math.min(maxLimit, newLimit);
+        limit = Math.min(computeMaxLimit(), newLimit);
+    }
+
+    private int computeMaxLimit() {
+        return maxLimit * (int) Math.min(MAX_LATENCY_FACTOR, 1 + excessLatencyNs / TARGET_LATENCY_NS);
     }
 }

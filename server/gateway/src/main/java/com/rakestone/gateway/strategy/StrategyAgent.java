@@ -216,6 +216,7 @@ public final class StrategyAgent implements Agent, AutoCloseable {
         channel.hasResponsiveStrategy = hasResponsiveStrategy;
         channel.hasRecentFrame = hasRecentFrame;
         channel.lookupWaitNs = lookupWaitNs;
+        channel.excessLatencyNs = stage.inFlightLimit.pollExcessLatencyNs();
         removeClosedSessions();
     }
 

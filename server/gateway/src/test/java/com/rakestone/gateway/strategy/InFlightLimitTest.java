@@ -27,6 +27,26 @@ class InFlightLimitTest {
     }
 
     @Test
+    void slowCommitsRaiseTheMaximumUntilTheyEnd() {
+        long latencyNs = 10 * InFlightLimit.TARGET_LATENCY_NS;
+        limit.onAnswer(latencyNs, latencyNs);
+        runIntervals(20, EngineChannel.NO_BACKLOG);
+        assertThat(limit.getLimit()).isEqualTo(InFlightLimit.MAX_LATENCY_FACTOR * MAX_LIMIT);
+
+        limit.onAnswer(0, 0);
+        runIntervals(1, EngineChannel.NO_BACKLOG);
+        assertThat(limit.getLimit()).isEqualTo(MAX_LIMIT);
+    }
+
+    @Test
+    void excessLatencyIsReportedOnlyAfterAnAnswer() {
+        limit.onAnswer(9, 7);
+
+        assertThat(limit.pollExcessLatencyNs()).isEqualTo(7);
+        assertThat(limit.pollExcessLatencyNs()).isZero();
+    }
+
+    @Test
     void sustainedBacklogLowersLimitUntilItEnds() {
         runIntervals(30, 0);
         assertThat(limit.getLimit()).isEqualTo(InFlightLimit.MIN_LIMIT);
@@ -48,10 +68,10 @@ class InFlightLimitTest {
         limit.onAnswer(2 * InFlightLimit.TARGET_LATENCY_NS, 5 * InFlightLimit.ADJUSTMENT_INTERVAL_NS);
 
         runIntervals(10, 0);
-        assertThat(limit.getLimit()).isEqualTo(MAX_LIMIT);
+        assertThat(limit.getLimit()).isEqualTo(2 * MAX_LIMIT);
 
         runIntervals(1, 0);
-        assertThat(limit.getLimit()).isEqualTo(MAX_LIMIT * 7 / 8);
+        assertThat(limit.getLimit()).isEqualTo(2 * MAX_LIMIT * 7 / 8);
     }
 
     @Test

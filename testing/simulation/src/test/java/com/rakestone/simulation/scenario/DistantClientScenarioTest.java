@@ -22,8 +22,8 @@ class DistantClientScenarioTest extends ClusterScenario {
         cluster.getLink(strategy, primary).setDelayNs(LINK_DELAY.toNanos());
         cluster.getLink(primary, strategy).setDelayNs(LINK_DELAY.toNanos());
 
-        setDiskLatency(Duration.ofMillis(30));
-        sendRequests(3_000);
+        setDiskLatency(Duration.ofMillis(45));
+        sendRequests(6_000);
         assertThat(sendRequests(200)).anyMatch(event -> event.sequence == 0 && event.reason == Reason.ORDER_TOO_OLD);
         setDiskLatency(Duration.ZERO);
         sendRequests(1_000);
