@@ -119,7 +119,8 @@ final class AdmissionWindow {
         lastTickTimeNs = stage.cycleTimeNs;
         isDenying &= stage.cycleTimeNs - lastDenialTimeNs <= stage.maxOrderAgeNs;
         isOverloaded = isDenying && (isOverloaded || stage.cycleTimeNs - lastNormalTickTimeNs > stage.maxOrderAgeNs);
-        drainRate.addTick(answerCountSinceTick, hasBacklog);
+        // A new primary starts slowly, so its first ticks do not predict how fast the takeover's backlog drains.
+        drainRate.addTick(answerCountSinceTick, hasBacklog && !stage.isEpochYoungerThanMaxOrderAge());
         int requestCount = stage.supportsShedRuns() ? updateSendWindow(hasBacklog || !isSocketDrained) : 0;
         answerCountSinceTick = 0;
         hasShedRunSinceTick = false;

@@ -37,6 +37,8 @@ final class StageState {
     /** How many more requests the logons together may allocate beyond {@link RetryFilter#RESERVED_QUEUE_CAPACITY}. */
     int spareQueueCapacity;
 
+    long roleChangeTimeNs;
+
     /** Of all logons. See {@link AdmissionWindow}. */
     int inFlightDenialCount;
 
@@ -58,6 +60,10 @@ final class StageState {
                 ? Long.MAX_VALUE
                 : options.maxOrderAge().toNanos();
         journal = new RequestJournal(context.referenceData(), channel.entries);
+    }
+
+    boolean isEpochYoungerThanMaxOrderAge() {
+        return cycleTimeNs - roleChangeTimeNs < maxOrderAgeNs;
     }
 
     boolean supportsShedRuns() {

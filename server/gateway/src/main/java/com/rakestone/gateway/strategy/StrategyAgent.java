@@ -199,6 +199,7 @@ public final class StrategyAgent implements Agent, AutoCloseable {
 
     private void onRoleChange(RoleChange change) {
         stage.applyRoleChange(change);
+        stage.roleChangeTimeNs = transport.clock().nanoTime();
         sessions.forEach(StrategySession::onEpochChanged);
         stage.inFlightLimit.onTakeover(transport.clock().nanoTime());
     }
