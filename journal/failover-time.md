@@ -166,3 +166,29 @@ write. Why the shared disk stalled is not known.
 | 200,000/s for 60 s | Freeze 130, crash 88, freeze 140 | 0.9 to 14% | Not checked |
 | 1,000/s for 50 s | Crash 77 | 0.1 to 11% | Verified |
 | 1,000/s for 50 s | A gateway cut from every host 324 and 165, crash 69, a load host cut from two gateways 300 and from the third 21 | 0.1 to 38% | Verified |
+
+## Stages on one host
+
+`bench --rate 200000 --duration 22 --chaos --chaos-actions TRANSFER_PRIMARY,TRANSFER_PRIMARY,PAUSE` on 32 vCPUs that ran nothing else. Commit 88973ab alternated with
+the same plus [venue pacing](scale.md). All six runs passed. Times are in ms.
+
+| Build | Steal, ms/s | Handovers | Shortest, longest wait | Freezes: shortest, longest wait |
+|---|---|---|---|---|
+| 88973ab | 929; 1,656; 1,193 | 19; 19; 19 | 9, 30; 10, 39; 10, 45 | 69, 78; 72, 80; 71, 76 |
+| With pacing | 840; 2,507; 651 | 19; 18; 20 | 9, 22; 15, 73; 9, 34 | 72, 77; 81, 93; 72, 76 |
+
+The stages are the range of the runs' medians. The floors are estimates, from 0.25 ms for a sync and 0.5 ms for a commit.
+
+| Stage | Handover | Freeze | Floor |
+|---|---|---|---|
+| Detection | 0 | 60 | The failure timeout |
+| Election | 1.3 to 2.0 | 1.4 to 1.9 | 0.6: two syncs in sequence |
+| Epoch start | 2.2 to 3.8 | 1.9 to 2.6 | 0.5: one commit |
+| Reconciliation | 3.5 to 7.1 | 2.6 to 3.8 | 0.7: two venue round trips and one commit |
+| The rest: logons, resends and the backlog | About 8 | About 8 | 1: two commits |
+
+No stage dominates a handover, and the median wait follows the steal time. The target of 10 ms for the worst is missed. Nothing was changed. Not tried: waking and
+pinning the successor's order path at the start of the election; its threads sleep until the epoch has started.
+
+Crashes ran only on a machine with a load average of 37 and 22 ms/s of steal: 54, 96 and 246 ms, of which detection took a median of 35. That run's ten handovers
+cost 29 to 236 ms, and its one freeze 108.

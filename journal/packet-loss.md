@@ -89,6 +89,15 @@ Two more sets, C and D, with 200,000 requests/s and `--load-option=--old-retry-r
 | 27 | New, C | `TRANSFER_PRIMARY` | 70 | 86, 121, 77, 54, 93, 54 | 6 | 7.6, 34.6 | Passed |
 | 28 | New, D | `PAUSE` | 63 | 216, 138, 197, 143, 134, 118 | 6 | 3.9, 19.1 | Passed |
 
+Four more sets ran a later build. In it, replaces wait for a slow lookup without a timeout, and venue writes are [paced](scale.md).
+
+| Run | Operations/s | Start | Each fault | Takeovers | Steal, % | Result |
+|---|---|---|---|---|---|---|
+| 29 | 1,000 | 75 | 206, 283, 247, 221 | 4 | 12.8, 44.4 | Passed |
+| 30 | 300 | 66 | 331, 229, **418**, 259 | 4 | 9.7, 34.9 | Passed |
+| 31 | 1,000 | 79 | 96, 203, 234, 251 | 4 | 9.8, 24.6 | Passed |
+| 32 | 300 | 94 | 198, 218, 370, 252 | 4 | 5.0, 17.7 | Passed |
+
 - Run 19's denial came without a wait of a second. It was probably a replace that another overtook after 100 ms behind a slow lookup.
 - In run 20, the primary went unheard a second before the first fault, which therefore hit a standby. After the second, the successor's cold cache caused another handover.
 - In run 22, one takeover had no injected fault, and one followed from the impairment of a replica that had been frozen 20 s earlier.

@@ -207,8 +207,8 @@ public final class Gateway implements AutoCloseable {
                 options.replica().failureTimeoutNs(),
                 identity.listRelayAddresses(),
                 this::onVenueRefusal);
-        VenueStage stage =
-                addResource(new VenueStage(context, environment.venueProtocol(), channels.venue(), channels.engine(), channels.strategies()));
+        VenueStage stage = addResource(new VenueStage(
+                context, environment.venueProtocol(), channels.venue(), channels.engine(), channels.strategies()));
         addAgent(Stage.VENUE, stage);
         return stage;
     }

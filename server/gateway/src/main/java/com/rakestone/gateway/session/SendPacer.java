@@ -4,7 +4,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Spaces one session's writes while the group's commits are slow. Otherwise each commit costs a packet for each session,
- * which overloads a network that is limited by packet rate. See journal/write-pacing.md.
+ * which overloads a network that is limited by packet rate. See journal/scale.md.
  */
 final class SendPacer {
     static final long MAX_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(2);

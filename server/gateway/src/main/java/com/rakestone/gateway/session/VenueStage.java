@@ -44,7 +44,11 @@ public final class VenueStage implements Agent, AutoCloseable {
     private long servingEpoch;
 
     public VenueStage(
-            SessionContext context, VenueProtocol protocol, VenueChannel venueChannel, EngineChannel engineChannel, StrategyChannels strategyChannels) {
+            SessionContext context,
+            VenueProtocol protocol,
+            VenueChannel venueChannel,
+            EngineChannel engineChannel,
+            StrategyChannels strategyChannels) {
         this.context = context;
         this.protocol = protocol;
         this.venueChannel = venueChannel;

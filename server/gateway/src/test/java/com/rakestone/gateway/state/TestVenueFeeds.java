@@ -24,7 +24,12 @@ final class TestVenueFeeds {
                 List.of(),
                 epoch -> {});
         return new VenueFeed(
-                new VenueStage(context, PipelineFixture.UNUSED_VENUE_PROTOCOL, channels.venue(), channels.engine(), channels.strategies()),
+                new VenueStage(
+                        context,
+                        PipelineFixture.UNUSED_VENUE_PROTOCOL,
+                        channels.venue(),
+                        channels.engine(),
+                        channels.strategies()),
                 new SessionEndpoints(List.of(), PipelineFixture.SECRET),
                 channels.venue());
     }

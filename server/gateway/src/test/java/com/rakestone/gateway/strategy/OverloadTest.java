@@ -106,7 +106,15 @@ class OverloadTest {
     }
 
     @Test
+    void backlogOfATakeoverGetsNoWindow() {
+        runLoad(200, 2);
+
+        assertThat(fixture.sendWindow).isZero();
+    }
+
+    @Test
     void backlogGetsAWindowOfTheMaximumAgeAndSheddingStartsTheOverload() {
+        runLoad(1_000, 0);
         runLoad(200, 2);
         assertThat(fixture.sendWindow).isBetween(1_000, 1_100);
         assertThat(fixture.listExpiredIds()).isEmpty();
