@@ -28,6 +28,28 @@ public record LimitValues(
     /** The value of an empty cell. */
     public static final long UNSET = LimitType.UNSET;
 
+    /** Creates a row without optional limits. */
+    public LimitValues(
+            String account,
+            String symbol,
+            long maxGrossNotional,
+            long maxLongPosition,
+            long maxShortPosition,
+            long maxOrdersPerSecond,
+            long maxOrderQuantity,
+            long maxOrderNotional) {
+        this(
+                account,
+                symbol,
+                maxGrossNotional,
+                maxLongPosition,
+                maxShortPosition,
+                maxOrdersPerSecond,
+                maxOrderQuantity,
+                maxOrderNotional,
+                Map.of());
+    }
+
     public static LimitValues of(String account, String symbol, ToLongFunction<LimitType> limits) {
         return new LimitValues(
                 account,
