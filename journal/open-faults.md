@@ -62,5 +62,6 @@ See [open-notional.md](open-notional.md), [strategy-limits.md](strategy-limits.m
 - `per-venue` refuses `max_open_notional`, and only `shared` accepts limits of the firm.
 - Limits of strategies and of the firm have no metric, notice to clients, row in `limits history` or line in `order explain`. The firm's open notional raises no `OVER_LIMIT`.
 - A price update revalues every affected position in one entry, and setting a mode or an open notional limit visits the account's orders or positions in one. The pause with a million positions is not measured.
-- The heap estimate omits the tables of self-trade prevention.
+- The heap estimate omits the tables of self-trade prevention. The mode doubles the engine's cost per entry.
+- The cost of the limits was measured only on a saturated machine, where a rise below 30% would not show.
 - The simulator moves no band and no exchange rate during a run; only the engine's tests do.

@@ -33,3 +33,18 @@ As a kind of halt it would have had all five scopes, but no firm-wide positions 
 The checker computes the amount from the events and from the ledgers. A history has one opening position, so the simulator disables that
 check for an account after a position load or a venue reset of the day. Four of 600 seeds failed at first because the initial limits were
 not disabled likewise. `RiskPropertyTest` compares the amount with a naive model at every step, with moving bands.
+
+## Cost
+
+`EngineBenchmark.applyBatch` with `oldOrderPercent=10`, in ns per entry, three alternating runs. The machine's load average was 55 to 140 on
+32 vCPUs, so a difference below about 30% is noise. The two builds also differ in the order's optional terms.
+
+| Build | Limit | Runs |
+|---|---|---|
+| 9523f29e, before these limits | | 291, 327, 386 |
+| 256cf01c | None | 317, 381, 263 |
+| | `max_open_notional` | 291, 342, 297 |
+| | All three limits of a strategy | 366, 307, 340 |
+| | `prevent_self_trades` | 707, 691, 631 |
+
+Self-trade prevention doubles the cost. The likely cause is that its rows are not prefetched.

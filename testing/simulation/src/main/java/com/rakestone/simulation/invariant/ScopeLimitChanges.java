@@ -4,6 +4,8 @@ import com.rakestone.admin.GroupResult;
 import com.rakestone.checker.history.ScopeLimitChange;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.engine.api.ResultData;
+import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.ScopeLimitType;
 import com.rakestone.simulation.cluster.SimulatedCluster;
 import java.util.ArrayList;
@@ -46,6 +48,25 @@ public final class ScopeLimitChanges {
         indexesByGroupId.forEach(
                 (groupId, index) -> changes.add(new ScopeLimitChange(groupId, index, target.id(), limits)));
         return results;
+    }
+
+    /** Every group of a target must have its latest limits, also after a move. */
+    public void requireLimitsInForce() {
+        limitsByTarget.forEach((target, limits) -> {
+            for (GroupResult result : cluster.getOperator().executeInScope(target, new Command.QueryGroupState())) {
+                Map<ScopeLimitType, Long> actual = result.getData(ResultData.GroupState.class).scopeLimits().stream()
+                        .filter(row -> row.target().equals(target))
+                        .map(ResultData.ScopeLimits::limits)
+                        .findFirst()
+                        .orElse(Map.of());
+                if (limits.entrySet().stream()
+                        .anyMatch(limit ->
+                                !limit.getValue().equals(actual.getOrDefault(limit.getKey(), LimitType.NONE)))) {
+                    throw new AssertionError("LIMIT_CHANGE_LOST: group " + result.groupId() + " has " + actual + " for "
+                            + target + "; expected " + limits);
+                }
+            }
+        });
     }
 
     public List<HaltTarget> listTargets() {

@@ -222,6 +222,7 @@ final class RiskOperations {
     }
 
     void removeRestrictions() {
+        invariants.getHistory().getScopeLimits().requireLimitsInForce();
         invariants
                 .getHistory()
                 .getScopeLimits()
