@@ -59,10 +59,12 @@ class BackupTest extends ClusterTestBase {
         cluster.getGateways().forEach(gateway -> copyArchives(lostArchives, gateway.getDataDirectory()));
         Path trail = directory.resolve("audit.csv");
         run("audit export --output", trail).expectDone();
-        assertThat(Files.readAllLines(trail))
+        List<String> rows = Files.readAllLines(trail);
+        int generationIndex = List.of(rows.get(0).split(",", -1)).indexOf("journal_generation");
+        assertThat(rows)
                 .filteredOn(row -> row.contains(",FILLED,"))
                 .hasSize(2)
-                .allMatch(row -> row.matches(".*,[1-9]\\d+"), "has a journal generation");
+                .allMatch(row -> row.split(",", -1)[generationIndex].matches("[1-9]\\d+"), "has a journal generation");
     }
 
     private static Path copyArchives(Path source, Path target) {

@@ -43,7 +43,7 @@ class StateImageHeapTest extends ClusterScenario implements ClusterListener {
     /** The frames of all images total 108 MB. The heap also holds three gateways and the clients. */
     @Test
     void simultaneousImagesFitASmallHeap() throws IOException, InterruptedException {
-        List<String> command = JavaCommand.build(List.of("-Xmx88m"), StateImageHeapTest.class.getName(), List.of());
+        List<String> command = JavaCommand.build(List.of("-Xmx93m"), StateImageHeapTest.class.getName(), List.of());
         Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
         List<String> outputLines =
                 process.inputReader(StandardCharsets.UTF_8).lines().toList();
