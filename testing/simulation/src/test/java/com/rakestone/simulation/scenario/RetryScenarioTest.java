@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RetryScenarioTest extends ClusterScenario {
     private static final Duration TAKEOVER_BACKLOG_DURATION = Duration.ofMillis(500);
@@ -45,11 +45,12 @@ class RetryScenarioTest extends ClusterScenario {
         invariants.settleAndCheck();
     }
 
+    /** A primary keeps the longer handover delay during its first 500 ms. */
     @ParameterizedTest
-    @EnumSource(names = {"LOOKUP", "DISK_LOOKUP"})
-    void stalledLookupsDelayNoOtherStrategyAndCauseAHandover(Stage stage) {
+    @CsvSource({"LOOKUP, 0, 900", "DISK_LOOKUP, 0, 900", "LOOKUP, 500, 250", "DISK_LOOKUP, 500, 250"})
+    void stalledLookupsDelayNoOtherStrategyAndCauseAHandover(Stage stage, int startDelayMs, int maxWaitMs) {
         startCluster();
-        cluster.runFor(TAKEOVER_BACKLOG_DURATION);
+        cluster.runFor(Duration.ofMillis(startDelayMs));
         List<TraceRow> orders = sendOldOrders();
 
         primary.setStageStalled(stage, true);
@@ -58,7 +59,7 @@ class RetryScenarioTest extends ClusterScenario {
 
         assertThat(awaitEvent(sendOrder(otherStrategy, venue, RESTING_PRICE), EventType.ACKED))
                 .isLessThan(Duration.ofMillis(3));
-        assertThat(cluster.runUntil(strategy::isIdle)).isLessThan(Duration.ofMillis(250));
+        assertThat(cluster.runUntil(strategy::isIdle)).isLessThan(Duration.ofMillis(maxWaitMs));
         assertThat(primary.getPrimaryEpoch()).isZero();
         primary.setStageStalled(stage, false);
         invariants.settleAndCheck();
