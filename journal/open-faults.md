@@ -17,6 +17,7 @@ Each was seen once. None lost or repeated an order.
 - One wait of 655 ms had no injected fault and no takeover. A frozen primary had resumed 3 s earlier. It did not recur in 12 more freezes.
 - With 20,000 old retries a second and a throttled disk, one fault in 28 cost 418 ms; the target is 400.
 - Four groups at 2,000,000 requests/s [broke the one-second limit](scale.md#every-run) in two of the last three runs, with waits of up to **2,766 ms**.
+  At 1,300,000/s, one run of three had a wait of 1,199 ms without a fault.
 - Before Linux 6.15, packet loss still costs TCP's 200 ms for each timeout, unless the operator lowers `rto_min`.
 
 ## Slow lookups and shedding

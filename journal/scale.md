@@ -44,9 +44,15 @@ highest second. Before run 6, three gateway hosts and two load hosts with high s
 | 13 | As 12, without that window after a takeover | 2.0 | 318 | 415, 750, 285, 277 | 0 | 41, 59 | Passed |
 | 14 | The same | 2.0 | 436 | 1,337, 1,330, 256, 442 | 660,222 | 50, 70 | Failed |
 | 15 | The same | 2.0 | 1,730 | 1,566, 1,783, 2,766, 1,219 | 1,768,936 | 12, 41 | Failed |
+| 16 | The same, rebased | 1.3 of 1.6 | 172 | 171, 300, 256, 375 | 0 | 53, 61 | Failed: a load host was not ready |
+| 17 | The same | 1.3 of 1.6 | 247 | 244, 287, 475, 274 | 0 | 52, 60 | Failed: likewise |
+| 18 | The same | 1.3 of 1.6 | 1,199 | 405, 262, 244 | 0 | 14, 48 | Failed: likewise, a wait over a second, and one kill was not injected |
 
 In run 14, only the two load hosts with the busiest strategies exceeded a second, each after a takeover of under 0.1 s. Run 15 was slow from its start, with less steal and
 less busy tunnel threads than the runs that passed. Its cause is unknown, and a regression in the later commits is not excluded.
+
+Runs 16 to 18 had only 60 to 80 s to prepare, which was too short for one load host; 90 s sufficed elsewhere. The cause of run 18's wait before its first kill was not examined.
+**No rate is therefore shown to hold in every run.**
 
 ## Disk writes at a low rate
 
