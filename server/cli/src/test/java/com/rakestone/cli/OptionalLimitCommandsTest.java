@@ -46,6 +46,9 @@ class OptionalLimitCommandsTest extends ClusterTestBase {
         run("limits set --account ACCOUNT2 --reduce-only true").expectDone();
         run(SUBMIT + " --strategy 2 --side BUY --quantity 5")
                 .expectRefusal("REDUCE_ONLY", "exceeds the 0 left to reduce");
+        run("limits apply", cluster.getConfiguration().limitsFile())
+                .expectErrorLine(ExitCodes.BAD_INPUT, "has no reduce_only for account 'ACCOUNT2'");
+        run(SUBMIT + " --strategy 2 --side BUY --quantity 5").expectRefusal("REDUCE_ONLY");
 
         run("limits set --account ACCOUNT2 --reduce-only false").expectDone();
         run(SUBMIT + " --strategy 2 --side BUY --quantity 5").expectDone();
