@@ -30,8 +30,8 @@ See [retries.md](retries.md#slow-lookups) and [overload.md](overload.md).
 
 ## The start of an overload
 
-The target is 100 ms for a flooding strategy's cancel of a working order, and for a quiet strategy. In the first 3 s on an idle machine, a prototype of the
-present design took up to 494 and 141 ms. The final build ran only on a saturated machine, where it missed both. A flood that cannot be shed, because
+In the first 3 s, a flooding strategy's cancel of a working order waited 114 to 300 ms, and a quiet strategy 94 to 161 ms; the target is 100 ms. Later waits of up
+to 1,105 ms, with 230 denials of the quiet strategy in one run, are probably pauses of the load generator. A flood that cannot be shed, because
 its IDs are not consecutive or its client is Python's, can still fill the gateway's backlog memory, and its cancels then wait in the socket.
 [overload.md](overload.md#every-run) has the runs.
 

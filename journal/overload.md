@@ -193,6 +193,23 @@ Floods of 6 s on an idle 32-vCPU machine, alternating. The prototype had the rea
 | `pipelined` | 3,600 | Before | 1,648 | 51; 23 | 90; 30 |
 | | | Prototype | 2,156 | 83; 34 | 132; 45 |
 
+Floods of 20 s with the final build, on a machine that ran nothing else. The rates are 1.5 and 3 times what the prototype acked. This host was slower: in 5 s
+without an age limit, at 900,000, 1,500,000 and 2,800,000 requests/s, the layouts acked 236,000, 813,000 and 1,471,000 a second. Steal was 0.8 to 1.9 cores in those
+runs and the ones at the lower rates, and the first figure is too low to be a capacity.
+
+| Layout | Offered, thousands/s | Acked | Quiet strategy's longest wait, ms | Cancel to its venue, ms | Longest wait in the 2 s after the flood, ms |
+|---|---|---|---|---|---|
+| `single` | 1,050 | 494 | 153; 68 | 268; 66 | 46, 9 |
+| `single` | 2,100 | 558 | 161; 354 | 203; 368 | 87, 11 |
+| `split` | 1,800 | 859 | 123; 74 | 209; 64 | 42, 8 |
+| `split` | 3,600 | 1,084 | 94; 385 | 114; 348 | 203, 9 |
+| `pipelined` | 3,300 | 1,270 | 153; 134 | 234; 117 | 35, 6 |
+| `pipelined` | 6,600 | 1,330 | 109; 1,105 | 300; 1,090 | 548, 7 |
+
+**The limit of 100 ms is missed in the first 1 to 2 s of every run.** Each later wait above it came in a second in which a cancel was submitted about as late, and the quiet
+strategy shares the generator's process. A pause of that process is the likely cause; its collections were not logged. The quiet strategy had 230 denials in the last
+run, and none in the others. No run had a takeover, or a lost, repeated or wrongly answered request. A cancel that follows a queued order waits for that order, up to 1,143 ms.
+
 Runs with one order-path thread on a machine that builds had saturated, which show no more than the behaviour without enough CPU:
 
 | Load | Build | Load average | Acked, thousands/s | Quiet strategy's longest wait, ms | Other |
