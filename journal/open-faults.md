@@ -33,6 +33,8 @@ See [retries.md](retries.md#slow-lookups) and [overload.md](overload.md).
 In the first 3 s, a flooding strategy's cancel of a working order waited 114 to 300 ms, and a quiet strategy 94 to 161 ms; the target is 100 ms. Later waits of up
 to 1,105 ms, with 230 denials of the quiet strategy in one run, are probably pauses of the load generator. A flood that cannot be shed, because
 its IDs are not consecutive or its client is Python's, can still fill the gateway's backlog memory, and its cancels then wait in the socket.
+With one order-path thread on 12 shared cores, three floods of 1,650,000 requests/s had 248,000, 157,000 and 690,000 acked a second. In the second, a generator
+fell 20 s behind. Lack of CPU is the likely cause; a client also sheds at most its limit of pending requests in each round trip.
 [overload.md](overload.md#every-run) has the runs.
 
 ## The order cache, the price feed and the drop copy

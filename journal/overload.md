@@ -218,6 +218,8 @@ Runs with one order-path thread on a machine that builds had saturated, which sh
 | The same | A prototype in which a shed run did not start the overload | 45 | 75 | 692, with 2,270 denials | A cancel took 8,015 ms. Waits were 651 ms before the flood. |
 | 1,650,000/s from 20 equal strategies for 10 s, on 12 cores | Final | 86 | | 183, without a denial | |
 | 1,650,000/s for 20 s, on 12 cores | Final | 82 | 248 | 466 | |
+| The same | Final | 26 | 157 | 356 | A generator fell 20 s behind its schedule. Steal reached 2 cores. |
+| The same, directly afterwards | Final | 20 | 690 | | |
 | A cancel-all of a million orders, on 12 cores | Final | 49 | | 67, without a denial | |
 
 Floods of 20 s with the final build, on that saturated machine. The rates are 1.5 and 3 times the idle machine's approximate capacity, so they are a larger
