@@ -35,7 +35,7 @@ TARGET_QUERY_LEAD_S = 1
 """Every host identifies the primary this long before a fault, so that none takes the successor for the target."""
 
 FIRST_QUERY_LEAD_S = 3
-"""A gateway's first answer loads classes, and takes longer than the query before a fault may."""
+"""A gateway's first answer after each start loads classes, and takes longer than the query before a fault may."""
 
 IDLE_STRATEGY_LEAD_S = 1
 """The idle strategy disconnects this long before the load starts, so that it is sent none of the load's events."""
@@ -187,11 +187,14 @@ class HostRun:
         )
         return process
 
-    def _run_schedule(self) -> None:
-        self._sleep_until(-FIRST_QUERY_LEAD_S)
+    def _warm_up_metrics(self, time_s: float) -> None:
+        self._sleep_until(time_s - FIRST_QUERY_LEAD_S)
         for gateway in self._plan.gateways:
             if gateway.host == self._host:
                 faults.query_role(gateway)
+
+    def _run_schedule(self) -> None:
+        self._warm_up_metrics(0)
         self._sleep_until(0)
         initial_count = self._count_takeovers()
         steps = [
@@ -223,6 +226,7 @@ class HostRun:
         return sum(node.log_path.read_bytes().count(b"Takeover: epoch=") for node in self._nodes.values())
 
     def _inject_fault(self, index: int, fault: Fault) -> None:
+        self._warm_up_metrics(fault.time_s)
         self._sleep_until(fault.time_s - TARGET_QUERY_LEAD_S)
         self._require_running_nodes()
         is_network_fault = fault.action in faults.NETWORK_ACTIONS
