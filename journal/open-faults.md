@@ -68,9 +68,3 @@ See [open-notional.md](open-notional.md), [strategy-limits.md](strategy-limits.m
 - The heap estimate omits the tables of self-trade prevention. The mode doubles the engine's cost per entry.
 - The cost of the limits was measured only on a saturated machine, where a rise below 30% would not show.
 - The simulator moves no band and no exchange rate during a run; only the engine's tests do.
-
-## A late event after a flood in the simulator
-
-At commit ee340786, seed 930000752 of `per-venue` fails with `WAIT`. After a flood and overlapping faults, the exemption ended at 4,293 ms, when no request
-was unanswered. The `CANCELED` of an unsent order reached its strategy at 5,412 ms, 2,857 events after its ack. The likely cause is the delivery of that
-backlog from the simulator's event pages of 256 bytes, which `isSettled` does not wait for. That is not confirmed, and the check is unchanged.

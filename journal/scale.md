@@ -68,5 +68,5 @@ soon as its previous write has ended. At a low rate the volume therefore follows
 | 32 vCPUs at a load average of 47, for 8 s | `shared` | 10,000 | 2,057 | | 85 | 26 |
 | The same | `per-venue` | 10,000 | 774 | | **4,470** | 74 |
 
-Twelve gateways overloaded both hosts, so they completed fewer syncs, and the 4 KB were not reproduced. Nothing was changed: a delay before each write would add its length to every order,
+Twelve gateways overloaded both hosts, so they completed fewer syncs. On 32 idle vCPUs the same `per-venue` run wrote 15,979 bytes per request, and its longest wait was 60 ms. Nothing was changed: a delay before each write would add its length to every order,
 and a write of 512 bytes could tear a synced physical sector. Segments are recycled and archives are compressed, so the cost is wear, not space.

@@ -120,3 +120,9 @@ An independent review ran both versions of the check against mutations of the cl
 | No silence timeout | 21049491 | `LOST_REPORT` | `NO_PROGRESS` |
 | The last report is never delivered | 1 to 100 | 100 `LOST_REPORT` | 100 `LOST_REPORT` |
 | No logon after the first | 1 to 20 | 19 `NO_PROGRESS` | 19 `NO_PROGRESS` |
+
+## The event backlog after a flood
+
+At commit ee340786, seed 930000752 of `per-venue` failed with `WAIT`. After a flood and overlapping faults, the exemption ended when no request was unanswered, and
+a `CANCELED` arrived 1,119 ms later. The strategy was receiving 53 to 105 events in every 60 ms until then, which is the rate of the simulator's pages of 256 bytes
+and buffers of 1 KiB. So nothing had stalled. In a phase with a flood, the exemption now lasts until 60 ms pass without an event for the flooding strategy.

@@ -167,8 +167,23 @@ public final class SeedRun implements ClusterListener {
         operator.operateUntil(trafficEndTimeNs);
         operator.finishProcedures();
         cluster.runUntilSettled();
+        if (phaseIndex == 0 && hasOverload) {
+            drainEventBacklog(cluster.getStrategies().get(0));
+        }
         invariants.getHistory().exemptFromWaitLimit(startTimeNs, "overlapping faults");
         invariants.settleAndCheck();
+    }
+
+    /**
+     * A flood leaves thousands of events, which pages of 256 bytes and buffers of 1 KiB deliver at a few per millisecond.
+     * It returns after the first settling period without an event, so a stalled delivery is not excused.
+     */
+    private void drainEventBacklog(StrategyNode strategy) {
+        int eventCount;
+        do {
+            eventCount = strategy.getLog().getEvents().size();
+            cluster.runUntilSettled();
+        } while (strategy.getLog().getEvents().size() > eventCount);
     }
 
     /** With ample limits and no halt, every strategy's next order to every venue must be acked. */
