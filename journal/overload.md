@@ -241,3 +241,11 @@ At 2,100,000/s the busiest generator fell 11 s behind its schedule, and at 3,600
 About 1 seed in 20,000 failed with `STARVED_STRATEGY`. A flood held nearly all of the backlog memory. Another strategy's burst of 84 requests found it full
 for 200 ms, which marked that strategy as overloaded too, and its orders were denied at an age of 183 ms. A full memory now marks only a logon that holds at least
 half of an equal share. The others wait in their sockets.
+
+## Reports that fill the window
+
+Seed 930013555 of `shared`, one in 45,000 at commit 00ff277, answered a flooding strategy's cancel after 425 ms instead of at most 400. The cancel had overtaken the backlog at once.
+But an earlier cancel-all had caused 257 venue reports, which had strict priority: in 200 ms the sequencer took 321 reports and 25 requests. The simulator's window has 48 entries and
+a real one 65,536, so a real gateway needs a burst of reports of that size, such as a long replay.
+
+While only the reserved part of the window is free, requests now get one entry for every three reports. A request causes at least one report, so a flood cannot keep the reserve full that way.

@@ -125,4 +125,5 @@ An independent review ran both versions of the check against mutations of the cl
 
 At commit ee340786, seed 930000752 of `per-venue` failed with `WAIT`. After a flood and overlapping faults, the exemption ended when no request was unanswered, and
 a `CANCELED` arrived 1,119 ms later. The strategy was receiving 53 to 105 events in every 60 ms until then, which is the rate of the simulator's pages of 256 bytes
-and buffers of 1 KiB. So nothing had stalled. In a phase with a flood, the exemption now lasts until 60 ms pass without an event for the flooding strategy.
+and buffers of 1 KiB. So nothing had stalled. In a phase with a flood, the exemption now lasts while the flooding strategy receives at least 30 events in each 60 ms. A first version required only one, which its review found unbounded.
+Phases without a flood are unchanged.

@@ -20,6 +20,8 @@ import java.util.stream.Stream;
 /** One seeded run. After each phase with faults it must pass every check. Finally it must trade, and close its day. */
 public final class SeedRun implements ClusterListener {
     /** Longer than the promised wait, so that a fault that stops service until its repair is detected. */
+    private static final int MIN_DRAINED_EVENT_COUNT = 30;
+
     private static final Duration SINGLE_FAULT_DURATION = Duration.ofMillis(1500);
 
     private static final int SEEDS_PER_RESTORE_RUN = 12;
@@ -176,14 +178,14 @@ public final class SeedRun implements ClusterListener {
 
     /**
      * A flood leaves thousands of events, which pages of 256 bytes and buffers of 1 KiB deliver at a few per millisecond.
-     * It returns after the first settling period without an event, so a stalled delivery is not excused.
+     * It returns after the first settling period with fewer than {@value #MIN_DRAINED_EVENT_COUNT}, so only a backlog that drains is excused.
      */
     private void drainEventBacklog(StrategyNode strategy) {
         int eventCount;
         do {
             eventCount = strategy.getLog().getEvents().size();
             cluster.runUntilSettled();
-        } while (strategy.getLog().getEvents().size() > eventCount);
+        } while (strategy.getLog().getEvents().size() - eventCount >= MIN_DRAINED_EVENT_COUNT);
     }
 
     /** With ample limits and no halt, every strategy's next order to every venue must be acked. */

@@ -23,14 +23,27 @@ public final class SequencerAgent implements Agent {
     private static final int CHUNK_LIMIT = 16;
     private static final int ENTRIES_TYPE = 0;
 
+    /** While venue reports fill the window, requests still get one entry for this many. See journal/overload.md. */
+    private static final int REPORTS_PER_REQUEST = 3;
+
     private final Replica replica;
     private final StageChannels channels;
     private final Journal journal;
     private final HealthMonitor healthMonitor;
     private final ChunkQueue.Handler urgentAppender;
     private final ChunkQueue.Handler requestAppender;
+    private final ChunkQueue.Handler reportAppender = this::appendReports;
     private final UnsafeBuffer versionFrame =
             new UnsafeBuffer(new byte[Frame.HEADER_LENGTH + VersionEntryEncoder.BLOCK_LENGTH]);
+
+    /** Requests leave part of the window free, so that a flood delays no admin command or venue report. */
+    private final long reservedEntryCount;
+
+    private long requestReserveCount;
+
+    /** The reports that were appended while only the reserved part was free, and that no request has followed. */
+    private long precedingReportCount;
+
     private long versionedEpoch;
     private int firstChannelIndex;
     private long requestReadTimeNs;
@@ -46,11 +59,10 @@ public final class SequencerAgent implements Agent {
                 .wrap(versionFrame, bodyOffset)
                 .version(options.versions().min());
         healthMonitor = new HealthMonitor(replica, options, channels, storage, clock);
-        // Requests leave part of the window free, so that a flood delays no admin command or venue report.
-        long reservedEntryCount = options.maxUnappliedEntries() / 4;
+        reservedEntryCount = options.maxUnappliedEntries() / 4;
         urgentAppender = (epoch, buffer, offset, endOffset) -> appendEntries(epoch, buffer, offset, endOffset, 0);
         requestAppender = (epoch, buffer, offset, endOffset) ->
-                appendEntries(epoch, buffer, offset, endOffset, reservedEntryCount);
+                appendEntries(epoch, buffer, offset, endOffset, requestReserveCount);
     }
 
     @Override
@@ -59,8 +71,9 @@ public final class SequencerAgent implements Agent {
         if (tryAppendVersionEntry()) {
             workCount += channels.sequencer().adminEntries.poll(urgentAppender, CHUNK_LIMIT);
             workCount += channels.sequencer().engineEntries.poll(urgentAppender, CHUNK_LIMIT);
-            workCount += channels.sequencer().venueEntries.poll(urgentAppender, CHUNK_LIMIT);
-            workCount += pollStrategyStages();
+            workCount += pollDelayedRequests();
+            workCount += channels.sequencer().venueEntries.poll(reportAppender, CHUNK_LIMIT);
+            workCount += pollStrategyStages(reservedEntryCount);
         }
         workCount += replica.sealBatch();
         Probe.REQUEST_READ.recordIndex(journal.getLastIndex(), requestReadTimeNs);
@@ -84,8 +97,28 @@ public final class SequencerAgent implements Agent {
         return epoch <= versionedEpoch;
     }
 
+    private int pollDelayedRequests() {
+        if (precedingReportCount < REPORTS_PER_REQUEST) {
+            return 0;
+        }
+        long space = replica.getWindowSpace();
+        long requestCount = Math.min(precedingReportCount / REPORTS_PER_REQUEST, space);
+        precedingReportCount -= requestCount * REPORTS_PER_REQUEST;
+        return requestCount == 0 ? 0 : pollStrategyStages(space - requestCount);
+    }
+
+    private int appendReports(long epoch, DirectBuffer buffer, int startOffset, int endOffset) {
+        long initialSpace = replica.getWindowSpace();
+        int offset = appendEntries(epoch, buffer, startOffset, endOffset, 0);
+        long space = replica.getWindowSpace();
+        precedingReportCount =
+                space > reservedEntryCount ? 0 : precedingReportCount + Math.max(0, initialSpace - space);
+        return offset;
+    }
+
     /** Starts after the last stage that was served, so that none starves while the window is nearly full. */
-    private int pollStrategyStages() {
+    private int pollStrategyStages(long reserveCount) {
+        requestReserveCount = reserveCount;
         List<StrategyChannel> strategyChannels = channels.strategies().list();
         int workCount = 0;
         int index = firstChannelIndex;
@@ -111,13 +144,12 @@ public final class SequencerAgent implements Agent {
         return 1 + entries.poll(requestAppender, CHUNK_LIMIT - 1);
     }
 
-    private int appendEntries(
-            long epoch, DirectBuffer buffer, int startOffset, int endOffset, long reservedEntryCount) {
+    private int appendEntries(long epoch, DirectBuffer buffer, int startOffset, int endOffset, long reserveCount) {
         if (epoch != replica.getPrimaryEpoch()) {
             // The epoch has ended. Strategies and venues send these inputs again to the next primary.
             return endOffset;
         }
-        int offset = replica.appendFrames(buffer, startOffset, endOffset, reservedEntryCount);
+        int offset = replica.appendFrames(buffer, startOffset, endOffset, reserveCount);
         if (offset > startOffset) {
             channels.engine().uncommittedEntries.offer(ENTRIES_TYPE, buffer, startOffset, offset - startOffset);
         }
