@@ -1,6 +1,6 @@
 # Design decisions
 
-Each entry gives the problem, the options with their measurements, and what failed.
+Each entry gives the problem, the options with their measurements, and what failed. [Open faults](open-faults.md) lists what is still wrong.
 
 ## Replication and failover
 
@@ -23,6 +23,7 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [Replication transport: TCP or Aeron UDP](replication-transport.md)
 - [Pacing writes on a saturated network](write-pacing.md)
 - [Two million requests a second in four groups](scale.md)
+- [Packet loss, and the runs on separate machines](packet-loss.md)
 
 ## The state machine
 
@@ -40,6 +41,8 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [Replace chains and shared capacities](replace-chains.md)
 - [Streaming state images](state-images.md)
 - [Firm-wide limits across groups](allocations.md)
+- [Gaps in a session's request numbers](request-gaps.md)
+- [Busts after a session's removal](retired-sessions.md)
 
 ## Storage
 
@@ -71,6 +74,8 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [Where the engine thread's time goes](engine-thread-cost.md)
 - [Prefetching the rows of venue reports](answer-prefetch.md)
 - [The peer and floor benchmarks](peer-benchmark.md)
+- [Performance of release 0.2.0](performance-0.2.0.md)
+- [A full day on release 0.2.0](full-day.md)
 
 ## Testing
 
@@ -102,3 +107,6 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [The sequencer and the journal writer](commit-path.md)
 - [Partial partitions and packet loss](partial-partitions.md)
 - [Splitting the flat packages, and sharing the harnesses' code](package-splits.md)
+- [Which groups a command reaches](command-scope.md)
+- [Commands that left no way back to trading](operator-recovery.md)
+- [A restored group knows that it has lost history](restore.md)

@@ -41,9 +41,11 @@ Starting the venues before the gateways would fix both late-venue races too, but
 
 ## Remaining risks
 
-None of these was observed.
+Only the last of these was observed.
 
 - Three tests release an ephemeral port and bind it again, while other modules' tests run: `TcpConnectionTest`,
   `VenueProcessTest` and `GatewayProcessTest`.
 - `transfer-primary` is rightly refused while the target's disk is stalled for 250 ms, and three tests expect a transfer.
 - The invalid-frame test fails if its JVM stalls for the peer connection timeout, 600 ms, between handshake and frame.
+- `BenchEndToEndTest` once found no request in doubt after `STALL_THEN_PAUSE`, while other work saturated the machine. An unplanned second takeover is the
+  likely cause. In 24 repetitions of that fault, 273 to 312 were in doubt.
