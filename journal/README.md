@@ -61,6 +61,7 @@ Each entry gives the problem, the options with their measurements, and what fail
 
 - [The baseline](baseline.md)
 - [Performance of release 0.1.0](performance-0.1.0.md)
+- [Performance of release 0.3.0](performance-0.3.0.md)
 - [Where an order's time goes](order-path-latency.md)
 - [Which CPU runs the journal thread](journal-cpu.md)
 - [Keeping a flood out of the journal](flood-control.md)
