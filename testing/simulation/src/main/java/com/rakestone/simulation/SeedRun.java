@@ -19,9 +19,9 @@ import java.util.stream.Stream;
 
 /** One seeded run. After each phase with faults it must pass every check. Finally it must trade, and close its day. */
 public final class SeedRun implements ClusterListener {
-    /** Longer than the promised wait, so that a fault that stops service until its repair is detected. */
     private static final int MIN_DRAINED_EVENT_COUNT = 30;
 
+    /** Longer than the promised wait, so that a fault that stops service until its repair is detected. */
     private static final Duration SINGLE_FAULT_DURATION = Duration.ofMillis(1500);
 
     private static final int SEEDS_PER_RESTORE_RUN = 12;

@@ -63,11 +63,22 @@ public final class HistoryCheck implements Invariant {
     /** Sets an account's limits in each of its groups, and records the change for the checker. */
     public void changeLimits(AccountLimits limits) {
         long requestTimeNs = cluster.getTimeNs();
+        List<GroupResult> results = executeLimitChange(limits);
+        changes.addLimits(limits, results, requestTimeNs, cluster.getTimeNs());
+    }
+
+    /** Sets {@code limits} again. They can have applied since the earlier command that returned {@code results}. */
+    public void repeatLimitChange(AccountLimits limits, List<GroupResult> results, long requestTimeNs) {
+        executeLimitChange(limits);
+        changes.addLimits(limits, results, requestTimeNs, cluster.getTimeNs());
+    }
+
+    private List<GroupResult> executeLimitChange(AccountLimits limits) {
         Command command = new Command.SetLimits(LimitValues.ofAccount(limits));
         List<GroupResult> results =
                 cluster.getOperator().executeInScope(HaltTarget.ofAccount(limits.account()), command);
         cluster.getOperator().awaitCutConfirmation();
-        changes.addLimits(limits, results, requestTimeNs, cluster.getTimeNs());
+        return results;
     }
 
     public ScopeLimitChanges getScopeLimits() {

@@ -53,6 +53,9 @@ final class StaleRequests implements Invariant {
     private final HaltCheck halts;
     private final Map<RequestId, List<LongSupplier>> deadlinesById = new HashMap<>();
 
+    /** The strategy's deadline in simulated time, from the request's first entry. No clock jump shifts it. */
+    private final Map<RequestId, Long> elapsedTimeDeadlinesById = new HashMap<>();
+
     /** Each batch's wall-clock time minus its journal time, by journal time. */
     private final Map<EpochId, NavigableMap<Long, Long>> clockOffsetsByEpoch = new HashMap<>();
 
@@ -113,7 +116,7 @@ final class StaleRequests implements Invariant {
                         .mapToLong(LongSupplier::getAsLong)
                         .max()
                         .orElse(Long.MAX_VALUE);
-        if (delayNs > 0) {
+        if (delayNs > 0 && startTimeNs > elapsedTimeDeadlinesById.getOrDefault(id, Long.MIN_VALUE)) {
             throw new AssertionError(
                     "STALE_REQUEST: " + gateway + " sent " + id + " " + delayNs / 1e6 + " ms after its deadline");
         }
@@ -147,10 +150,12 @@ final class StaleRequests implements Invariant {
                         new DeadlineOrderEntryDecoder().wrap(buffer, offset + Frame.HEADER_LENGTH, 0, 0);
                 int strategyId = entry.strategyId();
                 long ownDeadlineNs = type == DeadlineOrderEntryDecoder.TEMPLATE_ID ? entry.sendDeadlineNs() : 0;
+                RequestId id = new RequestId(gateway.getGroupId(), strategyId, entry.clientOrderId());
+                if (ownDeadlineNs == 0) {
+                    elapsedTimeDeadlinesById.putIfAbsent(id, computeDeadline(strategyId, cluster.getTimeNs()));
+                }
                 deadlinesById
-                        .computeIfAbsent(
-                                new RequestId(gateway.getGroupId(), strategyId, entry.clientOrderId()),
-                                key -> new ArrayList<>())
+                        .computeIfAbsent(id, key -> new ArrayList<>())
                         .add(() -> sumLaterOffsets(epoch)
                                 + Math.min(
                                         Long.MAX_VALUE / 2,

@@ -153,18 +153,18 @@ final class RiskOperations {
     /** Changes limits during an interrupted account move. Returns the step that must run once the move has ended. */
     Runnable beginLimitChange(ClusterConfiguration file) {
         AccountLimits limits = limitsFactory.apply(Choices.pickElement(random, cluster.listAccounts()));
-        boolean isDone = operator
-                .executeWithFile(
-                        file,
-                        HaltTarget.ofAccount(limits.account()),
-                        new Command.SetLimits(LimitValues.ofAccount(limits)))
-                .stream()
-                .allMatch(result -> result.outcome() == Outcome.DONE);
+        long requestTimeNs = cluster.getTimeNs();
+        List<GroupResult> results = operator.executeWithFile(
+                file, HaltTarget.ofAccount(limits.account()), new Command.SetLimits(LimitValues.ofAccount(limits)));
         return () -> {
-            if (isDone) {
+            if (results.stream().allMatch(result -> result.outcome() == Outcome.DONE)) {
                 requireLimitsInForce(limits);
             }
-            invariants.getHistory().changeLimits(limits);
+            if (results.stream().allMatch(result -> result.outcome() == Outcome.REFUSED)) {
+                invariants.getHistory().changeLimits(limits);
+            } else {
+                invariants.getHistory().repeatLimitChange(limits, results, requestTimeNs);
+            }
         };
     }
 
