@@ -113,7 +113,7 @@ The targets call for runs of 30 s on a quiet host, and for the worst of 100 faul
 | Memory mode: p99.9 | 400 µs | 1,593 µs | Missed |
 | Memory mode: p50 and p99 over the echo's | 1x | 1.9x and 2.0x | Missed |
 | The primary's cores at 200,000 requests/s | 4 | 8.4 | Missed |
-| With one silent strategy | 2 | [2.12](thread-layout.md#merging-threads-at-a-low-load), on an earlier build | Missed |
+| With one silent strategy | 2 | [1.05](thread-layout.md#merging-threads-at-a-low-load) | Met |
 | Longest safepoint | 2 ms in 30 minutes | None in 30 s without faults; 28 to 62 ms with restarts | Missed with restarts; 30 minutes not run |
 | Rate held with p99 under 10 ms | 2,000,000/s | 800,000/s for 15 s; not 1,000,000/s | Missed |
 | p99 with random IDs and old retries at 1,000,000/s | 10 ms | 1,096 ms; every run failed | Missed |

@@ -108,7 +108,8 @@ of a higher load.
 | 100 requests/s | | 1.48 |
 | 200,000 requests/s | 8.5 | 8.2 to 8.5 |
 
-Two threads still spin: that one and the journal's.
+Two threads still spun: that one and the journal's. The journal thread now blocks at a low load too, since the standbys can commit without it. One silent strategy
+then costs 1.05 cores. The effect on the latency of a lone order was not measured.
 
 **Merging at the peak was built and rejected.** With one thread for the sequencer, engine, venue and event stages, and two for the strategies, the primary
 used 3.5 cores, which meets the target of 4. But p99 did not improve and the median got worse. p50 / p99 / p99.9 to the venue in µs:

@@ -69,8 +69,12 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
     /** On a shared thread, agents run in the order of their stages, so an order crosses them in one duty cycle. */
     void start(List<StageAgent> agents, StageChannels channels, ErrorHandler errorHandler) {
         List<StageAgent> allAgents = new ArrayList<>(agents);
+        LoadMonitor monitor = new LoadMonitor(
+                () -> channels.areOrdersExpected(Stage.ENGINE),
+                channels.engine().appliedPosition::getIndex,
+                SystemNanoClock.INSTANCE);
         if (!tuning.getSpinDuration().isZero()) {
-            allAgents.add(enableMerging(channels));
+            allAgents.add(enableMerging(monitor));
         }
         Map<String, Agent> pinningAgents = createPinningAgents(channels);
         workers.forEach((name, worker) -> {
@@ -78,7 +82,7 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
                     .filter(agent ->
                             getThreadName(agent.stage(), agent.instanceIndex()).equals(name))
                     .sorted(Comparator.comparing(StageAgent::stage))
-                    .flatMap(agent -> applyTuning(agent, channels));
+                    .flatMap(agent -> applyTuning(agent, channels, monitor));
             List<Agent> ownAgents = Stream.concat(stageAgents, Stream.ofNullable(pinningAgents.get(name)))
                     .toList();
             if (worker.isIdleBackoffAllowed()) {
@@ -105,11 +109,7 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
     }
 
     /** Merges the order path into the sequencer's thread at a low load. Returns the agent that detects it. */
-    private StageAgent enableMerging(StageChannels channels) {
-        LoadMonitor monitor = new LoadMonitor(
-                () -> channels.areOrdersExpected(Stage.ENGINE),
-                channels.engine().appliedPosition::getIndex,
-                SystemNanoClock.INSTANCE);
+    private StageAgent enableMerging(LoadMonitor monitor) {
         AgentThread sequencer = getWorker(Stage.SEQUENCER, 0).thread();
         listOrderPathThreads().stream()
                 .skip(1)
@@ -133,7 +133,8 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
         return agentsByThread;
     }
 
-    private Stream<Agent> applyTuning(StageAgent agent, StageChannels channels) {
+    /** An idle primary's journal thread may block, because the two standbys can commit without it. */
+    private Stream<Agent> applyTuning(StageAgent agent, StageChannels channels, LoadMonitor monitor) {
         Agent pinnedAgent = applyAffinity(agent, () -> channels.sequencer().isLagging);
         Duration spinDuration = getSpinDuration(agent.stage());
         return spinDuration.isZero()
@@ -141,7 +142,8 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
                 : Stream.of(
                         pinnedAgent,
                         new SpinKeepaliveAgent(
-                                () -> channels.areOrdersExpected(agent.stage()),
+                                () -> channels.areOrdersExpected(agent.stage())
+                                        && !(agent.stage() == Stage.JOURNAL && monitor.isLoadLow()),
                                 SystemNanoClock.INSTANCE,
                                 spinDuration));
     }
