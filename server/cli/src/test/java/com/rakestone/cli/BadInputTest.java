@@ -155,7 +155,7 @@ class BadInputTest extends ClusterTestBase {
     @Test
     void reconcileWithoutOneLedgerFailsUnlessVenuesAreSelected() {
         Path ledger = LedgerReader.getLedgerPath(
-                cluster.getConfiguration().getVenue("BRAVO").dataDirectory());
+                cluster.getConfiguration().getVenue("BRAVO").getDataDirectory());
 
         run("reconcile --settle 0 --ledger", ledger).expectRefusal("LEDGER_MISSING", "ALPHA");
         run("reconcile --settle 0 --venue BRAVO").expectDone().expectOutput("venues_not_compared", "ALPHA");
@@ -214,8 +214,8 @@ class BadInputTest extends ClusterTestBase {
 
     private Map<Address, Principal> getPrincipalsByAddress() {
         VenueConfiguration venue = cluster.getConfiguration().getVenue("ALPHA");
-        Map<Address, Principal> principals = new HashMap<>(
-                Map.of(venue.address(), venue.getTradePrincipal(), venue.cancelAddress(), venue.getCancelPrincipal()));
+        Map<Address, Principal> principals = new HashMap<>(Map.of(
+                venue.address(), venue.getTradePrincipal(), venue.getCancelAddress(), venue.getCancelPrincipal()));
         for (ReplicaConfiguration replica :
                 cluster.getConfiguration().getGroup(1).replicas()) {
 

@@ -42,6 +42,7 @@ public record ClusterConfiguration(
         strategies = List.copyOf(strategies);
         ConfigurationRules.checkNodes(groups, venues);
         ConfigurationRules.checkSessions(sessions, groups, venues);
+        ConfigurationRules.checkFixSessions(sessions, venues);
         ConfigurationRules.checkAdminKeys(adminKeys);
         ConfigurationRules.checkStrategies(strategies, new Routes(sessions));
     }

@@ -7,8 +7,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The rules that relate several tables of a configuration. Each check throws {@link InvalidSettingException}. */
@@ -28,7 +30,7 @@ final class ConfigurationRules {
                         resources,
                         "groups[" + index + "].replicas[" + replicaId + "]",
                         replica.getAddresses(),
-                        replica.dataDirectory());
+                        Optional.of(replica.dataDirectory()));
             }
         }
         for (int index = 0; index < venues.size(); index++) {
@@ -37,7 +39,8 @@ final class ConfigurationRules {
             reserveResources(
                     resources,
                     "venues[" + index + "]",
-                    List.of(venue.address(), venue.cancelAddress()),
+                    Stream.concat(Stream.of(venue.address()), venue.cancelAddress().stream())
+                            .toList(),
                     venue.dataDirectory());
         }
     }
@@ -64,6 +67,32 @@ final class ConfigurationRules {
                     sessions.stream().anyMatch(session -> session.group() == groupId),
                     "groups[" + index + "]",
                     "group " + groupId + " serves no session");
+        }
+    }
+
+    /** A venue permits one logon for each pair of CompIDs, and keeps one pair of sequence numbers for it. */
+    static void checkFixSessions(List<SessionConfiguration> sessions, List<VenueConfiguration> venues) {
+        Set<String> fixVenueNames = venues.stream()
+                .filter(VenueConfiguration::isFix)
+                .map(VenueConfiguration::name)
+                .collect(Collectors.toSet());
+        Set<List<String>> identities = new HashSet<>();
+        for (int index = 0; index < sessions.size(); index++) {
+            SessionConfiguration session = sessions.get(index);
+            String keyPath = "sessions[" + index + "].fix";
+            if (fixVenueNames.contains(session.venue())) {
+                InvalidSettingException.requirePresent(keyPath, session.fix());
+                String senderCompId = session.getFix().senderCompId();
+                require(
+                        identities.add(List.of(session.venue(), senderCompId)),
+                        keyPath + ".sender_comp_id",
+                        senderCompId + " is used twice at venue " + session.venue());
+            } else {
+                require(
+                        session.fix().isEmpty(),
+                        keyPath,
+                        "venue " + session.venue() + " does not have protocol = \"fix\"");
+            }
         }
     }
 
@@ -101,11 +130,12 @@ final class ConfigurationRules {
     }
 
     private static void reserveResources(
-            Set<String> resources, String keyPath, List<Address> addresses, Path dataDirectory) {
+            Set<String> resources, String keyPath, List<Address> addresses, Optional<Path> dataDirectory) {
         Stream.concat(
                         addresses.stream().map(address -> "address " + address),
-                        Stream.of("data_directory " + dataDirectory + " on "
-                                + addresses.get(0).host()))
+                        dataDirectory.stream()
+                                .map(directory -> "data_directory " + directory + " on "
+                                        + addresses.get(0).host()))
                 .forEach(resource -> require(resources.add(resource), keyPath, resource + " is used twice"));
     }
 
@@ -120,11 +150,7 @@ final class ConfigurationRules {
     }
 
     private static void requireNames(String keyPath, List<String> names) {
-        try {
-            names.forEach(name -> Names.requireValid("name", name));
-        } catch (IllegalArgumentException cause) {
-            throw new InvalidSettingException(keyPath, String.valueOf(cause.getMessage()));
-        }
+        InvalidSettingException.checkKey(keyPath, () -> names.forEach(name -> Names.requireValid("name", name)));
     }
 
     private static void require(boolean condition, String keyPath, String problem) {

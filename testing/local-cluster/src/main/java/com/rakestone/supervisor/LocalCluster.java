@@ -51,7 +51,7 @@ public final class LocalCluster implements AutoCloseable {
                     "venue-" + venue.id(),
                     configuration.clusterId(),
                     configurationFile,
-                    venue.dataDirectory(),
+                    venue.getDataDirectory(),
                     List.of("venue", "--venue=" + venue.name())));
         }
         venues.forEach(venue -> venue.addJvmOptions(JavaCommand.readOptions("participant.jvm.options")));

@@ -26,7 +26,7 @@ public record VenueOptions(String name, Port tradePort, Port cancelPort, VenueSw
         return new VenueOptions(
                 venue.name(),
                 new Port(venue.address().toBindAddress(venue.bindHost()), tradeKey),
-                new Port(venue.cancelAddress().toBindAddress(venue.bindHost()), cancelKey),
+                new Port(venue.getCancelAddress().toBindAddress(venue.bindHost()), cancelKey),
                 venue.simulator(),
                 sizes);
     }

@@ -69,7 +69,7 @@ public final class VenueProcess implements AutoCloseable {
     }
 
     private void startThreads(ClusterConfiguration configuration, VenueOptions options) {
-        Disk disk = FileSystemDisk.create(configuration.getVenue(options.name()).dataDirectory());
+        Disk disk = FileSystemDisk.create(configuration.getVenue(options.name()).getDataDirectory());
         resources.push(disk.lock());
         TransportContext context = TransportContext.createTcp();
         long blockTimeoutMs =

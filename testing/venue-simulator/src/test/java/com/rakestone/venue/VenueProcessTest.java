@@ -55,7 +55,7 @@ class VenueProcessTest {
     @Test
     void servesDirectCancelOverTcpAndLeavesReadableLedger() throws IOException {
         releasePorts();
-        InetSocketAddress address = venue.cancelAddress().toSocketAddress();
+        InetSocketAddress address = venue.getCancelAddress().toSocketAddress();
         VenueProcess process = VenueProcess.start(configuration, "ALPHA");
         try (process) {
             assertThat(DirectCancelClient.cancelAll(address, keys.loadVenueCancelKey(1), List.of(1), TIMEOUT))
@@ -67,7 +67,7 @@ class VenueProcessTest {
         }
         process.awaitTermination();
 
-        try (LedgerReader reader = LedgerReader.open(LedgerReader.getLedgerPath(venue.dataDirectory()))) {
+        try (LedgerReader reader = LedgerReader.open(LedgerReader.getLedgerPath(venue.getDataDirectory()))) {
             assertThat(reader.getHeader().venueName()).isEqualTo("ALPHA");
         }
     }

@@ -97,7 +97,7 @@ public final class ReconcileCommand extends ReplayCommand {
                 .flatMap(group -> configuration.getSessionsOfGroup(group.id()).stream())
                 .filter(session -> isVenueSelected(session.venue()))
                 .map(session -> LedgerReader.getLedgerPath(
-                        configuration.getVenue(session.venue()).dataDirectory()))
+                        configuration.getVenue(session.venue()).getDataDirectory()))
                 .distinct()
                 .toList();
     }
@@ -106,7 +106,7 @@ public final class ReconcileCommand extends ReplayCommand {
     private Stream<Path> streamOptionalLedgerPaths() {
         return ledgerPaths.isEmpty()
                 ? data.configuration.get().venues().stream()
-                        .map(venue -> LedgerReader.getLedgerPath(venue.dataDirectory()))
+                        .map(venue -> LedgerReader.getLedgerPath(venue.getDataDirectory()))
                         .filter(Files::exists)
                 : Stream.empty();
     }

@@ -71,7 +71,7 @@ final class VenueCancelAllCommand extends ReportingCommand {
     private VenueResult cancelOrders(ClusterConfiguration cluster, VenueConfiguration venue) {
         try {
             long canceledCount = DirectCancelClient.cancelAll(
-                    venue.cancelAddress().toSocketAddress(),
+                    venue.getCancelAddress().toSocketAddress(),
                     new KeyDirectory(cluster).loadVenueCancelKey(venue.id()),
                     cluster.listSessionIds(venue.name()),
                     timeout);

@@ -5,6 +5,7 @@ import com.rakestone.config.TextFiles;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import tools.jackson.core.JacksonException;
@@ -69,7 +70,12 @@ public final class Toml {
 
     /** Returns an instance of {@code type}, all of whose keys must be optional. */
     public static <T extends Record> T createDefaults(Class<T> type) {
-        return new RecordBinder(WORKING_DIRECTORY).bindRecord(parseTree(""), type);
+        return createDefaults(type, Map.of());
+    }
+
+    /** Returns an instance of {@code type} that has {@code requiredValues}, and defaults for its other keys. */
+    public static <T extends Record> T createDefaults(Class<T> type, Map<String, String> requiredValues) {
+        return new RecordBinder(WORKING_DIRECTORY).bindRecord(MAPPER.valueToTree(requiredValues), type);
     }
 
     /** Returns a copy of {@code settings} with each {@code key=value} assignment applied. Strings need no quotes. */

@@ -47,7 +47,7 @@ public record LedgerSource(Supplier<LedgerReader> ledgerOpener, int tradingDay) 
     }
 
     private static LedgerReader openLedger(VenueConfiguration venue) {
-        return LedgerReader.open(LedgerReader.getLedgerPath(venue.dataDirectory()));
+        return LedgerReader.open(LedgerReader.getLedgerPath(venue.getDataDirectory()));
     }
 
     private boolean isSelected(LedgerRow row) {

@@ -54,7 +54,8 @@ public final class VenueNode extends Node {
                 new VenueOptions.Port(
                         venue.address().toSocketAddress(), cluster.deriveCredential(venue.getTradePrincipal())),
                 new VenueOptions.Port(
-                        venue.cancelAddress().toSocketAddress(), cluster.deriveCredential(venue.getCancelPrincipal())),
+                        venue.getCancelAddress().toSocketAddress(),
+                        cluster.deriveCredential(venue.getCancelPrincipal())),
                 venue.simulator(),
                 cluster.getOptions().getVenueSizes());
     }

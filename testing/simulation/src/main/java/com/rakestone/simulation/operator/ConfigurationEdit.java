@@ -89,9 +89,9 @@ public enum ConfigurationEdit {
                 venueCount + 1,
                 name,
                 ConfigurationEditor.deriveNextAddress(last.address()),
-                ConfigurationEditor.deriveNextAddress(last.cancelAddress()),
+                ConfigurationEditor.deriveNextAddress(last.getCancelAddress()),
                 last.bindHost(),
-                last.dataDirectory().resolveSibling(name),
+                last.getDataDirectory().resolveSibling(name),
                 1,
                 last.simulator()));
         editor.sessions.addAll(editor.sessions.stream()

@@ -1,0 +1,108 @@
+package com.rakestone.protocol;
+
+import java.nio.charset.StandardCharsets;
+
+/**
+ * The ClOrdID of a FIX request: 6 base-36 digits for its trading day and strategy ID, then 13 for its client order ID.
+ * The encoding is reversible, so a report names its request without a table. An instance holds the last parsed ID.
+ */
+public final class FixOrderId {
+    public static final int LENGTH = 19;
+
+    /** In the ID of a cancel that the gateway made itself, whose client order ID is only a unique number. */
+    public static final int GATEWAY_STRATEGY_ID = 0;
+
+    private static final int PREFIX_LENGTH = 6;
+    private static final int RADIX = 36;
+    private static final byte[] DIGITS = "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ".getBytes(StandardCharsets.US_ASCII);
+    private static final long MAX_QUOTIENT = Long.divideUnsigned(-1L, RADIX);
+
+    /** Years are encoded modulo {@link #YEAR_COUNT}, and parsed as the range that starts here. */
+    private static final int FIRST_YEAR = 2000;
+
+    private static final int YEAR_COUNT = 89;
+    private static final int DAYS_PER_MONTH = 31;
+    private static final int DAYS_PER_YEAR = 12 * DAYS_PER_MONTH;
+
+    private int tradingDay;
+    private int strategyId;
+    private long clientOrderId;
+
+    public static String format(int tradingDay, int strategyId, long clientOrderId) {
+        byte[] bytes = new byte[LENGTH];
+        encode(bytes, 0, tradingDay, strategyId, clientOrderId);
+        return new String(bytes, StandardCharsets.US_ASCII);
+    }
+
+    /** Writes {@value #LENGTH} bytes. {@code tradingDay} has the form YYYYMMDD. */
+    public static void encode(byte[] bytes, int offset, int tradingDay, int strategyId, long clientOrderId) {
+        int dayIndex = Math.floorMod(tradingDay / 10_000 - FIRST_YEAR, YEAR_COUNT) * DAYS_PER_YEAR
+                + (tradingDay / 100 % 100 - 1) * DAYS_PER_MONTH
+                + (tradingDay % 100 - 1);
+        putDigits(bytes, offset, PREFIX_LENGTH, (long) dayIndex << Short.SIZE | strategyId);
+        long quotient = (clientOrderId >>> 1) / (RADIX / 2);
+        putDigits(bytes, offset + PREFIX_LENGTH, LENGTH - PREFIX_LENGTH - 1, quotient);
+        bytes[offset + LENGTH - 1] = DIGITS[(int) (clientOrderId - quotient * RADIX)];
+    }
+
+    /** Returns false, and keeps the previous ID, unless {@code text} is an ID that {@link #encode} can write. */
+    public boolean tryParse(CharSequence text) {
+        if (text.length() != LENGTH) {
+            return false;
+        }
+        long prefix = parseDigits(text, 0, PREFIX_LENGTH);
+        long quotient = parseDigits(text, PREFIX_LENGTH, LENGTH - 1);
+        long lastDigit = parseDigits(text, LENGTH - 1, LENGTH);
+        long id = quotient * RADIX + lastDigit;
+        int dayIndex = (int) (prefix >> Short.SIZE);
+        if ((prefix | quotient | lastDigit) < 0
+                || quotient > MAX_QUOTIENT
+                || (quotient == MAX_QUOTIENT && id >= 0)
+                || dayIndex >= YEAR_COUNT * DAYS_PER_YEAR) {
+            return false;
+        }
+        tradingDay = (FIRST_YEAR + dayIndex / DAYS_PER_YEAR) * 10_000
+                + (dayIndex % DAYS_PER_YEAR / DAYS_PER_MONTH + 1) * 100
+                + (dayIndex % DAYS_PER_MONTH + 1);
+        strategyId = (char) prefix;
+        clientOrderId = id;
+        return true;
+    }
+
+    public int getTradingDay() {
+        return tradingDay;
+    }
+
+    public int getStrategyId() {
+        return strategyId;
+    }
+
+    public long getClientOrderId() {
+        return clientOrderId;
+    }
+
+    private static void putDigits(byte[] bytes, int offset, int digitCount, long value) {
+        long remainder = value;
+        for (int index = offset + digitCount - 1; index >= offset; index--) {
+            long quotient = remainder / RADIX;
+            bytes[index] = DIGITS[(int) (remainder - quotient * RADIX)];
+            remainder = quotient;
+        }
+    }
+
+    /** Returns -1 if a character is not a digit. At most 12 digits fit. */
+    private static long parseDigits(CharSequence text, int startIndex, int endIndex) {
+        long value = 0;
+        for (int index = startIndex; index < endIndex; index++) {
+            char character = text.charAt(index);
+            if (character >= '0' && character <= '9') {
+                value = value * RADIX + (character - '0');
+            } else if (character >= 'A' && character <= 'Z') {
+                value = value * RADIX + (character - 'A' + 10);
+            } else {
+                return -1;
+            }
+        }
+        return value;
+    }
+}

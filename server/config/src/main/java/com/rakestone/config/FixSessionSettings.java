@@ -1,0 +1,49 @@
+package com.rakestone.config;
+
+import com.rakestone.config.toml.InvalidSettingException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The {@code [sessions.fix]} table: the identity of one FIX session.
+ *
+ * @param credentialsFile has one {@code TAG=VALUE} on each line, such as {@code 554=password}, for the Logon
+ */
+public record FixSessionSettings(String senderCompId, Optional<Path> credentialsFile) {
+    private static final int MAX_CREDENTIAL_COUNT = 16;
+
+    public FixSessionSettings {
+        InvalidSettingException.checkKey(
+                "sender_comp_id", () -> FixField.requireValidValue("'" + senderCompId + "'", senderCompId));
+    }
+
+    public FixSessionSettings(String senderCompId) {
+        this(senderCompId, Optional.empty());
+    }
+
+    /** Reads the credentials file, or throws an {@link InvalidInputException} that names the line but not its value. */
+    public List<FixField> loadCredentials() {
+        return credentialsFile.map(FixSessionSettings::readFields).orElse(List.of());
+    }
+
+    private static List<FixField> readFields(Path file) {
+        List<FixField> fields = new ArrayList<>();
+        List<String> lines = TextFiles.read(file).lines().toList();
+        for (int index = 0; index < lines.size(); index++) {
+            if (lines.get(index).isBlank()) {
+                continue;
+            }
+            if (fields.size() == MAX_CREDENTIAL_COUNT) {
+                throw new InvalidInputException(file, index + 1, "more than " + MAX_CREDENTIAL_COUNT + " fields");
+            }
+            try {
+                fields.add(FixField.parse(lines.get(index)));
+            } catch (IllegalArgumentException cause) {
+                throw new InvalidInputException(file, index + 1, String.valueOf(cause.getMessage()));
+            }
+        }
+        return fields;
+    }
+}

@@ -1,0 +1,132 @@
+package com.rakestone.config;
+
+import com.rakestone.config.toml.Default;
+import com.rakestone.config.toml.InvalidSettingException;
+import com.rakestone.config.toml.Range;
+import com.rakestone.config.toml.Toml;
+import com.rakestone.protocol.Names;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * The {@code [venues.fix]} table: how one venue's FIX dialect differs from the others.
+ *
+ * @param heartbeatIntervalSeconds the venue keeps a frozen primary's logon for about three intervals
+ * @param maxRequestsPerSecond the throttle of each session; 0 for none
+ * @param headerTags constant {@code TAG=VALUE} fields of every message
+ * @param logonTags constant fields of a Logon
+ * @param orderTags constant fields of a new order and a replace
+ * @param traderTag the FIX tag that carries an order's trader tag; 0 omits it, as for the next two
+ * @param symbols {@code NAME=VENUE_NAME} for each symbol that the venue names differently
+ */
+public record FixVenueSettings(
+        String targetCompId,
+        @Default("'4.4'") String version,
+        @Default("1") @Range(min = 1, max = 300) int heartbeatIntervalSeconds,
+        @Default("'resend'") PossibleDuplicates possibleDuplicates,
+        @Default("'scheduled'") SequenceReset sequenceReset,
+        @Default("0") @Range(max = 100_000_000) int maxRequestsPerSecond,
+        @Default("[]") List<String> headerTags,
+        @Default("[]") List<String> logonTags,
+        @Default("[]") List<String> orderTags,
+        @Default("0") @Range(max = FixField.MAX_TAG) int traderTag,
+        @Default("0") @Range(max = FixField.MAX_TAG) int algorithmTag,
+        @Default("0") @Range(max = FixField.MAX_TAG) int userTag,
+        @Default("[]") List<String> symbols) {
+    private static final List<String> VERSIONS = List.of("4.2", "4.4");
+    private static final int MAX_TAG_COUNT = 16;
+
+    public FixVenueSettings {
+        InvalidSettingException.checkKey(
+                "target_comp_id", () -> FixField.requireValidValue("'" + targetCompId + "'", targetCompId));
+        if (!VERSIONS.contains(version)) {
+            throw new InvalidSettingException("version", "\"" + version + "\" is not one of " + VERSIONS);
+        }
+        checkFields("header_tags", headerTags);
+        checkFields("logon_tags", logonTags);
+        checkFields("order_tags", orderTags);
+        Set<Integer> usedTags = new HashSet<>();
+        Stream.concat(headerTags.stream(), orderTags.stream())
+                .forEach(field -> usedTags.add(FixField.parse(field).tag()));
+        checkPassThroughTag("trader_tag", traderTag, usedTags);
+        checkPassThroughTag("algorithm_tag", algorithmTag, usedTags);
+        checkPassThroughTag("user_tag", userTag, usedTags);
+        InvalidSettingException.checkKey("symbols", () -> parseSymbols(symbols));
+    }
+
+    /** What a ResendRequest gets for an order that the venue lacks. */
+    public enum PossibleDuplicates {
+        /** The order, with PossDupFlag. */
+        RESEND,
+        /** The order without the flag, for a venue that rejects flagged orders but accepts late ones. */
+        RESEND_UNFLAGGED,
+        /** A GapFill. The order then ends as unsent, once the venue has confirmed that it does not know it. */
+        GAP_FILL
+    }
+
+    /** When both sides restart their sequence numbers at 1. */
+    public enum SequenceReset {
+        /** The venue restarts them by itself between trading days. */
+        SCHEDULED,
+        /** A Logon with ResetSeqNumFlag restarts them, before the trading day's first order. */
+        LOGON,
+        NEVER
+    }
+
+    /** Returns the default settings for a venue. */
+    public static FixVenueSettings create(String targetCompId) {
+        return Toml.createDefaults(FixVenueSettings.class, Map.of("target_comp_id", targetCompId));
+    }
+
+    /** Returns a copy with each {@code key=value} assignment applied. */
+    public FixVenueSettings withOverrides(List<String> assignments) {
+        return Toml.applyOverrides(this, FixVenueSettings.class, assignments);
+    }
+
+    public String getBeginString() {
+        return "FIX." + version;
+    }
+
+    /** Returns the venue's name for each symbol that has another one there. */
+    public Map<String, String> getVenueSymbols() {
+        return parseSymbols(symbols);
+    }
+
+    private static void checkFields(String key, List<String> fields) {
+        if (fields.size() > MAX_TAG_COUNT) {
+            throw new InvalidSettingException(key, fields.size() + " fields exceed the maximum of " + MAX_TAG_COUNT);
+        }
+        for (int index = 0; index < fields.size(); index++) {
+            String field = fields.get(index);
+            InvalidSettingException.checkKey(key + "[" + index + "]", () -> FixField.parse(field));
+        }
+    }
+
+    private static void checkPassThroughTag(String key, int tag, Set<Integer> usedTags) {
+        InvalidSettingException.checkKey(key, () -> FixField.requireUnreservedTag(tag));
+        if (tag != 0 && !usedTags.add(tag)) {
+            throw new InvalidSettingException(key, "tag " + tag + " is used twice");
+        }
+    }
+
+    private static Map<String, String> parseSymbols(List<String> mappings) {
+        Map<String, String> venueSymbols = new LinkedHashMap<>();
+        Set<String> venueNames = new HashSet<>();
+        for (String mapping : mappings) {
+            String[] names = mapping.split("=", 2);
+            if (names.length != 2) {
+                throw new IllegalArgumentException("'" + mapping + "' is not in the format NAME=VENUE_NAME");
+            }
+            Names.requireValid("symbol", names[0]);
+            Names.requireValid("venue symbol", names[1]);
+            if (venueSymbols.put(names[0], names[1]) != null || !venueNames.add(names[1])) {
+                throw new IllegalArgumentException("'" + mapping + "' repeats a name of an earlier mapping");
+            }
+        }
+        return venueSymbols;
+    }
+}
