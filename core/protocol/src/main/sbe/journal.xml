@@ -87,6 +87,44 @@
             <validValue name="HELD_FROZEN" description="After a restore: the member is frozen">15</validValue>
             <validValue name="BALANCES_END" description="After a restore: the sender has repeated every balance">16</validValue>
     </enum>
+    <!-- When the message numbers of a sequenced session restart at 1. -->
+    <enum name="SequenceResetPolicy" encodingType="uint8">
+      <validValue name="NEVER">1</validValue>
+      <validValue name="VENUE_SCHEDULE" description="The venue restarts its numbers between two trading days">2</validValue>
+      <validValue name="LOGON_FLAG" description="The first Logon of a trading day has ResetSeqNumFlag">3</validValue>
+    </enum>
+    <!-- What a SessionControlEntry records. -->
+    <enum name="SessionControlType" encodingType="uint8">
+      <validValue name="CONNECT">1</validValue>
+      <validValue name="DISCONNECT">2</validValue>
+      <validValue name="TIMER">3</validValue>
+    </enum>
+    <!-- The messages of a sequenced session, in no wire encoding. The types from PENDING on name an order. -->
+    <enum name="InboundType" encodingType="uint8">
+      <validValue name="LOGON">1</validValue>
+      <validValue name="LOGOUT" description="argument is the number that the venue expected, if it found ours too low">2</validValue>
+      <validValue name="HEARTBEAT" description="argument is the TestReqID">3</validValue>
+      <validValue name="TEST_REQUEST">4</validValue>
+      <validValue name="RESEND_REQUEST" description="argument is the BeginSeqNo">5</validValue>
+      <validValue name="GAP_FILL" description="argument is the NewSeqNo">6</validValue>
+      <validValue name="SEQUENCE_RESET" description="In reset mode. argument is the NewSeqNo">7</validValue>
+      <validValue name="MESSAGE_REJECT" description="A session or business reject. argument is the RefSeqNum">8</validValue>
+      <validValue name="IGNORED" description="Only consumes its number">9</validValue>
+      <validValue name="UNEXPECTED" description="A report that the adapter cannot decode">10</validValue>
+      <validValue name="GARBLED" description="Bytes that are no message of this session">11</validValue>
+      <validValue name="PENDING" description="The venue has the order, and has not decided on it">12</validValue>
+      <validValue name="ACCEPTED">13</validValue>
+      <validValue name="REJECTED">14</validValue>
+      <validValue name="DUPLICATE_ORDER" description="A reject because the ID is in use, which proves nothing about the order">15</validValue>
+      <validValue name="CANCELED">16</validValue>
+      <validValue name="CANCEL_REJECTED">17</validValue>
+      <validValue name="REPLACED">18</validValue>
+      <validValue name="REPLACE_REJECTED">19</validValue>
+      <validValue name="RESTATED" description="The venue has changed the quantity or the price">20</validValue>
+      <validValue name="FILLED">21</validValue>
+      <validValue name="BUSTED">22</validValue>
+      <validValue name="CORRECTED">23</validValue>
+    </enum>
   </types>
 
   <!-- Types 1 to 5 are strategy requests and start with the same three fields. A request under a stale logonNumber is ignored.
@@ -519,5 +557,41 @@
   <sbe:message name="VenueRequestNumberEntry" id="130">
     <field name="lastRequestNumber" id="1" type="int64"/>
     <field name="sessionId" id="2" type="uint16"/>
+  </sbe:message>
+
+  <!-- From version 3. A connection event of a sequenced session, with the primary's settings. The first one makes the session sequenced. -->
+  <sbe:message name="SessionControlEntry" id="180">
+    <field name="logonNumber" id="1" type="int64" description="With the epoch of the batch, it names a new connection"/>
+    <field name="heartbeatIntervalMs" id="2" type="int32"/>
+    <field name="reportTimeoutMs" id="3" type="int32"/>
+    <field name="maxRequestsPerSecond" id="4" type="int32" description="0 for no throttle"/>
+    <field name="sessionId" id="5" type="uint16"/>
+    <field name="type" id="6" type="SessionControlType"/>
+    <field name="resetPolicy" id="7" type="SequenceResetPolicy"/>
+  </sbe:message>
+
+  <!-- From version 3. A message from the venue of a sequenced session. InboundMessage describes the fields. -->
+  <sbe:message name="InboundMessageEntry" id="181">
+    <field name="argument" id="1" type="int64" description="For a type that names an order: the client order ID"/>
+    <field name="transactTimeNs" id="2" type="int64"/>
+    <field name="sequenceNumber" id="3" type="uint32"/>
+    <field name="tradingDay" id="4" type="int32"/>
+    <field name="sessionId" id="5" type="uint16"/>
+    <field name="strategyId" id="6" type="uint16"/>
+    <field name="type" id="7" type="InboundType"/>
+    <field name="isPossibleDuplicate" id="8" type="uint8"/>
+    <field name="reason" id="9" type="Reason"/>
+    <field name="side" id="10" type="Side"/>
+    <group name="terms" id="11" description="One element for an execution or a restatement, otherwise none">
+      <field name="executionId" id="12" type="int64"/>
+      <field name="referencedExecutionId" id="13" type="int64"/>
+      <field name="quantity" id="14" type="int64"/>
+      <field name="price" id="15" type="int64"/>
+      <field name="accountId" id="16" type="int32"/>
+      <field name="symbolId" id="17" type="int32"/>
+    </group>
+    <data name="venueOrderId" id="18" type="Text"/>
+    <data name="venueExecutionId" id="19" type="Text"/>
+    <data name="text" id="20" type="Text"/>
   </sbe:message>
 </sbe:messageSchema>

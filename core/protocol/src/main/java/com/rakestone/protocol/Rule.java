@@ -129,6 +129,8 @@ public enum Rule {
     SYMBOL_VALUATIONS(Versions.V3),
     /** A new order may have instructions, the time in force FOK, or the side SELL_SHORT, as may its executions. */
     EXTENDED_ORDER_TERMS(Versions.V3),
+    /** The state machine runs the session layer of a venue that numbers its messages, as FIX does. */
+    SEQUENCED_SESSIONS(Versions.V3),
     ;
 
     private final int version;

@@ -10,9 +10,13 @@ final class SessionChannel {
     final AtomicLong lastRequestNumber = new AtomicLong();
     final AtomicLong lastReportSequence = new AtomicLong();
     volatile ReferenceSnapshot referenceData = ReferenceSnapshot.EMPTY;
+    volatile boolean mayConnect;
 
     /** Set by the venue stage. The engine stage fills it. */
     volatile @Nullable RequestStream stream;
+
+    /** As {@link #stream}, for a {@link SequencedSession}. */
+    volatile @Nullable OutboundStream outboundStream;
 
     /** Set by the venue stage while it needs a wakeup for each change of {@link #lastReportSequence}. */
     volatile boolean isReportWindowFull;

@@ -2,9 +2,12 @@ package com.rakestone.gateway.session;
 
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.gateway.pipeline.ChunkQueue;
+import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.InboundMessageCodec;
 import com.rakestone.protocol.ReportRunWriter;
 import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.ExecutionReportEntryEncoder;
+import com.rakestone.protocol.sbe.InboundMessageEntryEncoder;
 import com.rakestone.protocol.sbe.OrderWithheldEntryEncoder;
 import com.rakestone.protocol.sbe.ReportRunEntryEncoder;
 import java.util.function.LongSupplier;
@@ -24,6 +27,7 @@ public final class SessionJournal {
     private final LongSupplier logonNumbers;
     private final ReportRunWriter run;
     private final OrderWithheldEntryEncoder withheldEntry = new OrderWithheldEntryEncoder();
+    private final InboundMessageCodec messageCodec = new InboundMessageCodec();
     private ReplicatedSessionState state = ReplicatedSessionState.INITIAL;
 
     SessionJournal(
@@ -132,13 +136,37 @@ public final class SessionJournal {
             throw new IllegalStateException(
                     "fencingModel " + fencingModel + " cannot prove requestNumber " + requestNumber + " unsent");
         }
-        claimEntry(withheldEntry).sessionId(sessionId).requestNumber(requestNumber);
+        appendWithheldRequest(requestNumber);
     }
 
     /** Appends an entry that changes the session's replicated state, and wraps {@code encoder} around its body. */
     public <T extends MessageEncoderFlyweight> T claimEntry(T encoder) {
         flushReports();
         return entries.claimMessage(encoder);
+    }
+
+    void appendWithheldRequest(long requestNumber) {
+        claimEntry(withheldEntry).sessionId(sessionId).requestNumber(requestNumber);
+    }
+
+    void appendMessage(InboundMessage message) {
+        int offset = entries.claimFrame(
+                InboundMessageEntryEncoder.TEMPLATE_ID, InboundMessageCodec.computeBodyLength(message));
+        messageCodec.encodeBody(sessionId, message, entries.getBuffer(), offset);
+    }
+
+    boolean mayConnect() {
+        return channel.mayConnect;
+    }
+
+    OutboundStream openOutboundStream(long epoch, long logonNumber) {
+        OutboundStream stream = new OutboundStream(epoch, logonNumber, engineWakeup);
+        channel.outboundStream = stream;
+        return stream;
+    }
+
+    void closeOutboundStream() {
+        channel.outboundStream = null;
     }
 
     /** Ends the open run of reports. */

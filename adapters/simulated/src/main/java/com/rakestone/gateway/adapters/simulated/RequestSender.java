@@ -4,10 +4,10 @@ import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.gateway.session.RequestStream;
 import com.rakestone.gateway.session.SessionContext;
 import com.rakestone.gateway.session.SessionJournal;
+import com.rakestone.gateway.session.Throttle;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.VenueRequestCodec;
 import com.rakestone.transport.Connection;
-import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.EpochNanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -16,11 +16,6 @@ import org.agrona.concurrent.UnsafeBuffer;
  * request never waits in the send buffer, so it is checked just before its write.
  */
 final class RequestSender {
-    /** Unused allowance is kept for this long, so that a thread that wakes late still reaches the rate. */
-    private static final long MAX_CREDIT_NS = TimeUnit.MILLISECONDS.toNanos(10);
-
-    /** One second's allowance is spread over this period, which leaves room for the credit and for network jitter. */
-    private static final long PACING_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(1030);
 
     /** Each cancel behind a throttle makes the engine stage check the whole stream, so it holds only 20 ms of requests. */
     private static final int STREAM_FILLS_PER_SECOND = 50;
@@ -34,14 +29,12 @@ final class RequestSender {
     private final RequestStream stream;
     private final UnsafeBuffer frames;
     private final int batchCapacity;
-    private final long sendIntervalNs;
+    private final Throttle throttle;
     private ReferenceSnapshot referenceData = ReferenceSnapshot.EMPTY;
     private VenueRequestCodec codec = new VenueRequestCodec(referenceData.accounts(), referenceData.symbols());
 
     /** Shrinks to what a full socket takes, so that a backlog is not encoded again in every duty cycle. */
     private int maxBatchSize;
-
-    private long nextSendTimeNs;
 
     RequestSender(
             SessionContext context,
@@ -63,8 +56,8 @@ final class RequestSender {
                 hasThrottle
                         ? maxRequestsPerSecond / STREAM_FILLS_PER_SECOND
                         : sendCapacity / VenueRequestCodec.ORDER_FRAME_LENGTH);
-        sendIntervalNs = hasThrottle ? PACING_PERIOD_NS / maxRequestsPerSecond : 0;
-        nextSendTimeNs = context.transport().clock().nanoTime() + sendIntervalNs;
+        throttle =
+                new Throttle(maxRequestsPerSecond, context.transport().clock().nanoTime());
     }
 
     /** Returns the number of requests written to the socket or withheld. */
@@ -79,9 +72,9 @@ final class RequestSender {
         if (connection.getUnsentByteCount() > 0 || !connection.isOpen()) {
             return withheldCount;
         }
-        nextSendTimeNs = Math.max(nextSendTimeNs, nowNs - MAX_CREDIT_NS);
+        long allowance = Math.min(maxBatchSize, throttle.pollAllowance(nowNs));
         updateCodec();
-        int sentCount = appendRequests(Math.min(tail - stream.getHead(), computeAllowance(nowNs)), wallClockNs);
+        int sentCount = appendRequests(Math.min(tail - stream.getHead(), allowance), wallClockNs);
         int writtenLength = connection.flush();
         if (connection.getUnsentByteCount() > 0) {
             sentCount = retractUnwrittenRequests(writtenLength);
@@ -90,14 +83,8 @@ final class RequestSender {
             maxBatchSize = Math.min(batchCapacity, 2 * maxBatchSize);
         }
         stream.setHead(stream.getHead() + sentCount);
-        nextSendTimeNs += sentCount * sendIntervalNs;
+        throttle.recordRequests(sentCount);
         return withheldCount + sentCount;
-    }
-
-    private long computeAllowance(long nowNs) {
-        return sendIntervalNs == 0
-                ? maxBatchSize
-                : Math.min(maxBatchSize, Math.floorDiv(nowNs - nextSendTimeNs, sendIntervalNs) + 1);
     }
 
     @SuppressWarnings("ReferenceEquality") // Each change publishes a new instance.

@@ -1,0 +1,50 @@
+package com.rakestone.engine.api;
+
+import com.rakestone.protocol.OutboundMessage;
+
+/**
+ * A read-only view of a sequenced session's connection and slots, for the engine thread between entries. A slot is an
+ * outbound message number with its content. The caller keeps the cursor.
+ */
+public interface OutboundQueue {
+    /** Returns whether a connect would get a Logon. */
+    boolean mayConnect();
+
+    /** Returns whether the latest applied connect has these numbers. The other methods describe that connection. */
+    boolean isLatestConnection(long epoch, long logonNumber);
+
+    Phase getPhase();
+
+    /** Returns the connection's first slot. */
+    long getLogonSlot();
+
+    long getNextSlot();
+
+    /** The venue has consumed every slot up to the result. */
+    long getConfirmedSlot();
+
+    /** Returns how many ResendRequests of this connection were applied. */
+    long getResendCount();
+
+    /** Returns the first slot of the latest resend. */
+    long getResendBeginSlot();
+
+    /** Returns the slot after the last one of the latest resend. */
+    long getResendEndSlot();
+
+    /** Copies a slot below {@link #getNextSlot}. A resent session message becomes a gap fill. */
+    void copySlot(long slot, boolean isResent, OutboundMessage target);
+
+    /** Snapshots store the ordinals. */
+    enum Phase {
+        /** Nothing may be written. */
+        DOWN,
+        /** Only the Logon may be written. */
+        LOGON_SENT,
+        /** Gaps are being closed, and requests get no slot. */
+        RECOVERING,
+        OPEN,
+        /** The connection ends after the assigned slots. */
+        LOGOUT_SENT
+    }
+}

@@ -1,0 +1,104 @@
+package com.rakestone.protocol;
+
+import com.rakestone.protocol.sbe.InboundType;
+import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.protocol.sbe.Side;
+
+/** A message from the venue of a sequenced session, in no wire encoding. One instance is reused. */
+public final class InboundMessage {
+    /** An account or a symbol that the message omits, or that the journal lacks. */
+    public static final int UNKNOWN_ID = -1;
+
+    private static final int MAX_DECIMAL_LENGTH = 18;
+    private static final long FNV_OFFSET_BASIS = 0xCBF29CE484222325L;
+    private static final long FNV_PRIME = 0x100000001B3L;
+
+    /** Above every number of {@link #MAX_DECIMAL_LENGTH} digits. */
+    private static final long HASHED_ID_FLAG = 1L << 62;
+
+    public InboundType type = InboundType.IGNORED;
+
+    /** The MsgSeqNum; 0 for {@link InboundType#GARBLED}. */
+    public long sequenceNumber;
+
+    public boolean isPossibleDuplicate;
+
+    /** The one value of a session message; see {@link InboundType}. */
+    public long argument;
+
+    public int tradingDay;
+    public int strategyId;
+
+    /** The ID of the answered replace, or else any ID of the order's chain. */
+    public long clientOrderId;
+
+    public Reason reason = Reason.NONE;
+
+    /** A result of {@link #toExecutionId}. */
+    public long executionId;
+
+    /** The execution that is busted or corrected. */
+    public long referencedExecutionId;
+
+    /** Of the execution, or of the restated order. 0 if the message omits it, as is {@link #price}. */
+    public long quantity;
+
+    public long price;
+    public int accountId;
+    public int symbolId;
+    public Side side = Side.NULL_VAL;
+
+    /** The venue's Unix time; 0 if the message has none. */
+    public long transactTimeNs;
+
+    public CharSequence venueOrderId = "";
+    public CharSequence venueExecutionId = "";
+    public CharSequence text = "";
+
+    /** Returns the value of a positive decimal ID without leading zeros, and a 62-bit hash of any other. */
+    public static long toExecutionId(CharSequence text) {
+        boolean isDecimal = text.length() > 0 && text.length() <= MAX_DECIMAL_LENGTH && text.charAt(0) != '0';
+        long value = 0;
+        long hash = FNV_OFFSET_BASIS;
+        for (int index = 0; index < text.length(); index++) {
+            char character = text.charAt(index);
+            isDecimal &= character >= '0' && character <= '9';
+            value = 10 * value + character - '0';
+            hash = (hash ^ character) * FNV_PRIME;
+        }
+        return isDecimal ? value : HASHED_ID_FLAG | (hash & (HASHED_ID_FLAG - 1));
+    }
+
+    /** Starts another message, and clears every other field. */
+    public InboundMessage reset(InboundType type, long sequenceNumber, boolean isPossibleDuplicate) {
+        this.type = type;
+        this.sequenceNumber = sequenceNumber;
+        this.isPossibleDuplicate = isPossibleDuplicate;
+        argument = 0;
+        tradingDay = 0;
+        strategyId = 0;
+        clientOrderId = 0;
+        reason = Reason.NONE;
+        executionId = 0;
+        referencedExecutionId = 0;
+        quantity = 0;
+        price = 0;
+        accountId = UNKNOWN_ID;
+        symbolId = UNKNOWN_ID;
+        side = Side.NULL_VAL;
+        transactTimeNs = 0;
+        venueOrderId = "";
+        venueExecutionId = "";
+        text = "";
+        return this;
+    }
+
+    /** Returns whether the message names an order. */
+    public boolean isReport() {
+        return type.value() >= InboundType.PENDING.value() && type.value() <= InboundType.CORRECTED.value();
+    }
+
+    public boolean isExecution() {
+        return type == InboundType.FILLED || type == InboundType.BUSTED || type == InboundType.CORRECTED;
+    }
+}

@@ -1,0 +1,149 @@
+package com.rakestone.protocol;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import com.rakestone.protocol.sbe.InboundMessageEntryDecoder;
+import com.rakestone.protocol.sbe.InboundMessageEntryDecoder.TermsDecoder;
+import com.rakestone.protocol.sbe.InboundMessageEntryEncoder;
+import com.rakestone.protocol.sbe.InboundType;
+import org.agrona.AsciiSequenceView;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+
+/** Converts between an {@link InboundMessage} and the body of an InboundMessageEntry, without allocating. */
+public final class InboundMessageCodec {
+    /** Longer texts are truncated, so that the entry fits the shortest batch that a journal may be configured with. */
+    public static final int MAX_ID_LENGTH = 64;
+
+    public static final int MAX_TEXT_LENGTH = 200;
+
+    private static final long MAX_SEQUENCE_NUMBER = 0xFFFF_FFFFL;
+    private static final int TEXT_COUNT = 3;
+    private static final int TERMS_OFFSET = InboundMessageEntryDecoder.BLOCK_LENGTH + TermsDecoder.sbeHeaderSize();
+
+    private final InboundMessageEntryEncoder encoder = new InboundMessageEntryEncoder();
+    private final InboundMessageEntryDecoder decoder = new InboundMessageEntryDecoder();
+    private final AsciiSequenceView venueOrderId = new AsciiSequenceView();
+    private final AsciiSequenceView venueExecutionId = new AsciiSequenceView();
+    private final AsciiSequenceView text = new AsciiSequenceView();
+
+    public static int computeBodyLength(InboundMessage message) {
+        return TERMS_OFFSET
+                + (hasTerms(message) ? TermsDecoder.sbeBlockLength() : 0)
+                + TEXT_COUNT * Short.BYTES
+                + Math.min(MAX_ID_LENGTH, message.venueOrderId.length())
+                + Math.min(MAX_ID_LENGTH, message.venueExecutionId.length())
+                + Math.min(MAX_TEXT_LENGTH, message.text.length());
+    }
+
+    /** Returns whether the variable-length fields of a body end exactly at {@code length}. */
+    public static boolean isValidBody(DirectBuffer buffer, int offset, int length) {
+        if (length < TERMS_OFFSET) {
+            return false;
+        }
+        int groupOffset = offset + InboundMessageEntryDecoder.BLOCK_LENGTH;
+        int termsCount = getLength(buffer, groupOffset + Short.BYTES);
+        if (getLength(buffer, groupOffset) != TermsDecoder.sbeBlockLength() || termsCount > 1) {
+            return false;
+        }
+        int end = TERMS_OFFSET + termsCount * TermsDecoder.sbeBlockLength();
+        for (int count = 0; count < TEXT_COUNT; count++) {
+            if (end + Short.BYTES > length) {
+                return false;
+            }
+            end += Short.BYTES + getLength(buffer, offset + end);
+        }
+        return end == length;
+    }
+
+    /** Writes {@link #computeBodyLength} bytes. A sequence number out of range becomes 0, which is always too low. */
+    public void encodeBody(int sessionId, InboundMessage message, MutableDirectBuffer buffer, int offset) {
+        boolean isInRange = message.sequenceNumber > 0 && message.sequenceNumber <= MAX_SEQUENCE_NUMBER;
+        encoder.wrap(buffer, offset)
+                .argument(message.isReport() ? message.clientOrderId : message.argument)
+                .transactTimeNs(message.transactTimeNs)
+                .sequenceNumber(isInRange ? message.sequenceNumber : 0)
+                .tradingDay(message.tradingDay)
+                .sessionId(sessionId)
+                .strategyId(message.strategyId)
+                .type(message.type)
+                .isPossibleDuplicate((short) (message.isPossibleDuplicate ? 1 : 0))
+                .reason(message.reason)
+                .side(message.side);
+        if (hasTerms(message)) {
+            encoder.termsCount(1)
+                    .next()
+                    .executionId(message.executionId)
+                    .referencedExecutionId(message.referencedExecutionId)
+                    .quantity(message.quantity)
+                    .price(message.price)
+                    .accountId(message.accountId)
+                    .symbolId(message.symbolId);
+        } else {
+            encoder.termsCount(0);
+        }
+        int textOffset = putText(message.venueOrderId, MAX_ID_LENGTH, buffer, encoder.limit());
+        textOffset = putText(message.venueExecutionId, MAX_ID_LENGTH, buffer, textOffset);
+        putText(message.text, MAX_TEXT_LENGTH, buffer, textOffset);
+    }
+
+    /** Decodes a valid body, and returns its session ID. The texts of {@code message} are views of {@code buffer}. */
+    public int decodeBody(DirectBuffer buffer, int offset, InboundMessage message) {
+        decoder.wrap(buffer, offset, InboundMessageEntryDecoder.BLOCK_LENGTH, 0);
+        message.reset(decoder.type(), decoder.sequenceNumber(), decoder.isPossibleDuplicate() != 0);
+        if (message.isReport()) {
+            message.clientOrderId = decoder.argument();
+        } else {
+            message.argument = decoder.argument();
+        }
+        message.transactTimeNs = decoder.transactTimeNs();
+        message.tradingDay = decoder.tradingDay();
+        message.strategyId = decoder.strategyId();
+        message.reason = decoder.reason();
+        message.side = decoder.side();
+        TermsDecoder terms = decoder.terms();
+        if (terms.hasNext()) {
+            decodeTerms(terms.next(), message);
+        }
+        message.venueOrderId = wrapText(venueOrderId, buffer);
+        message.venueExecutionId = wrapText(venueExecutionId, buffer);
+        message.text = wrapText(text, buffer);
+        return decoder.sessionId();
+    }
+
+    private static void decodeTerms(TermsDecoder terms, InboundMessage message) {
+        message.executionId = terms.executionId();
+        message.referencedExecutionId = terms.referencedExecutionId();
+        message.quantity = terms.quantity();
+        message.price = terms.price();
+        message.accountId = terms.accountId();
+        message.symbolId = terms.symbolId();
+    }
+
+    private AsciiSequenceView wrapText(AsciiSequenceView view, DirectBuffer buffer) {
+        int length = getLength(buffer, decoder.limit());
+        view.wrap(buffer, decoder.limit() + Short.BYTES, length);
+        decoder.limit(decoder.limit() + Short.BYTES + length);
+        return view;
+    }
+
+    private static boolean hasTerms(InboundMessage message) {
+        return message.isExecution() || message.type == InboundType.RESTATED;
+    }
+
+    private static int getLength(DirectBuffer buffer, int offset) {
+        return Short.toUnsignedInt(buffer.getShort(offset, LITTLE_ENDIAN));
+    }
+
+    /** Replaces each character that is not printable ASCII. Returns the offset after the text. */
+    private static int putText(CharSequence value, int maxLength, MutableDirectBuffer buffer, int offset) {
+        int length = Math.min(maxLength, value.length());
+        buffer.putShort(offset, (short) length, LITTLE_ENDIAN);
+        for (int index = 0; index < length; index++) {
+            char character = value.charAt(index);
+            buffer.putByte(
+                    offset + Short.BYTES + index, (byte) (character >= ' ' && character <= '~' ? character : '?'));
+        }
+        return offset + Short.BYTES + length;
+    }
+}

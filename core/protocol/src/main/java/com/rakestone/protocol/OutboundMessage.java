@@ -1,0 +1,91 @@
+package com.rakestone.protocol;
+
+/** A message that the state machine has numbered for a sequenced session, in no wire encoding. Instances are reused. */
+public final class OutboundMessage {
+    private final long[] words = RequestRecord.allocateRecords(1);
+
+    private Type type = Type.GAP_FILL;
+    private boolean hasRequest;
+    private long sequenceNumber;
+    private long argument;
+    private long originalSendingTimeNs;
+    private boolean isResent;
+
+    /** Starts another message. The record of a request is written separately. */
+    public void reset(Type type, long sequenceNumber, long argument, long originalSendingTimeNs, boolean isResent) {
+        this.type = type;
+        this.sequenceNumber = sequenceNumber;
+        this.argument = argument;
+        this.originalSendingTimeNs = originalSendingTimeNs;
+        this.isResent = isResent;
+        hasRequest = type == Type.NEW_ORDER || type == Type.CANCEL || type == Type.REPLACE;
+    }
+
+    public Type getType() {
+        return type;
+    }
+
+    /** Returns the MsgSeqNum. */
+    public long getSequenceNumber() {
+        return sequenceNumber;
+    }
+
+    public boolean isPossibleDuplicate() {
+        return isResent || type == Type.GAP_FILL;
+    }
+
+    public long getOriginalSendingTimeNs() {
+        return originalSendingTimeNs;
+    }
+
+    /** A venue rejects an OrigSendingTime after the SendingTime, and an earlier primary's clock may have been ahead. */
+    public void clampOriginalSendingTime(long wallClockNs) {
+        if (originalSendingTimeNs == 0 || originalSendingTimeNs > wallClockNs) {
+            originalSendingTimeNs = wallClockNs;
+        }
+    }
+
+    /** See {@link Type}. */
+    public long getArgument() {
+        return argument;
+    }
+
+    /** Returns whether {@link #getWords} has a {@link RequestRecord}. It still does after {@link #convertToGapFill}. */
+    public boolean hasRequest() {
+        return hasRequest;
+    }
+
+    public long[] getWords() {
+        return words;
+    }
+
+    /** Returns the offset of the {@link RequestRecord} in {@link #getWords}. */
+    public int getOffset() {
+        return 0;
+    }
+
+    /** Skips the number instead of sending the request. The state machine then cancels the request's order. */
+    public void convertToGapFill() {
+        type = Type.GAP_FILL;
+    }
+
+    /** Snapshots store the ordinals. */
+    public enum Type {
+        /** Skips exactly its own number. */
+        GAP_FILL,
+        /** The argument is 1 if the Logon has ResetSeqNumFlag. */
+        LOGON,
+        LOGOUT,
+        /** The argument is the number of the venue's TestRequest that it answers, or 0. */
+        HEARTBEAT,
+        /** The argument is the TestReqID. */
+        TEST_REQUEST,
+        /** The argument is the BeginSeqNo. The range has no end. */
+        RESEND_REQUEST,
+        NEW_ORDER,
+        /** The argument is the client order ID of the order's previous version. */
+        CANCEL,
+        /** The argument is that of a {@link #CANCEL}. */
+        REPLACE
+    }
+}

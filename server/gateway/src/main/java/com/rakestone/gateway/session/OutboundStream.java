@@ -1,0 +1,122 @@
+package com.rakestone.gateway.session;
+
+import com.rakestone.engine.api.OutboundQueue;
+import com.rakestone.engine.api.VenueQueue;
+import com.rakestone.protocol.OutboundMessage;
+import com.rakestone.protocol.RequestRecord;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A ring that carries the messages of one connection of a sequenced session from the engine stage to the venue stage.
+ * It gets nothing until the connect entry is applied, and nothing once a later one is.
+ */
+final class OutboundStream {
+    private static final int CAPACITY = 1024;
+
+    private final OutboundMessage[] messages = new OutboundMessage[CAPACITY];
+    private final AtomicLong head = new AtomicLong();
+    private final AtomicLong tail = new AtomicLong();
+    private final long epoch;
+    private final long logonNumber;
+    private final Runnable producerWakeup;
+
+    /** LOGOUT_SENT only once the last message is in the ring. */
+    private volatile OutboundQueue.Phase phase = OutboundQueue.Phase.LOGON_SENT;
+
+    // The producer's cursors.
+    private long nextSlot;
+    private long nextResentSlot;
+    private long resendCount;
+
+    OutboundStream(long epoch, long logonNumber, Runnable producerWakeup) {
+        this.epoch = epoch;
+        this.logonNumber = logonNumber;
+        this.producerWakeup = producerWakeup;
+    }
+
+    OutboundQueue.Phase getPhase() {
+        return phase;
+    }
+
+    @Nullable
+    OutboundMessage peekMessage() {
+        return head.getPlain() == tail.getAcquire() ? null : getMessage(head.getPlain());
+    }
+
+    /** The producer is woken after each half of the ring. */
+    void consumeMessage() {
+        long position = head.getPlain() + 1;
+        head.setRelease(position);
+        if (position % (CAPACITY / 2) == 0) {
+            producerWakeup.run();
+        }
+    }
+
+    /** Appends the messages that fit. Returns whether the consumer has something new to see. */
+    boolean fillFrom(OutboundQueue queue) {
+        if (!queue.isLatestConnection(epoch, logonNumber)) {
+            return false;
+        }
+        OutboundQueue.Phase newPhase = queue.getPhase();
+        boolean hasAdvanced = newPhase != OutboundQueue.Phase.DOWN && appendMessages(queue);
+        if (newPhase == phase || (newPhase == OutboundQueue.Phase.LOGOUT_SENT && nextSlot < queue.getNextSlot())) {
+            return hasAdvanced;
+        }
+        phase = newPhase;
+        return true;
+    }
+
+    /** See {@link RequestStream#markWithheldRequests}. */
+    void markWithheldRequests(VenueQueue queue) {
+        long endPosition = tail.getPlain();
+        for (long position = head.getAcquire(); position < endPosition; position++) {
+            OutboundMessage message = getMessage(position);
+            if (message.hasRequest()
+                    && queue.isWithheld(RequestRecord.getNumber(message.getWords(), message.getOffset()), 0)) {
+                RequestRecord.markWithheld(message.getWords(), message.getOffset());
+            }
+        }
+        tail.setRelease(endPosition);
+    }
+
+    /** A resend follows the first transmission of its slots, or a session message among them would never be written. */
+    private boolean appendMessages(OutboundQueue queue) {
+        if (resendCount != queue.getResendCount()) {
+            resendCount = queue.getResendCount();
+            nextResentSlot = queue.getResendBeginSlot();
+        }
+        nextSlot = Math.max(nextSlot, queue.getLogonSlot());
+        nextResentSlot = Math.max(nextResentSlot, queue.getConfirmedSlot() + 1);
+        long resendEndSlot = resendCount == 0 ? 0 : queue.getResendEndSlot();
+        long endSlot = queue.getNextSlot();
+        long endPosition = head.getAcquire() + CAPACITY;
+        long position = tail.getPlain();
+        for (; position < endPosition; position++) {
+            if (nextSlot >= resendEndSlot && nextResentSlot < resendEndSlot) {
+                queue.copySlot(nextResentSlot++, true, claimMessage(position));
+            } else if (nextSlot < endSlot) {
+                queue.copySlot(nextSlot++, false, claimMessage(position));
+            } else {
+                break;
+            }
+        }
+        if (position == tail.getPlain()) {
+            return false;
+        }
+        tail.setRelease(position);
+        return true;
+    }
+
+    /** The ring fills on its first pass, so that a refused logon costs one element. */
+    private OutboundMessage claimMessage(long position) {
+        if (position < CAPACITY) {
+            messages[(int) position] = new OutboundMessage();
+        }
+        return getMessage(position);
+    }
+
+    private OutboundMessage getMessage(long position) {
+        return messages[(int) position & (CAPACITY - 1)];
+    }
+}

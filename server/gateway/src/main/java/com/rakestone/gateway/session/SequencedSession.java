@@ -1,0 +1,158 @@
+package com.rakestone.gateway.session;
+
+import com.rakestone.engine.api.OutboundQueue;
+import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.OutboundMessage;
+import com.rakestone.protocol.RequestRecord;
+import com.rakestone.protocol.Rule;
+import com.rakestone.protocol.sbe.SessionControlEntryEncoder;
+import com.rakestone.protocol.sbe.SessionControlType;
+import com.rakestone.transport.IntervalTimer;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An adapter's end of a session whose message numbers the state machine assigns ({@link FencingModel#SEQUENCE_NUMBER}).
+ * The adapter journals each connection event and inbound message here, and writes only the messages that it gets here.
+ */
+public final class SequencedSession {
+    private static final long TIMER_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private final SessionJournal journal;
+    private final SequencedSessionSettings settings;
+    private final IntervalTimer timer;
+    private final Throttle throttle;
+    private final SessionControlEntryEncoder controlEntry = new SessionControlEntryEncoder();
+
+    private long servingEpoch;
+    private @Nullable OutboundStream stream;
+
+    public SequencedSession(SessionContext context, SessionJournal journal, SequencedSessionSettings settings) {
+        this.journal = journal;
+        this.settings = settings;
+        long nowNs = context.transport().clock().nanoTime();
+        timer = new IntervalTimer(TIMER_INTERVAL_NS, nowNs);
+        throttle = new Throttle(settings.maxRequestsPerSecond(), nowNs);
+    }
+
+    /** The adapter must close its socket too. {@code epoch} is 0 on a standby. */
+    public void setServingEpoch(long epoch) {
+        servingEpoch = epoch;
+        stream = null;
+        journal.closeOutboundStream();
+    }
+
+    /** Drives the state machine's heartbeats and timeouts. Called in each duty cycle, connected or not. */
+    public void poll(long nowNs) {
+        if (isServing() && journal.hasCapacity() && timer.pollTick(nowNs)) {
+            appendControl(SessionControlType.TIMER, 0);
+        }
+    }
+
+    public boolean mayConnect() {
+        return isServing() && journal.mayConnect();
+    }
+
+    /** Starts a connection, whose Logon arrives through {@link #peekMessage}. {@link #mayConnect} must have been true. */
+    public void onConnected() {
+        long logonNumber = journal.allocateLogonNumber();
+        stream = journal.openOutboundStream(servingEpoch, logonNumber);
+        appendControl(SessionControlType.CONNECT, logonNumber);
+    }
+
+    /** Does nothing without a connection. */
+    public void onDisconnected() {
+        if (stream != null) {
+            stream = null;
+            journal.closeOutboundStream();
+            appendControl(SessionControlType.DISCONNECT, 0);
+        }
+    }
+
+    /** Returns whether the state machine has ended the connection, and has nothing more to write to it. */
+    public boolean mustDisconnect() {
+        if (stream == null) {
+            return false;
+        }
+        OutboundQueue.Phase phase = stream.getPhase();
+        return phase == OutboundQueue.Phase.DOWN
+                || (phase == OutboundQueue.Phase.LOGOUT_SENT && stream.peekMessage() == null);
+    }
+
+    public VenueAdapter.Phase getPhase() {
+        return switch (stream == null ? OutboundQueue.Phase.DOWN : stream.getPhase()) {
+            case OPEN -> VenueAdapter.Phase.SENDING;
+            case RECOVERING -> VenueAdapter.Phase.RECORDING;
+            default -> VenueAdapter.Phase.CONNECTING;
+        };
+    }
+
+    /**
+     * Returns the next message to write with the sending time {@code wallClockNs}, or null if there is none or the
+     * throttle delays it. A request that must not be sent any more has become a gap fill.
+     */
+    public @Nullable OutboundMessage peekMessage(long nowNs, long wallClockNs) {
+        OutboundMessage message =
+                stream == null || stream.getPhase() == OutboundQueue.Phase.DOWN ? null : stream.peekMessage();
+        if (message == null) {
+            return null;
+        }
+        if (isSentRequest(message) && isWithheld(message, wallClockNs)) {
+            message.convertToGapFill();
+        }
+        message.clampOriginalSendingTime(wallClockNs);
+        return isSentRequest(message) && throttle.pollAllowance(nowNs) <= 0 ? null : message;
+    }
+
+    /** Records that the result of {@link #peekMessage} is in the connection's send buffer. */
+    public void consumeMessage() {
+        OutboundMessage message = stream == null ? null : stream.peekMessage();
+        if (stream == null || message == null) {
+            throw new IllegalStateException("session " + journal.getSessionId() + " has no message to consume");
+        }
+        if (isSentRequest(message)) {
+            throttle.recordRequests(1);
+        } else if (message.hasRequest()) {
+            journal.appendWithheldRequest(RequestRecord.getNumber(message.getWords(), message.getOffset()));
+        }
+        stream.consumeMessage();
+    }
+
+    /** The adapter reads no message while this is false. */
+    public boolean hasCapacity() {
+        return journal.hasCapacity();
+    }
+
+    /** Takes every message of the connection in arrival order, whatever its number. */
+    public void appendMessage(InboundMessage message) {
+        if (stream != null) {
+            journal.appendMessage(message);
+        }
+    }
+
+    private boolean isServing() {
+        return servingEpoch != 0 && journal.getReferenceData().activeVersion() >= Rule.SEQUENCED_SESSIONS.getVersion();
+    }
+
+    private static boolean isSentRequest(OutboundMessage message) {
+        return message.hasRequest() && message.getType() != OutboundMessage.Type.GAP_FILL;
+    }
+
+    private boolean isWithheld(OutboundMessage message, long wallClockNs) {
+        return RequestRecord.isWithheld(message.getWords(), message.getOffset(), wallClockNs)
+                || (message.isPossibleDuplicate()
+                        && !settings.resendsOrders()
+                        && message.getType() != OutboundMessage.Type.CANCEL);
+    }
+
+    private void appendControl(SessionControlType type, long logonNumber) {
+        journal.claimEntry(controlEntry)
+                .logonNumber(logonNumber)
+                .heartbeatIntervalMs(settings.heartbeatIntervalMs())
+                .reportTimeoutMs(settings.reportTimeoutMs())
+                .maxRequestsPerSecond(settings.maxRequestsPerSecond())
+                .sessionId(journal.getSessionId())
+                .type(type)
+                .resetPolicy(settings.resetPolicy());
+    }
+}
