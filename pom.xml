@@ -11,6 +11,7 @@
   <modules>
     <module>core/protocol</module>
     <module>core/transport</module>
+    <module>core/boringssl</module>
     <module>core/certificates</module>
     <module>core/storage</module>
     <module>core/replication</module>

@@ -37,8 +37,16 @@ public final class Connection implements AutoCloseable {
     private Route route = Route.DIRECT;
     private long readPosition;
 
+    /** What {@link Socket#getUnsentByteCount} returned after the last write. */
+    private int socketUnsentByteCount;
+
     Connection(Socket socket) {
         this.socket = socket;
+    }
+
+    /** As {@link #refuse}, for an accepted socket that has no connection yet. */
+    public static void refuseSocket(Socket socket, RefusalReason reason, String detail) {
+        new Connection(socket).refuse(reason, detail);
     }
 
     /**
@@ -92,19 +100,25 @@ public final class Connection implements AutoCloseable {
         return outbound.buffer.capacity() - outbound.size();
     }
 
+    /** Returns the number of bytes that await a {@link #flush}, those that TLS has already encrypted included. */
     public int getUnsentByteCount() {
-        return outbound.size();
+        return outbound.size() + socketUnsentByteCount;
     }
 
-    /** Discards all but the first {@code byteCount} unsent bytes, which must end at a frame boundary. */
+    /** Keeps only the next {@code byteCount} bytes that a flush would write, which must end at a frame boundary. */
     public void truncateUnsentBytes(int byteCount) {
         outbound.tail = outbound.head + byteCount;
     }
 
     /** Makes at most one socket write and returns the number of bytes written. Call it in every duty cycle. */
     public int flush() {
+        if (getUnsentByteCount() == 0) {
+            return 0;
+        }
         try {
-            return outbound.size() == 0 ? 0 : outbound.writeTo(socket);
+            int byteCount = outbound.writeTo(socket);
+            socketUnsentByteCount = socket.getUnsentByteCount();
+            return byteCount;
         } catch (IOException cause) {
             close("write failed: " + cause.getMessage());
             return 0;
@@ -245,6 +259,7 @@ public final class Connection implements AutoCloseable {
         }
         closeReason = reason;
         socket.close();
+        socketUnsentByteCount = 0;
         for (ByteQueue queue : List.of(inbound, outbound)) {
             queue.clear();
             queue.replaceStorage(NO_STORAGE.duplicate());

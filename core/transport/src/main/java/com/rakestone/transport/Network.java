@@ -24,6 +24,11 @@ public interface Network {
         return connect(address);
     }
 
+    /** Returns the network beneath this one's TLS. */
+    default Network getPlaintextNetwork() {
+        return this;
+    }
+
     /** Allocates a buffer that this network's sockets read and write without an extra copy. */
     default ByteBuffer allocateBuffer(int capacity) {
         return ByteBuffer.allocateDirect(capacity);

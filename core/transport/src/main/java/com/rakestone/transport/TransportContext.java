@@ -16,4 +16,9 @@ public record TransportContext(Network network, Poller poller, NanoClock clock, 
         Network network = new TcpNetwork();
         return new TransportContext(network, network.createPoller(), SystemNanoClock.INSTANCE, new SecureRandom());
     }
+
+    /** {@code otherNetwork} must use this context's poller. */
+    public TransportContext withNetwork(Network otherNetwork) {
+        return new TransportContext(otherNetwork, poller, clock, random);
+    }
 }

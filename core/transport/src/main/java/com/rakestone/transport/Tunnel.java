@@ -91,10 +91,9 @@ final class Tunnel implements AutoCloseable {
 
     /** The end of a stream ends the tunnel once the bytes before it are written. */
     private int copyBytes(Socket source, ByteBuffer buffer, Socket destination) throws IOException {
-        if (buffer.hasRemaining() && source.isReadable() && source.read(buffer) < 0 && buffer.position() == 0) {
-            isOpen = false;
-        }
-        if (buffer.position() == 0) {
+        boolean isEndOfStream = buffer.hasRemaining() && source.isReadable() && source.read(buffer) < 0;
+        if (buffer.position() == 0 && destination.getUnsentByteCount() == 0) {
+            isOpen &= !isEndOfStream;
             return 0;
         }
         int byteCount = destination.write(buffer.flip());

@@ -1,5 +1,6 @@
 package com.rakestone.config;
 
+import com.rakestone.transport.tls.TlsMode;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -111,6 +112,8 @@ public final class ClusterBuilder {
                 directory.resolve("symbols.csv"),
                 directory.resolve("limits.csv"),
                 Durability.DISK,
+                TlsMode.AUTO,
+                false,
                 GatewaySettings.DEFAULTS,
                 CapacitySettings.DEFAULTS,
                 groups,

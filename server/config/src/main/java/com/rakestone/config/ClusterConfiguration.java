@@ -3,6 +3,8 @@ package com.rakestone.config;
 import com.rakestone.config.toml.Default;
 import com.rakestone.config.toml.Range;
 import com.rakestone.config.toml.Toml;
+import com.rakestone.transport.tls.TlsClient;
+import com.rakestone.transport.tls.TlsMode;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Predicate;
@@ -14,6 +16,8 @@ import java.util.function.UnaryOperator;
  * @param version the version of the file format
  * @param symbolsFile the symbols of a new group and of the simulated venues
  * @param limitsFile the limits of a new group; afterwards its journal holds them
+ * @param tlsOptional makes listeners accept both TLS and plaintext, so that {@code tls} can change by rolling restarts.
+ *     Off by default, because it admits plaintext (journal/tls.md)
  */
 public record ClusterConfiguration(
         @Range(min = FORMAT_VERSION, max = FORMAT_VERSION) int version,
@@ -22,6 +26,8 @@ public record ClusterConfiguration(
         Path symbolsFile,
         Path limitsFile,
         @Default("'disk'") Durability durability,
+        @Default("'auto'") TlsMode tls,
+        @Default("false") boolean tlsOptional,
         @Default("{}") GatewaySettings gateway,
         @Default("{}") CapacitySettings capacities,
         List<GroupConfiguration> groups,
@@ -54,6 +60,20 @@ public record ClusterConfiguration(
 
     public void write(Path file) {
         Toml.write(file, this);
+    }
+
+    /** Returns whether connections to {@code address} use TLS. */
+    public boolean usesTls(Address address) {
+        return tls.isEnabledFor(address.host());
+    }
+
+    public TlsFiles getTlsFiles() {
+        return new TlsFiles(keyDirectory);
+    }
+
+    /** Returns the TLS of a strategy or a command, on the JDK's engine. */
+    public TlsClient createTlsClient() {
+        return TlsClient.create(tls, getTlsFiles().getCaFile());
     }
 
     public Routes buildRoutes() {
@@ -112,6 +132,8 @@ public record ClusterConfiguration(
                 symbolsFile,
                 limitsFile,
                 durability,
+                tls,
+                tlsOptional,
                 gateway,
                 capacities,
                 groups.stream().map(group -> group.mapAddresses(mapper)).toList(),

@@ -44,8 +44,7 @@ public final class ReplicaDirectory {
 
     /** Returns a context in which each attempt to connect to a replica's configured address goes to its current one. */
     public TransportContext redirectConnections(TransportContext context) {
-        return new TransportContext(
-                new RedirectingNetwork(context.network()), context.poller(), context.clock(), context.random());
+        return context.withNetwork(new RedirectingNetwork(context.network()));
     }
 
     /** Only the admin thread calls it. */
@@ -114,6 +113,11 @@ public final class ReplicaDirectory {
         @Override
         public ByteBuffer allocateBuffer(int capacity) {
             return delegate.allocateBuffer(capacity);
+        }
+
+        @Override
+        public Network getPlaintextNetwork() {
+            return new RedirectingNetwork(delegate.getPlaintextNetwork());
         }
     }
 }

@@ -67,6 +67,8 @@ final class ConfigurationEditor {
                 original.symbolsFile(),
                 original.limitsFile(),
                 original.durability(),
+                original.tls(),
+                original.tlsOptional(),
                 original.gateway(),
                 original.capacities(),
                 groups,

@@ -99,6 +99,8 @@ abstract class GroupChangeScenario extends ClusterScenario {
                 base.symbolsFile(),
                 base.limitsFile(),
                 base.durability(),
+                base.tls(),
+                base.tlsOptional(),
                 base.gateway(),
                 base.capacities(),
                 groups,

@@ -1,0 +1,108 @@
+package com.rakestone.transport.tls;
+
+import com.rakestone.transport.Socket;
+import com.rakestone.transport.TransportContext;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.function.Function;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLParameters;
+import org.jspecify.annotations.Nullable;
+
+/** The TLS of outbound connections: which addresses use it, and whom to trust. It loads nothing until one does. Thread-safe. */
+public final class TlsClient {
+    /** Plaintext to every address. */
+    public static final TlsClient PLAINTEXT = new TlsClient(TlsMode.OFF, null, null, TlsProvider.JDK);
+
+    /** Plaintext to loopback addresses. Every other address is an error. */
+    public static final TlsClient LOOPBACK_ONLY = new TlsClient(TlsMode.AUTO, null, null, TlsProvider.JDK);
+
+    private final TlsMode mode;
+    private final @Nullable TrustedAuthorities authorities;
+    private final @Nullable TlsCertificate certificate;
+    private final TlsProvider provider;
+    private @Nullable Function<String, SSLEngine> engineFactory;
+
+    public TlsClient(TlsMode mode, TrustedAuthorities authorities, TlsProvider provider) {
+        this(mode, authorities, null, provider);
+    }
+
+    private TlsClient(
+            TlsMode mode,
+            @Nullable TrustedAuthorities authorities,
+            @Nullable TlsCertificate certificate,
+            TlsProvider provider) {
+        this.certificate = certificate;
+        this.mode = mode;
+        this.authorities = authorities;
+        this.provider = provider;
+    }
+
+    /** Uses the JDK's engine and the CA certificates in {@code caFile}. A bad change of it is logged to {@link System.Logger}. */
+    public static TlsClient create(TlsMode mode, Path caFile) {
+        return new TlsClient(mode, new TrustedAuthorities(caFile, TlsClient::logWarning), TlsProvider.JDK);
+    }
+
+    /** Returns a client with this one's addresses and CAs, and the engine of {@code otherProvider}. */
+    public TlsClient withProvider(TlsProvider otherProvider) {
+        return new TlsClient(mode, authorities, certificate, otherProvider);
+    }
+
+    /** Returns a client that presents {@code clientCertificate} to a server that asks for one. */
+    public TlsClient withCertificate(TlsCertificate clientCertificate) {
+        return new TlsClient(mode, authorities, clientCertificate, provider);
+    }
+
+    /**
+     * Loads the CA file and the engine, and starts the handshake threads, if any of {@code addresses} uses TLS. The first
+     * connection otherwise does.
+     *
+     * @throws TlsConfigurationException if the CA file is missing or unusable
+     */
+    public void prepareFor(Collection<InetSocketAddress> addresses) {
+        addresses.stream()
+                .map(InetSocketAddress::getHostString)
+                .filter(mode::isEnabledFor)
+                .findFirst()
+                .ifPresent(host -> {
+                    loadEngineFactory(host);
+                    HandshakeThreads.OUTBOUND.prestartAllCoreThreads();
+                });
+    }
+
+    /** Returns a context whose connections use this client's TLS, in place of any that {@code context} has. */
+    public TransportContext wrapContext(TransportContext context) {
+        return context.withNetwork(new TlsNetwork(context.network().getPlaintextNetwork(), this, null));
+    }
+
+    Socket wrapSocket(Socket socket, String host) {
+        return mode.isEnabledFor(host)
+                ? new TlsSocket(socket, TlsSocket.Role.CLIENT, () -> createEngine(host), provider)
+                : socket;
+    }
+
+    private SSLEngine createEngine(String host) {
+        SSLEngine engine = loadEngineFactory(host).apply(Hosts.removeBrackets(host));
+        SSLParameters parameters = engine.getSSLParameters();
+        parameters.setEndpointIdentificationAlgorithm("HTTPS");
+        engine.setSSLParameters(parameters);
+        return engine;
+    }
+
+    private synchronized Function<String, SSLEngine> loadEngineFactory(String host) {
+        if (authorities == null) {
+            throw new TlsConfigurationException("a connection to " + host + " uses TLS, but no CA file is set; pass "
+                    + "TlsClient.create(mode, caFile), or TlsClient.PLAINTEXT for a cluster with tls = \"off\"");
+        }
+        if (engineFactory == null) {
+            var unused = authorities.loadCertificates();
+            engineFactory = provider.createClientFactory(authorities, certificate);
+        }
+        return engineFactory;
+    }
+
+    private static void logWarning(String message) {
+        System.getLogger(TlsClient.class.getName()).log(System.Logger.Level.WARNING, message);
+    }
+}

@@ -1,0 +1,136 @@
+package com.rakestone.transport.tls;
+
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509ExtendedTrustManager;
+
+/** Verifies servers against a file of CA certificates, which it rereads for each handshake. Thread-safe. */
+public final class TrustedAuthorities extends X509ExtendedTrustManager {
+    /** What TLS 1.3, whose cipher suites name no key exchange, passes to a trust manager. */
+    private static final String AUTHENTICATION_TYPE = "UNKNOWN";
+
+    /** Its message is complete. */
+    static final class RejectedCertificateException extends CertificateException {
+        private static final long serialVersionUID = 1;
+
+        RejectedCertificateException(String message, CertificateException cause) {
+            super(message, cause);
+        }
+    }
+
+    private final Path file;
+    private final ReloadingFiles<X509ExtendedTrustManager> delegate;
+
+    /** It reads {@code file} at the first use. {@code warningHandler} is told of a bad change. */
+    public TrustedAuthorities(Path file, Consumer<String> warningHandler) {
+        this.file = file;
+        delegate = new ReloadingFiles<>(List.of(file), files -> createDelegate(files.get(0)), warningHandler);
+    }
+
+    /** Rereads the file and returns the CAs in use. Throws {@link TlsConfigurationException} if it has never been valid. */
+    public List<X509Certificate> loadCertificates() {
+        return List.of(delegate.loadValue().getAcceptedIssuers());
+    }
+
+    /** Returns why the file was not used when it was last read. */
+    public Optional<String> findReloadFailure() {
+        return delegate.findReloadFailure();
+    }
+
+    /** Returns why no trusted CA vouches for {@code chain}. It checks no host name. */
+    Optional<String> findChainProblem(List<X509Certificate> chain) {
+        try {
+            delegate.loadValue().checkServerTrusted(chain.toArray(X509Certificate[]::new), AUTHENTICATION_TYPE);
+            return Optional.empty();
+        } catch (CertificateException cause) {
+            return Optional.of(describeRejection(chain, cause));
+        }
+    }
+
+    @Override
+    public void checkServerTrusted(X509Certificate[] chain, String authenticationType, SSLEngine engine)
+            throws CertificateException {
+        try {
+            delegate.loadValue().checkServerTrusted(chain, AUTHENTICATION_TYPE, engine);
+        } catch (CertificateException cause) {
+            throw explainRejection(chain, engine.getPeerHost(), cause);
+        }
+    }
+
+    @Override
+    public void checkServerTrusted(X509Certificate[] chain, String authenticationType, Socket socket)
+            throws CertificateException {
+        delegate.loadValue().checkServerTrusted(chain, authenticationType, socket);
+    }
+
+    @Override
+    public void checkServerTrusted(X509Certificate[] chain, String authenticationType) throws CertificateException {
+        throw new CertificateException("a server cannot be verified without its host name");
+    }
+
+    @Override
+    public void checkClientTrusted(X509Certificate[] chain, String authenticationType) throws CertificateException {
+        throw new CertificateException("clients authenticate with keys, not with certificates");
+    }
+
+    @Override
+    public void checkClientTrusted(X509Certificate[] chain, String authenticationType, SSLEngine engine)
+            throws CertificateException {
+        checkClientTrusted(chain, authenticationType);
+    }
+
+    @Override
+    public void checkClientTrusted(X509Certificate[] chain, String authenticationType, Socket socket)
+            throws CertificateException {
+        checkClientTrusted(chain, authenticationType);
+    }
+
+    /** These would be offered to clients, so there are none. */
+    @Override
+    public X509Certificate[] getAcceptedIssuers() {
+        return new X509Certificate[0];
+    }
+
+    private CertificateException explainRejection(X509Certificate[] chain, String host, CertificateException cause) {
+        List<X509Certificate> certificates = List.of(chain);
+        return new RejectedCertificateException(
+                CertificateProblems.findProblem(certificates, List.of(host))
+                        .orElseGet(() -> describeRejection(certificates, cause)),
+                cause);
+    }
+
+    private String describeRejection(List<X509Certificate> chain, CertificateException cause) {
+        Throwable innermostCause = cause;
+        while (innermostCause.getCause() != null) {
+            innermostCause = innermostCause.getCause();
+        }
+        return CertificateProblems.describeCertificate(chain.get(0)) + " is not trusted ("
+                + innermostCause.getMessage() + "); " + file + " must hold the CA '"
+                + chain.get(chain.size() - 1).getIssuerX500Principal().getName() + "' that issued it";
+    }
+
+    private static X509ExtendedTrustManager createDelegate(PemFile file) {
+        try {
+            KeyStore store = KeyStore.getInstance("JKS");
+            store.load(null, null);
+            for (X509Certificate certificate : file.parseCertificates()) {
+                store.setCertificateEntry(Integer.toString(store.size()), certificate);
+            }
+            TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
+            factory.init(store);
+            return (X509ExtendedTrustManager) factory.getTrustManagers()[0];
+        } catch (GeneralSecurityException | IOException cause) {
+            throw new TlsConfigurationException(file.path(), "cannot use the certificates: " + cause.getMessage());
+        }
+    }
+}
