@@ -29,6 +29,7 @@
     <module>clients/examples</module>
     <module>testing/fakes</module>
     <module>testing/venue-simulator</module>
+    <module>testing/fix-venue</module>
     <module>testing/simulation</module>
     <module>testing/checker</module>
     <module>testing/fuzz</module>

@@ -14,6 +14,11 @@
   <dependencies>
     <dependency>
       <groupId>com.rakestone</groupId>
+      <artifactId>rakestone-fix-venue</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.rakestone</groupId>
       <artifactId>rakestone-supervisor</artifactId>
       <version>${project.version}</version>
     </dependency>

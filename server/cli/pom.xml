@@ -29,6 +29,11 @@
     </dependency>
     <dependency>
       <groupId>com.rakestone</groupId>
+      <artifactId>rakestone-fix-venue</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.rakestone</groupId>
       <artifactId>rakestone-simulation</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -14,6 +14,9 @@
     <appender-ref ref="STDERR"/>
   </appender>
   <logger name="org.eclipse.jetty" level="WARN"/>
+  <!-- A FIX venue otherwise logs every message, and two events for each that is resent. -->
+  <logger name="quickfixj" level="WARN"/>
+  <logger name="quickfix" level="WARN"/>
   <root level="${RAKESTONE_LOG_LEVEL:-INFO}">
     <appender-ref ref="${rakestone.log.appender:-STDERR}"/>
   </root>

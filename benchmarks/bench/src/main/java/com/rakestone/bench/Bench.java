@@ -75,12 +75,14 @@ public final class Bench {
                         files.getTrace().countSeconds()));
         boolean isRateHigh = files.getTrace().countRequests()
                 >= MIN_PINNED_RATE * files.getTrace().countSeconds();
-        nodeAffinity =
-                options.nodeAffinity().resolve(isRateHigh) && options.cluster().layout() == Layout.SHARED
-                        ? NodeAffinity.planCpus(
-                                findJournalCpu(),
-                                ClusterOptions.selectVenues(files.getTrace()).size())
-                        : Optional.empty();
+        nodeAffinity = options.nodeAffinity().resolve(isRateHigh)
+                        && options.cluster().layout() == Layout.SHARED
+                ? NodeAffinity.planCpus(
+                        findJournalCpu(),
+                        options.cluster().venueProtocol().isFix()
+                                ? 0
+                                : ClusterOptions.selectVenues(files.getTrace()).size())
+                : Optional.empty();
         cluster = createCluster(nodeAffinity
                 .map(affinity -> options.cluster().withDefault(affinity.formatGatewaySetting()))
                 .orElse(options.cluster()));
@@ -137,6 +139,7 @@ public final class Bench {
     private RunReport runWorkload() {
         LoadRun load = startProcesses();
         ResourceMonitor resources = new ResourceMonitor(cluster, load.getProcesses());
+        long initialEpochSum = cluster.sumEpochs();
         long startTimeNs = load.startSending();
         ActivityRecorder activities = new ActivityRecorder(cluster, files.getTrace(), startTimeNs);
         activities.watchSnapshots();
@@ -158,6 +161,7 @@ public final class Bench {
                 .exemptions(Outages.findExemptions(faults, cluster.getConfiguration()))
                 .groupByVenue(RunFiles.getGroupByVenue(cluster.getConfiguration()))
                 .build();
+        long epochIncrease = cluster.sumEpochs() - initialEpochSum;
         GeneratorStatistics generator = load.stop();
         cluster.stopNodes();
 
@@ -170,6 +174,7 @@ public final class Bench {
                 Optional.of(new ClusterObservations(
                         cluster.getConfiguration(),
                         metadata,
+                        epochIncrease,
                         faults,
                         periods,
                         resources,

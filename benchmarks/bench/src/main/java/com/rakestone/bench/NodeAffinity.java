@@ -18,7 +18,7 @@ record NodeAffinity(BitSet allowedCpus, List<Integer> orderPathCpus, List<Intege
     /** Three sequencers, and the primary's engine, venue, event and four strategy threads. */
     private static final int ORDER_PATH_CPU_COUNT = 10;
 
-    /** Returns nothing unless over half of the CPUs remain for the strategies and all other threads. */
+    /** Returns nothing unless over half of the CPUs remain for the strategies and all other threads. A FIX venue has no trading thread, so it is not in {@code venueCount}. */
     static Optional<NodeAffinity> planCpus(OptionalInt journalCpu, int venueCount) {
         List<Integer> cpus = Affinity.getAffinity().stream()
                 .filter(cpuIndex -> !journalCpu.equals(OptionalInt.of(cpuIndex)))
@@ -47,7 +47,9 @@ record NodeAffinity(BitSet allowedCpus, List<Integer> orderPathCpus, List<Intege
         venueCpus.forEach(backgroundCpus::clear);
         for (int index = 0; index < venueProcessIds.size(); index++) {
             BitSet ownCpu = new BitSet();
-            ownCpu.set(venueCpus.get(index));
+            if (index < venueCpus.size()) {
+                ownCpu.set(venueCpus.get(index));
+            }
             setAffinity(venueProcessIds.get(index), name -> name.equals("venue") ? ownCpu : backgroundCpus);
         }
         setAffinity(ProcessHandle.current().pid(), name -> backgroundCpus);

@@ -2,6 +2,8 @@ package com.rakestone.cli;
 
 import com.rakestone.config.Durability;
 import com.rakestone.config.Layout;
+import com.rakestone.config.VenueProtocolName;
+import com.rakestone.supervisor.VenueProtocolOptions;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Option;
@@ -22,4 +24,26 @@ public abstract class CommonClusterOptions {
 
     @Option(names = "--set-venue", paramLabel = "KEY=VALUE", description = "A simulator switch of every venue.")
     protected List<String> venueSettings = new ArrayList<>();
+
+    @Option(
+            names = "--venue-protocol",
+            paramLabel = "PROTOCOL",
+            description = "simulated (default), or fix: every venue is a QuickFIX/J acceptor.")
+    protected VenueProtocolName venueProtocol = VenueProtocolName.SIMULATED;
+
+    @Option(
+            names = "--set-fix",
+            paramLabel = "KEY=VALUE",
+            description = "A key in every venue's fix table, such as possible_duplicates=gap-fill.")
+    protected List<String> fixSettings = new ArrayList<>();
+
+    @Option(
+            names = "--fix-sessions",
+            paramLabel = "N",
+            description = "The FIX sessions of each group at each venue (default: 1, or as many as the rate needs).")
+    protected int fixSessionCount;
+
+    protected VenueProtocolOptions createVenueProtocolOptions() {
+        return new VenueProtocolOptions(venueProtocol, fixSettings, fixSessionCount);
+    }
 }

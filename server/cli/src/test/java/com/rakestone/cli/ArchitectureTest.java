@@ -36,12 +36,13 @@ class ArchitectureTest {
             config, protocol transport client
             admin, protocol transport engine.api config
             venue, protocol transport storage config
+            fixvenue, protocol transport storage config venue
             gateway, protocol transport storage replication engine eventstore config admin
             warmup,      protocol transport storage replication engine eventstore client config venue gateway
             audit, protocol storage engine eventstore config venue.ledger
             checker, protocol config venue.ledger
             supervisor, protocol config admin
-            bench, protocol transport storage client engine.api config admin venue checker supervisor
+            bench, protocol transport storage client engine.api config admin venue fixvenue checker supervisor
             """)
     void moduleUsesOnlyListedModules(String module, String allowedModules) {
         String[] allowedPackages = Stream.of((module + " " + allowedModules).split(" ", -1))
@@ -92,7 +93,10 @@ class ArchitectureTest {
                 .map(match -> match.group(1))
                 .toList();
 
-        assertThat(artifactIds).contains("rakestone-gateway").doesNotContain("fastutil-core", "sbe-tool");
+        assertThat(artifactIds)
+                .contains("rakestone-gateway")
+                .doesNotContain("fastutil-core", "sbe-tool", "mina-core")
+                .noneMatch(artifactId -> artifactId.startsWith("quickfixj"));
         assertThat(artifactIds)
                 .filteredOn(artifactId -> artifactId.startsWith("rakestone-"))
                 .allMatch(artifactId -> artifactId.matches("rakestone-(protocol|transport|storage|replication|engine"

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -26,6 +27,9 @@ public final class ClusterBuilder {
     private Map<String, Integer> groupIdsByAccount = Map.of();
     private Path venueParentDirectory = Path.of("data");
     private VenueSwitches venueSwitches = VenueSwitches.DEFAULTS;
+    private Predicate<String> isFixVenue = name -> false;
+    private List<String> fixOverrides = List.of();
+    private int fixSessionCount = 1;
     private final List<String> overrides = new ArrayList<>();
 
     /** Returns strategies 1 to {@code count}. Strategy N trades the account {@code ACCOUNTN}. */
@@ -66,6 +70,19 @@ public final class ClusterBuilder {
         return this;
     }
 
+    /** Makes the selected venues local FIX acceptors, with {@code assignments} in their {@code fix} tables. */
+    public ClusterBuilder fixVenues(Predicate<String> isFixVenue, List<String> assignments) {
+        this.isFixVenue = isFixVenue;
+        fixOverrides = List.copyOf(assignments);
+        return this;
+    }
+
+    /** Spreads each group's accounts over up to {@code count} sessions at each FIX venue. */
+    public ClusterBuilder fixSessionCount(int count) {
+        fixSessionCount = count;
+        return this;
+    }
+
     public ClusterBuilder strategies(List<StrategyConfiguration> strategies) {
         this.strategies = List.copyOf(strategies);
         return this;
@@ -95,7 +112,7 @@ public final class ClusterBuilder {
         List<VenueConfiguration> venues = new ArrayList<>();
         for (String name : venueNames) {
             int venueId = venues.size() + 1;
-            venues.add(new VenueConfiguration(
+            VenueConfiguration venue = new VenueConfiguration(
                     venueId,
                     name,
                     addresses.get(),
@@ -103,7 +120,8 @@ public final class ClusterBuilder {
                     Optional.empty(),
                     directory.resolve(venueParentDirectory).resolve("venue-" + venueId),
                     1,
-                    venueSwitches));
+                    venueSwitches);
+            venues.add(isFixVenue.test(name) ? venue.withFix(createFixSettings(name)) : venue);
         }
         ClusterConfiguration configuration = new ClusterConfiguration(
                 ClusterConfiguration.FORMAT_VERSION,
@@ -122,6 +140,13 @@ public final class ClusterBuilder {
                 ADMIN_KEYS,
                 strategies);
         return overrides.isEmpty() ? configuration : configuration.withOverrides(overrides);
+    }
+
+    /** A local acceptor has no schedule, so the gateway resets its sequence numbers. */
+    private FixVenueSettings createFixSettings(String venueName) {
+        return FixVenueSettings.create(venueName)
+                .withOverrides(List.of("sequence_reset=logon"))
+                .withOverrides(fixOverrides);
     }
 
     private int getGroupCount() {
@@ -151,17 +176,43 @@ public final class ClusterBuilder {
         for (int groupId = 1; groupId <= getGroupCount(); groupId++) {
             List<String> accounts = layout == Layout.PER_ACCOUNT ? getAccountsOfGroup(groupId) : List.of();
             for (String venue : layout == Layout.PER_VENUE ? venueNames.subList(groupId - 1, groupId) : venueNames) {
-                sessions.add(new SessionConfiguration(sessions.size() + 1, venue, groupId, accounts));
+                if (!isFixVenue.test(venue)) {
+                    sessions.add(new SessionConfiguration(sessions.size() + 1, venue, groupId, accounts));
+                    continue;
+                }
+                for (List<String> sessionAccounts : splitAccounts(accounts)) {
+                    int sessionId = sessions.size() + 1;
+                    sessions.add(new SessionConfiguration(sessionId, venue, groupId, sessionAccounts)
+                            .withFix(new FixSessionSettings("FIRM" + sessionId)));
+                }
             }
         }
         return sessions;
     }
 
-    private List<String> getAccountsOfGroup(int groupId) {
-        List<String> allAccounts = strategies.stream()
+    /** Returns the accounts of each FIX session. If {@code accounts} is empty, the first one takes every unlisted account. */
+    private List<List<String>> splitAccounts(List<String> accounts) {
+        List<String> routedAccounts = accounts.isEmpty() ? listAccounts() : accounts;
+        int sessionCount = Math.max(1, Math.min(fixSessionCount, routedAccounts.size()));
+        return IntStream.range(0, sessionCount)
+                .mapToObj(sessionIndex -> sessionIndex == 0 && accounts.isEmpty()
+                        ? accounts
+                        : IntStream.range(0, routedAccounts.size())
+                                .filter(index -> index % sessionCount == sessionIndex)
+                                .mapToObj(routedAccounts::get)
+                                .toList())
+                .toList();
+    }
+
+    private List<String> listAccounts() {
+        return strategies.stream()
                 .flatMap(strategy -> strategy.accounts().stream())
                 .distinct()
                 .toList();
+    }
+
+    private List<String> getAccountsOfGroup(int groupId) {
+        List<String> allAccounts = listAccounts();
         List<String> accounts = IntStream.range(0, allAccounts.size())
                 .filter(index -> groupIdsByAccount.getOrDefault(allAccounts.get(index), index % accountGroupCount + 1)
                         == groupId)

@@ -22,6 +22,9 @@ import java.util.List;
  * @param cancelOnDisconnect whether a session's orders are canceled when its logon ends
  * @param idleSpin whether a venue that spins does so without traffic too, which keeps its own wakeup out of measured
  *     latencies. Off by default because it takes a core; {@code bench} turns it on (journal/thread-layout.md).
+ * @param fixMemoryStore whether a FIX venue keeps its sequence numbers and recent messages in memory instead of in files,
+ *     which saves several writes for each message. Off by default because a restart then loses them; {@code bench}
+ *     turns it on (journal/fix-venue.md).
  */
 public record VenueSwitches(
         @Default("0.1") @Range(max = 1_000) double backgroundOrdersPerSecond,
@@ -34,7 +37,8 @@ public record VenueSwitches(
         @Default("0") @Range(max = 1) double bustProbability,
         @Default("0") @Range(max = 100_000_000) int maxRequestsPerSecond,
         @Default("false") boolean cancelOnDisconnect,
-        @Default("false") boolean idleSpin) {
+        @Default("false") boolean idleSpin,
+        @Default("false") boolean fixMemoryStore) {
 
     public static final VenueSwitches DEFAULTS = Toml.createDefaults(VenueSwitches.class);
 

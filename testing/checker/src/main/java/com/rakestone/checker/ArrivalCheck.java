@@ -28,7 +28,9 @@ final class ArrivalCheck {
         boolean isEndedUnsent = request.unsentTimeNs != NO_TIME
                 || (order != null && order.isCanceled() && !order.newRequest.hasArrived);
         boolean mustArrive = request.isAcked() && request.action != Action.CANCEL_ALL && !isEndedUnsent;
-        if (request.hasArrived && !mustArrive) {
+        boolean mayArrive = mustArrive
+                || (request.isAcked() && request.unsentTimeNs == NO_TIME && order != null && order.isSkipped());
+        if (request.hasArrived && !mayArrive) {
             context.addViolation(
                     Check.UNAUTHORIZED_ARRIVAL,
                     request.clientOrderId,
@@ -61,6 +63,7 @@ final class ArrivalCheck {
             addViolation(Check.DUPLICATE_ARRIVAL, row, "repeats an arrival with epoch=" + request.arrivalEpoch);
             return null;
         }
+        checkOvertaking(row, request.order);
         request.hasArrived = true;
         request.arrivalEpoch = row.epoch;
         if (context.run().hasArrivalTimes) {
@@ -74,8 +77,21 @@ final class ArrivalCheck {
 
     private void checkGatewayCancel(VenueRow row) {
         Order order = context.requests().findOrder(groupId, row.origClientOrderId);
-        if (order == null || !order.newRequest.hasArrived) {
+        checkOvertaking(row, order);
+        if (order == null || !(order.newRequest.hasArrived || order.isOvertaken)) {
             addViolation(Check.UNAUTHORIZED_ARRIVAL, row, "targets an order that has not arrived");
+        }
+    }
+
+    /** FIX cannot prove an order unsent, so the gateway cancels one that it has skipped. */
+    private void checkOvertaking(VenueRow row, @Nullable Order order) {
+        if (order == null || order.newRequest.hasArrived || row.epoch != VenueRow.NO_EPOCH) {
+            return;
+        }
+        if (row.type != VenueRowType.NEW) {
+            order.isOvertaken = true;
+        } else if (order.isOvertaken) {
+            addViolation(Check.UNAUTHORIZED_ARRIVAL, row, "follows its own cancel or replace");
         }
     }
 

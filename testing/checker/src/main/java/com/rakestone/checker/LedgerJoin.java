@@ -53,6 +53,7 @@ final class LedgerJoin {
     /** Reads the remaining rows, reports what no event delivered, and adds this venue's streams to {@code output}. */
     void completeJoin(JoinOutput output) {
         readUntilReport(null);
+        undeliveredReports.keySet().removeIf(this::isRejectionOfSkippedOrder);
         undeliveredReports.forEach((report, position) -> context.addViolation(
                 Check.LOST_REPORT,
                 report.clientOrderId(),
@@ -81,6 +82,12 @@ final class LedgerJoin {
             }
         }
         return null;
+    }
+
+    /** The strategy gets CANCELED instead. */
+    private boolean isRejectionOfSkippedOrder(Report report) {
+        Order order = context.requests().findOrder(groupId, report.clientOrderId());
+        return report.type() == EventType.CANCEL_REJECTED && order != null && order.isSkipped();
     }
 
     private void checkFillOrKill(@Nullable Order order, Report report, long timeNs) {

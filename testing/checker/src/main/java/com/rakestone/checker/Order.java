@@ -19,6 +19,9 @@ final class Order {
     /** When the strategy received CANCELED. */
     long canceledTimeNs = RequestTiming.NO_TIME;
 
+    /** Whether a cancel or replace reached a FIX session before the order, which must then never arrive. */
+    boolean isOvertaken;
+
     /** Whether the ledger has had a fill so far. */
     boolean hasFill;
 
@@ -42,6 +45,11 @@ final class Order {
     /** Unrecorded instructions match any. */
     boolean matchesInstructions(@Nullable OrderInstructions other) {
         return instructions == null || other == null || instructions.equals(other);
+    }
+
+    /** Whether the gateway skipped the order with a GapFill, and ended it once the venue had rejected a later request. */
+    boolean isSkipped() {
+        return isOvertaken && !newRequest.hasArrived && isCanceled();
     }
 
     boolean isCanceled() {

@@ -159,6 +159,7 @@ final class RandomOptions {
                 random.nextInt(4) == 0 ? 0 : drawProbability(random),
                 random.nextInt(8) == 0 ? random.nextInt(200, 1000) : 0,
                 random.nextInt(6) == 0,
+                false,
                 false);
     }
 

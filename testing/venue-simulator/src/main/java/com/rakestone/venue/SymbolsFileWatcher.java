@@ -14,7 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Reads the symbols file at the start and after each change. An invalid new version is logged and changes nothing. */
-final class SymbolsFileWatcher implements Agent {
+public final class SymbolsFileWatcher implements Agent {
     private static final Logger LOG = LoggerFactory.getLogger(SymbolsFileWatcher.class);
     private static final long CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -28,7 +28,7 @@ final class SymbolsFileWatcher implements Agent {
     private FileVersion loadedVersion;
     private FileVersion observedVersion;
 
-    SymbolsFileWatcher(Path file, NanoClock clock, Consumer<List<SymbolDefinition>> consumer) {
+    public SymbolsFileWatcher(Path file, NanoClock clock, Consumer<List<SymbolDefinition>> consumer) {
         this.file = file;
         this.clock = clock;
         this.consumer = consumer;

@@ -4,19 +4,19 @@ package com.rakestone.venue;
  * A token bucket that holds one second's allowance, so that a sender that paces itself is not rejected when the network
  * delivers its requests in a burst.
  */
-final class Throttle {
+public final class Throttle {
     private final int requestsPerSecond;
     private double tokenCount;
     private long lastTimeNs;
 
     /** A {@code requestsPerSecond} of 0 admits everything. */
-    Throttle(int requestsPerSecond, long nowNs) {
+    public Throttle(int requestsPerSecond, long nowNs) {
         this.requestsPerSecond = requestsPerSecond;
         tokenCount = requestsPerSecond;
         lastTimeNs = nowNs;
     }
 
-    boolean tryAcquire(long nowNs) {
+    public boolean tryAcquire(long nowNs) {
         if (requestsPerSecond == 0) {
             return true;
         }

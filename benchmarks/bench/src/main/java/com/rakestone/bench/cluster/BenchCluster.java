@@ -95,6 +95,16 @@ public final class BenchCluster implements AutoCloseable {
                 getGateways(groupId).stream().map(GatewayNode::getStatus).toList());
     }
 
+    /** Returns the sum over the groups of the highest epoch that a replica reports. */
+    public long sumEpochs() {
+        return getConfiguration().groups().stream()
+                .mapToLong(group -> getGateways(group.id()).stream()
+                        .mapToLong(gateway -> gateway.getStatus().epoch())
+                        .max()
+                        .orElseThrow())
+                .sum();
+    }
+
     /** Hands the group of {@code primary} over to its most advanced standby, if it has one. */
     public void transferPrimary(GatewayNode primary) {
         try (AdminClient admin = AdminClient.open(getConfiguration(), AdminRole.OPERATE)) {

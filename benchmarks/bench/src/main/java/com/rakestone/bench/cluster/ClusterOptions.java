@@ -8,6 +8,7 @@ import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.Layout;
 import com.rakestone.config.StrategyConfiguration;
 import com.rakestone.config.VenueSwitches;
+import com.rakestone.supervisor.VenueProtocolOptions;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -24,10 +25,14 @@ public record ClusterOptions(
         Durability durability,
         List<String> overrides,
         List<String> venueOverrides,
+        VenueProtocolOptions venueProtocol,
         List<String> gatewayJvmOptions,
         List<String> venueJvmOptions) {
     private static final int DEFAULT_ACCOUNT_GROUP_COUNT = 2;
     private static final int MAX_GROUP_COUNT = 64;
+
+    /** A session has one QuickFIX/J thread. This rate leaves it room for bursts, resends and uneven accounts. */
+    private static final long RATE_PER_FIX_SESSION = 20_000;
 
     public ClusterOptions {
         Ranges.requireInRange("--groups", groupCount, 0, MAX_GROUP_COUNT);
@@ -38,7 +43,14 @@ public record ClusterOptions(
         List<String> assignments =
                 Stream.concat(Stream.of(assignment), overrides.stream()).toList();
         return new ClusterOptions(
-                layout, groupCount, durability, assignments, venueOverrides, gatewayJvmOptions, venueJvmOptions);
+                layout,
+                groupCount,
+                durability,
+                assignments,
+                venueOverrides,
+                venueProtocol,
+                gatewayJvmOptions,
+                venueJvmOptions);
     }
 
     /** Returns a cluster that permits each strategy the accounts that it uses in {@code trace}. */
@@ -49,12 +61,14 @@ public record ClusterOptions(
                 .durability(durability)
                 .venueNames(venues)
                 .venueSwitches(VenueSwitches.DEFAULTS
-                        .withOverrides(List.of("idle_spin=true"))
+                        .withOverrides(List.of("idle_spin=true", "fix_memory_store=" + venueProtocol.isFix()))
                         .withOverrides(venueOverrides))
                 .strategies(trace.strategies().stream()
                         .map(strategy -> new StrategyConfiguration(strategy.id(), strategy.accounts()))
                         .toList())
                 .addOverrides(overrides);
+        long venueRate = trace.countRequests() / trace.countSeconds() / venues.size();
+        venueProtocol.configureBuilder(builder, 1 + venueRate / RATE_PER_FIX_SESSION);
         if (layout == Layout.PER_ACCOUNT) {
             int count = groupCount == 0 ? DEFAULT_ACCOUNT_GROUP_COUNT : groupCount;
             return builder.groupCount(count).groupIdsByAccount(AccountGrouping.assignGroups(trace.strategies(), count));

@@ -3,6 +3,7 @@ package com.rakestone.bench.fault;
 import com.rakestone.bench.cluster.BenchCluster;
 import com.rakestone.bench.cluster.GatewayNode;
 import com.rakestone.bench.load.StrategyProcess;
+import com.rakestone.bench.proxy.Framing;
 import com.rakestone.bench.proxy.ProxyLink;
 import com.rakestone.config.Address;
 import com.rakestone.config.ClusterConfiguration;
@@ -18,7 +19,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
 /**
@@ -83,7 +83,7 @@ final class FaultNetwork implements AutoCloseable {
                         .getGroup(gateway.getGroupId())
                         .getReplica(gateway.getReplicaId())
                         .strategyAddress();
-                ProxyLink proxy = openProxy(address, frameType -> false);
+                ProxyLink proxy = openProxy(address, Framing.ofFrameTypes(frameType -> false));
                 proxies.put(address, proxy);
                 strategyLinks.put(gateway, proxy);
             }
@@ -104,7 +104,7 @@ final class FaultNetwork implements AutoCloseable {
                         .getGroup(peer.getGroupId())
                         .getReplica(peer.getReplicaId())
                         .replicationAddress();
-                ProxyLink proxy = openProxy(address, frameType -> false);
+                ProxyLink proxy = openProxy(address, Framing.ofFrameTypes(frameType -> false));
                 proxies.put(address, proxy);
                 peerLinks.add(new PeerLink(gateway, peer, proxy));
             }
@@ -118,7 +118,9 @@ final class FaultNetwork implements AutoCloseable {
             Map<Address, ProxyLink> proxies) {
         for (VenueConfiguration venue : configuration.venues()) {
             if (faults.stream().anyMatch(fault -> affectsVenueLink(fault, gateway, venue.name()))) {
-                ProxyLink proxy = openProxy(venue.address(), FaultNetwork::isVenueRequest);
+                ProxyLink proxy = openProxy(
+                        venue.address(),
+                        venue.isFix() ? Framing.FIX : Framing.ofFrameTypes(FaultNetwork::isVenueRequest));
                 proxies.put(venue.address(), proxy);
                 venueLinks.add(new VenueLink(gateway, venue.name(), proxy));
             }
@@ -137,8 +139,8 @@ final class FaultNetwork implements AutoCloseable {
                 .write(file);
     }
 
-    private static ProxyLink openProxy(Address destination, IntPredicate isWithholdable) {
-        return new ProxyLink(new InetSocketAddress(destination.host(), destination.port()), isWithholdable);
+    private static ProxyLink openProxy(Address destination, Framing framing) {
+        return new ProxyLink(new InetSocketAddress(destination.host(), destination.port()), framing);
     }
 
     private static boolean affectsPeerLink(Fault fault, GatewayNode source, GatewayNode destination) {

@@ -1,11 +1,9 @@
 package com.rakestone.bench.proxy;
 
 import com.rakestone.bench.support.DaemonThreads;
-import com.rakestone.protocol.Frame;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
-import java.util.function.IntPredicate;
 import org.agrona.CloseHelper;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -17,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FrameFilter {
     private final SocketChannel target;
-    private final IntPredicate isWithholdable;
+    private final Framing framing;
     private final Gate gate;
     private final UnsafeBuffer view = new UnsafeBuffer();
     private final ExpandableArrayBuffer withheld = new ExpandableArrayBuffer();
@@ -26,9 +24,9 @@ final class FrameFilter {
     /** Delivers the withheld frames when the gate opens, since the relay thread may then be blocked in a read. */
     private @Nullable Thread deliveryThread;
 
-    FrameFilter(SocketChannel target, IntPredicate isWithholdable, Gate gate) {
+    FrameFilter(SocketChannel target, Framing framing, Gate gate) {
         this.target = target;
-        this.isWithholdable = isWithholdable;
+        this.framing = framing;
         this.gate = gate;
     }
 
@@ -39,9 +37,10 @@ final class FrameFilter {
         int offset = 0;
         int forwardedLength = 0;
         view.wrap(bytes);
-        while (limit - offset >= Frame.HEADER_LENGTH && limit - offset >= Frame.getFrameLength(view, offset)) {
-            int length = Frame.getFrameLength(view, offset);
-            if (isWithholding && isWithholdable.test(Frame.getType(view, offset))) {
+        for (int length = framing.getFrameLength(view, offset, limit);
+                length > 0;
+                length = framing.getFrameLength(view, offset, limit)) {
+            if (isWithholding && framing.isWithholdable(view, offset)) {
                 withholdFrame(offset, length);
             } else {
                 if (forwardedLength != offset) {

@@ -9,7 +9,6 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.IntPredicate;
 import org.agrona.CloseHelper;
 
 /**
@@ -21,15 +20,15 @@ public final class ProxyLink implements AutoCloseable {
     private final InetSocketAddress destination;
     private final ServerSocketChannel listener;
     private final InetSocketAddress address;
-    private final IntPredicate isWithholdable;
+    private final Framing framing;
     private final Set<ProxyConnection> connections = ConcurrentHashMap.newKeySet();
     private final Gate trafficGate = new Gate();
     private final Gate frameGate = new Gate();
 
-    /** @param isWithholdable selects, by frame type, the frames to the destination that {@link #withholdFrames} holds */
-    public ProxyLink(InetSocketAddress destination, IntPredicate isWithholdable) {
+    /** @param framing selects the frames to the destination that {@link #withholdFrames} holds */
+    public ProxyLink(InetSocketAddress destination, Framing framing) {
         this.destination = destination;
-        this.isWithholdable = isWithholdable;
+        this.framing = framing;
         try {
             listener = ServerSocketChannel.open().bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
             address = (InetSocketAddress) listener.getLocalAddress();
@@ -89,7 +88,7 @@ public final class ProxyLink implements AutoCloseable {
             ProxyConnection connection = new ProxyConnection(accepted, outbound, trafficGate);
             connections.add(connection);
             try {
-                connection.relayUntilClosed(destination, new FrameFilter(outbound, isWithholdable, frameGate));
+                connection.relayUntilClosed(destination, new FrameFilter(outbound, framing, frameGate));
             } finally {
                 connections.remove(connection);
             }

@@ -10,11 +10,13 @@ import java.util.List;
 /**
  * What a run saw of the cluster that it started, besides the history.
  *
+ * @param epochIncrease how far the epochs of the groups rose during the run, in total
  * @param failures problems that no check of the history finds, such as a gateway that crashed
  */
 public record ClusterObservations(
         ClusterConfiguration configuration,
         RunMetadata run,
+        long epochIncrease,
         List<FaultRecord> faults,
         List<ActivityPeriod> periods,
         ResourceMonitor resources,

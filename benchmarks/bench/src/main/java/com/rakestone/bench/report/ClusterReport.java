@@ -5,6 +5,7 @@ import com.rakestone.checker.history.RunMetadata;
 import com.rakestone.checker.result.SessionActivity;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.SessionConfiguration;
+import com.rakestone.config.VenueConfiguration;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,7 +16,8 @@ import java.util.stream.Collectors;
  * The keys of report.json that describe the cluster and its epochs.
  *
  * @param fileSystem the type of the file system that holds the journals
- * @param epochChanges the epochs whose first venue logon was during the run, summed over the groups
+ * @param epochChanges the epochs whose first venue logon was during the run, summed over the groups. A FIX logon
+ *     has no epoch, so with FIX venues it is how far the gateways' own epochs rose.
  */
 record ClusterReport(
         String durability,
@@ -26,7 +28,9 @@ record ClusterReport(
         long epochChanges,
         long fencedMessages,
         long refusedLogons) {
-    static ClusterReport create(ClusterConfiguration configuration, SessionActivity sessions, RunMetadata run) {
+    static ClusterReport create(ClusterObservations observations, SessionActivity sessions) {
+        ClusterConfiguration configuration = observations.configuration();
+        RunMetadata run = observations.run();
         Path dataDirectory = configuration.groups().get(0).getReplica(0).dataDirectory();
         return new ClusterReport(
                 configuration.durability().toString(),
@@ -34,10 +38,12 @@ record ClusterReport(
                 configuration.groups().size(),
                 Runtime.getRuntime().availableProcessors(),
                 Io.call(() -> Files.getFileStore(dataDirectory)).type(),
-                configuration.groups().stream()
-                        .mapToLong(
-                                group -> countEpochChanges(configuration.getSessionsOfGroup(group.id()), sessions, run))
-                        .sum(),
+                configuration.venues().stream().anyMatch(VenueConfiguration::isFix)
+                        ? observations.epochIncrease()
+                        : configuration.groups().stream()
+                                .mapToLong(group ->
+                                        countEpochChanges(configuration.getSessionsOfGroup(group.id()), sessions, run))
+                                .sum(),
                 sessions.fencedCount(),
                 sessions.refusedLogonCount());
     }

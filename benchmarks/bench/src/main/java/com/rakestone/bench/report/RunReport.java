@@ -40,7 +40,7 @@ public final class RunReport {
                 ReportData.FORMAT_VERSION,
                 Verdict.evaluate(violations, traffic.acked(), traffic.countDenied(), observations.isPresent()),
                 observations
-                        .map(seen -> ClusterReport.create(seen.configuration(), result.sessions(), seen.run()))
+                        .map(seen -> ClusterReport.create(seen, result.sessions()))
                         .orElse(null),
                 traffic,
                 generator,

@@ -28,7 +28,8 @@ class ProxyLinkTest {
     @BeforeEach
     void connectThroughProxy() throws IOException {
         listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-        link = new ProxyLink((InetSocketAddress) listener.getLocalSocketAddress(), type -> type == REQUEST[3]);
+        link = new ProxyLink(
+                (InetSocketAddress) listener.getLocalSocketAddress(), Framing.ofFrameTypes(type -> type == REQUEST[3]));
         gateway = connectGateway();
         venue = listener.accept();
     }

@@ -51,7 +51,14 @@ final class LocalClusterOptions extends CommonClusterOptions {
         return new BenchOptions(
                 run,
                 new ClusterOptions(
-                        layout, groupCount, durability, settings, venueSettings, gatewayJvmOptions, venueJvmOptions),
+                        layout,
+                        groupCount,
+                        durability,
+                        settings,
+                        venueSettings,
+                        createVenueProtocolOptions(),
+                        gatewayJvmOptions,
+                        venueJvmOptions),
                 strategyAffinity,
                 nodeAffinity,
                 Objects.requireNonNullElseGet(dataDirectory, run::getWorkDirectory),

@@ -62,6 +62,7 @@ final class NewClusterOptions extends CommonClusterOptions {
                 .venueSwitches(VenueSwitches.DEFAULTS.withOverrides(venueSettings))
                 .strategies(ClusterBuilder.createStrategies(strategyCount))
                 .addOverrides(settings);
+        createVenueProtocolOptions().configureBuilder(builder, 1);
         LimitTable limits = ReferenceData.createDefaultLimits(builder.getStrategies());
         if (limitsFile != null) {
             limits = LimitsFile.read(limitsFile);

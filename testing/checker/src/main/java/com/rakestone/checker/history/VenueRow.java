@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One record of a venue's ledger: a row of venue.csv. An empty cell is 0, "" or {@code NULL_VAL}. */
 public final class VenueRow {
+    /** The epoch of every row of a FIX session. A logon of the simulated protocol has a positive one. */
+    public static final long NO_EPOCH = 0;
+
     /** For an arrival, a time after the request was read; for a report, a time before it was sent. */
     public long timeNs;
 

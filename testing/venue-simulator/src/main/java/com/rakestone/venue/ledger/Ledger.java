@@ -65,12 +65,11 @@ public final class Ledger implements AutoCloseable {
     }
 
     public int internAccount(DirectBuffer buffer, int offset) {
-        int previousCount = names.accounts().size();
-        int accountId = names.accounts().intern(buffer, offset);
-        if (accountId == previousCount) {
-            block.appendName(BlockFormat.ACCOUNT_NAME_TAG, names.accounts(), accountId);
-        }
-        return accountId;
+        return defineAccountIfNew(names.accounts().size(), names.accounts().intern(buffer, offset));
+    }
+
+    public int internAccount(String account) {
+        return defineAccountIfNew(names.accounts().size(), names.accounts().intern(account));
     }
 
     public int internSymbol(DirectBuffer buffer, int offset) {
@@ -112,6 +111,13 @@ public final class Ledger implements AutoCloseable {
         }
         disk.rename(temporaryName, FILE_NAME);
         disk.syncDirectory();
+    }
+
+    private int defineAccountIfNew(int previousCount, int accountId) {
+        if (accountId == previousCount) {
+            block.appendName(BlockFormat.ACCOUNT_NAME_TAG, names.accounts(), accountId);
+        }
+        return accountId;
     }
 
     private int defineSymbolIfNew(int previousCount, int symbolId) {

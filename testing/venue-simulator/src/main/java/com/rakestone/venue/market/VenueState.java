@@ -10,6 +10,7 @@ import com.rakestone.venue.ledger.LedgerRowType;
 import com.rakestone.venue.session.Incarnations;
 import com.rakestone.venue.session.Session;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -29,11 +30,23 @@ public final class VenueState {
     private final Ledger ledger;
     private final OrderBook book;
     private final int historyCapacity;
+    private final BiConsumer<LedgerRow, OrderTable> rowObserver;
     private long lastExecutionId;
     private long timeNs;
 
     /** Rebuilds the state from {@code ledger}. */
     public VenueState(int venueId, Ledger ledger, int expectedOrderCount, int historyCapacity) {
+        this(venueId, ledger, expectedOrderCount, historyCapacity, (appliedRow, orders) -> {});
+    }
+
+    /** {@code rowObserver} gets every stored and new row of a session, with the orders as they are before that row. */
+    public VenueState(
+            int venueId,
+            Ledger ledger,
+            int expectedOrderCount,
+            int historyCapacity,
+            BiConsumer<LedgerRow, OrderTable> rowObserver) {
+        this.rowObserver = rowObserver;
         this.ledger = ledger;
         this.historyCapacity = historyCapacity;
         book = new OrderBook(expectedOrderCount);
@@ -141,6 +154,7 @@ public final class VenueState {
             incarnations.addIncarnation(appliedRow.getIncarnation(), sessions.values());
             return;
         }
+        rowObserver.accept(appliedRow, book.getOrders());
         getSession(appliedRow.getSessionId()).applyRow(appliedRow);
         book.applyRow(appliedRow);
         lastExecutionId = Math.max(lastExecutionId, appliedRow.getExecutionId());

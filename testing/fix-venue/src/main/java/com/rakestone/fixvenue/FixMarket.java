@@ -1,0 +1,214 @@
+package com.rakestone.fixvenue;
+
+import com.rakestone.protocol.reference.SymbolDefinition;
+import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.venue.Throttle;
+import com.rakestone.venue.VenueSizes;
+import com.rakestone.venue.book.OrderTable;
+import com.rakestone.venue.ledger.Ledger;
+import com.rakestone.venue.ledger.LedgerField;
+import com.rakestone.venue.ledger.LedgerRow;
+import com.rakestone.venue.ledger.LedgerRowType;
+import com.rakestone.venue.market.Market;
+import com.rakestone.venue.market.VenueState;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.agrona.concurrent.NanoClock;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quickfix.ApplicationAdapter;
+import quickfix.FieldNotFound;
+import quickfix.IncorrectTagValue;
+import quickfix.Message;
+import quickfix.SessionID;
+import quickfix.UnsupportedMessageType;
+
+/**
+ * The QuickFIX/J application of a venue. Every request that the session layer delivers becomes a ledger row, whatever
+ * its ClOrdID and PossDupFlag. Any thread may call it: matching and the ledger write hold this object's lock, while
+ * decoding and encoding do not.
+ */
+public final class FixMarket extends ApplicationAdapter {
+    private static final Logger LOG = LoggerFactory.getLogger(FixMarket.class);
+
+    /** FIX has no epochs. */
+    private static final long NO_EPOCH = 0;
+
+    private final Map<SessionID, Integer> sessionIds = new HashMap<>();
+    private final Map<Integer, ReportSender> senders = new TreeMap<>();
+    private final Map<Integer, Throttle> throttles = new HashMap<>();
+    private final OrderDirectory directory = new OrderDirectory();
+    private final List<FixReport> uncommittedReports = new ArrayList<>();
+    private final RequestParser parser;
+    private final NanoClock clock;
+    private final long reportLatencyNs;
+    private final Ledger ledger;
+    private final VenueState state;
+    private final Market market;
+    private @Nullable FixRequest currentRequest;
+    private @Nullable RuntimeException failure;
+    private boolean isRecovered;
+    private boolean isStopped;
+
+    /** Rebuilds the book from {@code ledger}. It lists no symbol until {@link #setSymbols}. */
+    public FixMarket(
+            FixVenueOptions options, Ledger ledger, VenueSizes sizes, NanoClock clock, RandomGenerator random) {
+        this.ledger = ledger;
+        this.clock = clock;
+        parser = new RequestParser(options.fix());
+        reportLatencyNs = TimeUnit.MICROSECONDS.toNanos(options.switches().reportLatencyUs());
+        ReportEncoder encoder = new ReportEncoder(options.fix());
+        options.sessions().forEach((sessionId, fixId) -> {
+            sessionIds.put(fixId, sessionId);
+            senders.put(sessionId, new ReportSender(fixId, encoder));
+            throttles.put(sessionId, new Throttle(options.switches().maxRequestsPerSecond(), clock.nanoTime()));
+        });
+        // QuickFIX/J's store serves resends, so the state needs no history.
+        state = new VenueState(
+                options.ledgerHeader().venueId(), ledger, sizes.expectedOrderCount(), 1, this::observeRow);
+        market = new Market(state, options.switches(), random, clock.nanoTime());
+        isRecovered = true;
+    }
+
+    public synchronized void setSymbols(List<SymbolDefinition> symbols) {
+        market.setSymbols(symbols);
+    }
+
+    /** Applies cancel-on-disconnect to the logons that a restart has ended. QuickFIX/J's sessions must exist. */
+    public void endPreviousLogons() {
+        applyChange(() -> market.onDisconnect(Market.ALL_SESSIONS));
+    }
+
+    /** Sends the background orders and the delayed reports that are due. QuickFIX/J's sessions must exist. */
+    public void advanceTime() {
+        applyChange(() -> {
+            if (!isStopped) {
+                market.advanceTime(clock.nanoTime());
+            }
+        });
+        if (reportLatencyNs > 0) {
+            senders.values().forEach(sender -> sender.sendReports(clock.nanoTime() - reportLatencyNs));
+        }
+    }
+
+    /** Sends every committed report. Afterwards only a request adds rows, and its reports are not delayed. */
+    public void stopTrading() {
+        synchronized (this) {
+            isStopped = true;
+        }
+        senders.values().forEach(sender -> sender.sendReports(Long.MAX_VALUE));
+    }
+
+    @Override
+    public void onLogon(SessionID fixId) {
+        LOG.info("{} has logged on", fixId);
+        applyChange(() -> {
+            state.beginRow(getSessionId(fixId), NO_EPOCH);
+            state.recordRow(LedgerRowType.LOGON, Reason.NONE);
+        });
+    }
+
+    @Override
+    public void onLogout(SessionID fixId) {
+        LOG.info("{} is disconnected", fixId);
+        applyChange(() -> {
+            if (!isStopped) {
+                market.onDisconnect(getSessionId(fixId));
+            }
+        });
+    }
+
+    @Override
+    public void fromApp(Message message, SessionID fixId)
+            throws FieldNotFound, IncorrectTagValue, UnsupportedMessageType {
+        FixRequest request = parser.parseRequest(message);
+        int sessionId = getSessionId(fixId);
+        applyChange(() -> processRequest(request, sessionId));
+    }
+
+    /** Runs {@code change}, writes its rows to the ledger, and only then sends its reports. */
+    private void applyChange(Runnable change) {
+        List<ReportSender> affectedSenders = new ArrayList<>(2);
+        long maxReportTimeNs;
+        synchronized (this) {
+            long nowNs = clock.nanoTime();
+            maxReportTimeNs = isStopped ? Long.MAX_VALUE : nowNs - reportLatencyNs;
+            state.setTimeNs(nowNs);
+            currentRequest = null;
+            commitChange(change);
+            for (FixReport report : uncommittedReports) {
+                // The ledger can have open orders of a session that the configuration no longer has.
+                ReportSender sender = senders.get(report.row().getSessionId());
+                if (sender != null) {
+                    sender.addReport(report);
+                    affectedSenders.add(sender);
+                }
+            }
+            uncommittedReports.clear();
+        }
+        affectedSenders.forEach(sender -> sender.sendReports(maxReportTimeNs));
+    }
+
+    /** QuickFIX/J only logs an exception, so every later change repeats it instead of using half-updated state. */
+    private void commitChange(Runnable change) {
+        if (failure != null) {
+            throw failure;
+        }
+        try {
+            change.run();
+            ledger.commit();
+        } catch (RuntimeException error) {
+            failure = error;
+            throw error;
+        }
+    }
+
+    private void processRequest(FixRequest request, int sessionId) {
+        currentRequest = request;
+        LedgerRow row = state.beginRow(sessionId, NO_EPOCH)
+                .setField(LedgerField.REQUEST_NUMBER, request.sequenceNumber())
+                .setField(LedgerField.TRADING_DAY, request.target().getTradingDay())
+                .setField(LedgerField.STRATEGY_ID, request.target().getStrategyId())
+                .setField(LedgerField.CLIENT_ORDER_ID, request.clientOrderId())
+                .setField(LedgerField.ORDER_ID, request.target().getClientOrderId())
+                .setField(LedgerField.QUANTITY, request.quantity())
+                .setField(LedgerField.PRICE, request.price());
+        // A cancel uses the allowance, but is never rejected for exceeding it.
+        Reason rejection = Objects.requireNonNull(throttles.get(sessionId)).tryAcquire(clock.nanoTime())
+                ? Reason.NONE
+                : Reason.VENUE_THROTTLE;
+        if (request.type() == LedgerRowType.NEW) {
+            row.setField(LedgerField.ACCOUNT_ID, ledger.internAccount(request.account()))
+                    .setField(LedgerField.SYMBOL_ID, ledger.internSymbol(request.symbol()))
+                    .setField(LedgerField.SIDE, request.side().value())
+                    .setInstructions(request.instructions());
+            market.submitOrder(row, request.timeInForce(), rejection);
+            return;
+        }
+        row.setField(LedgerField.ORDER_ID, directory.resolveOrderId(row, row.getOrderId()));
+        if (request.type() == LedgerRowType.CANCEL) {
+            market.cancelOrder(row);
+        } else {
+            market.replaceOrder(row, rejection);
+        }
+    }
+
+    private void observeRow(LedgerRow row, OrderTable orders) {
+        directory.applyRow(row);
+        if (isRecovered && row.getType().isReport()) {
+            uncommittedReports.add(
+                    FixReport.create(row, currentRequest, orders, ledger.getNames(), directory.hasOrderArrived(row)));
+        }
+    }
+
+    private int getSessionId(SessionID fixId) {
+        return Objects.requireNonNull(sessionIds.get(fixId));
+    }
+}

@@ -1,0 +1,54 @@
+package com.rakestone.fixvenue;
+
+import com.rakestone.config.ClusterConfiguration;
+import com.rakestone.config.FixVenueSettings;
+import com.rakestone.config.VenueConfiguration;
+import com.rakestone.config.VenueSwitches;
+import com.rakestone.venue.ledger.LedgerHeader;
+import java.util.Map;
+import java.util.TreeMap;
+import quickfix.DataDictionary;
+import quickfix.Session;
+import quickfix.SessionFactory;
+import quickfix.SessionID;
+import quickfix.SessionSettings;
+
+/**
+ * What a FIX venue takes from the cluster's configuration.
+ *
+ * @param sessions QuickFIX/J's ID of each session, by the session's ID in the configuration
+ */
+public record FixVenueOptions(
+        LedgerHeader ledgerHeader, FixVenueSettings fix, VenueSwitches switches, Map<Integer, SessionID> sessions) {
+    /** QuickFIX/J's registry of sessions is static, so venues with equal CompIDs in one JVM need different qualifiers. */
+    public static FixVenueOptions create(ClusterConfiguration configuration, String venueName, String qualifier) {
+        VenueConfiguration venue = configuration.getVenue(venueName);
+        FixVenueSettings fix = venue.getFix();
+        Map<Integer, SessionID> sessions = new TreeMap<>();
+        configuration.sessions().stream()
+                .filter(session -> session.venue().equals(venueName))
+                .forEach(session -> sessions.put(
+                        session.id(),
+                        new SessionID(
+                                fix.getBeginString(),
+                                fix.targetCompId(),
+                                session.getFix().senderCompId(),
+                                qualifier)));
+        return new FixVenueOptions(
+                new LedgerHeader(configuration.clusterId(), venue.id(), venueName), fix, venue.simulator(), sessions);
+    }
+
+    FixVenueOptions withDefaultSwitches() {
+        return new FixVenueOptions(ledgerHeader, fix, VenueSwitches.DEFAULTS, sessions);
+    }
+
+    /** Returns QuickFIX/J's defaults, with validation by its {@link DataDictionary}, for sessions without a schedule. */
+    public SessionSettings createSessionSettings() {
+        SessionSettings settings = new SessionSettings();
+        settings.setString(SessionFactory.SETTING_CONNECTION_TYPE, SessionFactory.ACCEPTOR_CONNECTION_TYPE);
+        settings.setBool(Session.SETTING_NON_STOP_SESSION, true);
+        settings.setBool(Session.SETTING_VALIDATE_USER_DEFINED_FIELDS, false);
+        sessions.values().forEach(id -> settings.setString(id, SessionSettings.BEGINSTRING, id.getBeginString()));
+        return settings;
+    }
+}

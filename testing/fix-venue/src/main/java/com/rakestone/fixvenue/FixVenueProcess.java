@@ -1,0 +1,198 @@
+package com.rakestone.fixvenue;
+
+import com.rakestone.config.Address;
+import com.rakestone.config.ClusterConfiguration;
+import com.rakestone.config.VenueConfiguration;
+import com.rakestone.storage.disk.Disk;
+import com.rakestone.storage.disk.FileSystemDisk;
+import com.rakestone.transport.AgentThread;
+import com.rakestone.transport.TransportContext;
+import com.rakestone.venue.SymbolsFileWatcher;
+import com.rakestone.venue.VenueSizes;
+import com.rakestone.venue.ledger.Ledger;
+import com.rakestone.venue.ledger.LedgerSyncAgent;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.agrona.CloseHelper;
+import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.NanoClock;
+import org.agrona.concurrent.SystemNanoClock;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quickfix.Acceptor;
+import quickfix.ConfigError;
+import quickfix.DefaultMessageFactory;
+import quickfix.FileStoreFactory;
+import quickfix.MessageStore;
+import quickfix.MessageStoreFactory;
+import quickfix.RuntimeError;
+import quickfix.SLF4JLogFactory;
+import quickfix.SessionID;
+import quickfix.SessionSettings;
+import quickfix.ThreadedSocketAcceptor;
+import quickfix.mina.NetworkingOptions;
+
+/** Runs one FIX venue: QuickFIX/J's threads, one for background orders, and one for syncs and the symbols file. */
+public final class FixVenueProcess implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(FixVenueProcess.class);
+    private static final String STORE_DIRECTORY_NAME = "fix-store";
+    private static final int MEMORY_STORE_CAPACITY = 64 << 20;
+    private static final long BLOCK_TIMEOUT_MS = 2;
+
+    private final CompletableFuture<Void> termination = new CompletableFuture<>();
+
+    /** In closing order. */
+    private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+
+    private @Nullable ThreadedSocketAcceptor acceptor;
+
+    private FixVenueProcess() {}
+
+    /** Starts the venue called {@code venueName}. When this returns, it has recovered its ledger and is listening. */
+    public static FixVenueProcess start(ClusterConfiguration configuration, String venueName) {
+        VenueConfiguration venue = configuration.getVenue(venueName);
+        FixVenueOptions options = FixVenueOptions.create(configuration, venueName, SessionID.NOT_SET);
+        SessionSettings storeSettings = options.createSessionSettings();
+        storeSettings.setString(
+                FileStoreFactory.SETTING_FILE_STORE_PATH,
+                venue.getDataDirectory().resolve(STORE_DIRECTORY_NAME).toString());
+        FixVenueProcess process = start(
+                options,
+                FileSystemDisk.create(venue.getDataDirectory()),
+                venue.address().toBindAddress(venue.bindHost()),
+                venue.simulator().fixMemoryStore()
+                        ? FixVenueProcess::createMemoryStore
+                        : new FileStoreFactory(storeSettings),
+                configuration.symbolsFile());
+        LOG.info("Venue {} is listening for {} on {}", venueName, options.fix().getBeginString(), venue.address());
+        return process;
+    }
+
+    /** Starts a venue on a free loopback port, with its messages in memory. */
+    static FixVenueProcess startTemporary(FixVenueOptions options, Disk disk, Path symbolsFile) {
+        InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+        return start(options, disk, address, FixVenueProcess::createMemoryStore, symbolsFile);
+    }
+
+    private static FixVenueProcess start(
+            FixVenueOptions options,
+            Disk disk,
+            InetSocketAddress address,
+            MessageStoreFactory stores,
+            Path symbolsFile) {
+        FixVenueProcess process = new FixVenueProcess();
+        try {
+            FixMarket market = process.openMarket(options, disk, symbolsFile);
+            process.startAcceptor(options, address, stores, market);
+            market.endPreviousLogons();
+            process.resources.push(market::stopTrading);
+            process.startThread("venue-market", List.of(new MarketAgent(market)));
+            return process;
+        } catch (RuntimeException error) {
+            process.close();
+            throw error;
+        }
+    }
+
+    Address getAddress() {
+        InetSocketAddress address = (InetSocketAddress) Objects.requireNonNull(acceptor)
+                .getEndpoints()
+                .iterator()
+                .next()
+                .getLocalAddress();
+        return new Address(address.getAddress().getHostAddress(), address.getPort());
+    }
+
+    /**
+     * Blocks until the venue is closed or fails.
+     *
+     * @throws CompletionException with the error that stopped one of its threads
+     */
+    public void awaitTermination() {
+        termination.join();
+    }
+
+    /** Sends the remaining reports, logs the sessions out, syncs the ledger and releases the port and the directory. */
+    @Override
+    public synchronized void close() {
+        try {
+            CloseHelper.closeAll(resources);
+        } finally {
+            resources.clear();
+            termination.complete(null);
+        }
+    }
+
+    private FixMarket openMarket(FixVenueOptions options, Disk disk, Path symbolsFile) {
+        NanoClock clock = SystemNanoClock.INSTANCE;
+        resources.push(disk.lock());
+        Ledger ledger = new Ledger(disk, options.ledgerHeader(), VenueSizes.DEFAULTS.bufferCapacity());
+        resources.push(ledger);
+        FixMarket market = new FixMarket(
+                options,
+                ledger,
+                VenueSizes.DEFAULTS,
+                clock,
+                new SplittableRandom(options.ledgerHeader().venueId()));
+        Agent watcher = new SymbolsFileWatcher(symbolsFile, clock, market::setSymbols);
+        startThread("venue-background", List.of(new LedgerSyncAgent(disk, clock), watcher));
+        return market;
+    }
+
+    private void startThread(String name, List<Agent> agents) {
+        AgentThread thread = new AgentThread(name, TransportContext.createTcp().poller(), 0, BLOCK_TIMEOUT_MS);
+        resources.push(thread);
+        thread.start(agents, termination::completeExceptionally);
+    }
+
+    private void startAcceptor(
+            FixVenueOptions options, InetSocketAddress address, MessageStoreFactory stores, FixMarket market) {
+        SessionSettings settings = options.createSessionSettings();
+        settings.setString(Acceptor.SETTING_SOCKET_ACCEPT_ADDRESS, address.getHostString());
+        settings.setLong(Acceptor.SETTING_SOCKET_ACCEPT_PORT, address.getPort());
+        settings.setBool(NetworkingOptions.SETTING_SOCKET_TCP_NODELAY, true);
+        settings.setBool(NetworkingOptions.SETTING_SOCKET_REUSE_ADDRESS, true);
+        try {
+            ThreadedSocketAcceptor started = new ThreadedSocketAcceptor(
+                    market, stores, settings, new SLF4JLogFactory(settings), new DefaultMessageFactory());
+            started.start();
+            resources.push(started::stop);
+            acceptor = started;
+        } catch (ConfigError | RuntimeError cause) {
+            String problem = "cannot accept FIX sessions on " + address.getHostString() + ":" + address.getPort();
+            throw new UncheckedIOException(problem, new IOException(cause.getMessage(), cause));
+        }
+    }
+
+    private static MessageStore createMemoryStore(SessionID sessionId) {
+        try {
+            return new RecentMessageStore(MEMORY_STORE_CAPACITY);
+        } catch (IOException cause) {
+            throw new UncheckedIOException("cannot create the store of " + sessionId, cause);
+        }
+    }
+
+    private record MarketAgent(FixMarket market) implements Agent {
+        @Override
+        public int doWork() {
+            market.advanceTime();
+            return 0;
+        }
+
+        @Override
+        public String roleName() {
+            return "market";
+        }
+    }
+}

@@ -1,0 +1,113 @@
+package com.rakestone.fixvenue;
+
+import com.rakestone.config.FixVenueSettings;
+import com.rakestone.protocol.FixOrderId;
+import com.rakestone.protocol.Names;
+import com.rakestone.protocol.OrderInstructions;
+import com.rakestone.protocol.OrderInstructions.Field;
+import com.rakestone.protocol.Prices;
+import com.rakestone.protocol.sbe.TimeInForce;
+import com.rakestone.venue.ledger.LedgerRowType;
+import java.util.HashMap;
+import java.util.Map;
+import quickfix.FieldNotFound;
+import quickfix.IncorrectTagValue;
+import quickfix.Message;
+import quickfix.UnsupportedMessageType;
+import quickfix.field.Account;
+import quickfix.field.ClOrdID;
+import quickfix.field.ExecInst;
+import quickfix.field.MsgSeqNum;
+import quickfix.field.MsgType;
+import quickfix.field.OrdType;
+import quickfix.field.OrderQty;
+import quickfix.field.OrigClOrdID;
+import quickfix.field.Price;
+import quickfix.field.Symbol;
+
+/** Decodes requests on any thread. QuickFIX/J answers each exception with a Reject or a BusinessMessageReject. */
+final class RequestParser {
+    private final Map<String, String> symbolsByVenueName = new HashMap<>();
+    private final Map<Field, Integer> instructionTags;
+
+    RequestParser(FixVenueSettings settings) {
+        settings.getVenueSymbols().forEach((symbol, venueName) -> symbolsByVenueName.put(venueName, symbol));
+        instructionTags = Map.of(
+                Field.TRADER_TAG, settings.traderTag(),
+                Field.ALGORITHM_TAG, settings.algorithmTag(),
+                Field.USER_TAG, settings.userTag());
+    }
+
+    FixRequest parseRequest(Message message) throws FieldNotFound, IncorrectTagValue, UnsupportedMessageType {
+        LedgerRowType type = switch (message.getHeader().getString(MsgType.FIELD)) {
+            case MsgType.ORDER_SINGLE -> LedgerRowType.NEW;
+            case MsgType.ORDER_CANCEL_REQUEST -> LedgerRowType.CANCEL;
+            case MsgType.ORDER_CANCEL_REPLACE_REQUEST -> LedgerRowType.REPLACE;
+            default -> throw new UnsupportedMessageType();
+        };
+        boolean isNew = type == LedgerRowType.NEW;
+        boolean isCancel = type == LedgerRowType.CANCEL;
+        if (!isCancel && message.getChar(OrdType.FIELD) != OrdType.LIMIT) {
+            throw new IncorrectTagValue(OrdType.FIELD, message.getString(OrdType.FIELD));
+        }
+        FixOrderId id = parseOrderId(message, ClOrdID.FIELD);
+        String symbol = message.getString(Symbol.FIELD);
+        return new FixRequest(
+                type,
+                message.getHeader().getInt(MsgSeqNum.FIELD),
+                isCancel && id.getStrategyId() == FixOrderId.GATEWAY_STRATEGY_ID ? 0 : id.getClientOrderId(),
+                isNew ? id : parseOrderId(message, OrigClOrdID.FIELD),
+                message.getString(ClOrdID.FIELD),
+                isNew ? "" : message.getString(OrigClOrdID.FIELD),
+                isNew ? requireName(Account.FIELD, message.getString(Account.FIELD)) : "",
+                requireName(Symbol.FIELD, symbolsByVenueName.getOrDefault(symbol, symbol)),
+                FixCodes.SIDES.readValue(message),
+                isCancel ? 0 : parseInteger(message, OrderQty.FIELD, 0),
+                isCancel ? 0 : parseInteger(message, Price.FIELD, Prices.DECIMAL_PLACES),
+                message.isSetField(FixCodes.TIMES_IN_FORCE.tag())
+                        ? FixCodes.TIMES_IN_FORCE.readValue(message)
+                        : TimeInForce.DAY,
+                isNew ? parseInstructions(message) : OrderInstructions.NONE);
+    }
+
+    private OrderInstructions parseInstructions(Message message) throws FieldNotFound, IncorrectTagValue {
+        OrderInstructions instructions = OrderInstructions.NONE;
+        if (message.getOptionalString(ExecInst.FIELD).orElse("").indexOf(ExecInst.PARTICIPATE_DONT_INITIATE) >= 0) {
+            instructions = instructions.withFlag(Field.POST_ONLY, true);
+        }
+        for (Map.Entry<Field, Integer> entry : instructionTags.entrySet()) {
+            if (message.isSetField(entry.getValue())) {
+                String text = message.getString(entry.getValue());
+                if (!entry.getKey().isValidText(text)) {
+                    throw new IncorrectTagValue(entry.getValue(), text);
+                }
+                instructions = instructions.withText(entry.getKey(), text);
+            }
+        }
+        return instructions;
+    }
+
+    private static FixOrderId parseOrderId(Message message, int tag) throws FieldNotFound, IncorrectTagValue {
+        FixOrderId id = new FixOrderId();
+        if (!id.tryParse(message.getString(tag))) {
+            throw new IncorrectTagValue(tag, message.getString(tag));
+        }
+        return id;
+    }
+
+    private static long parseInteger(Message message, int tag, int decimalPlaces)
+            throws FieldNotFound, IncorrectTagValue {
+        try {
+            return message.getDecimal(tag).scaleByPowerOfTen(decimalPlaces).longValueExact();
+        } catch (ArithmeticException inexact) {
+            throw new IncorrectTagValue(tag, message.getString(tag));
+        }
+    }
+
+    private static String requireName(int tag, String name) throws IncorrectTagValue {
+        if (!Names.isValid(name)) {
+            throw new IncorrectTagValue(tag, name);
+        }
+        return name;
+    }
+}

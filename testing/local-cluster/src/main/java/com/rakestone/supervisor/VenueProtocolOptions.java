@@ -1,0 +1,38 @@
+package com.rakestone.supervisor;
+
+import com.rakestone.config.ClusterBuilder;
+import com.rakestone.config.InvalidInputException;
+import com.rakestone.config.VenueProtocolName;
+import java.util.List;
+
+/**
+ * The protocol of every venue of a new local cluster.
+ *
+ * @param fixOverrides assignments to each venue's {@code fix} table
+ * @param fixSessionCount the sessions of each group at each venue; 0 selects the command's default
+ */
+public record VenueProtocolOptions(VenueProtocolName protocol, List<String> fixOverrides, int fixSessionCount) {
+    private static final int MAX_FIX_SESSION_COUNT = 16;
+
+    public VenueProtocolOptions {
+        if (fixSessionCount < 0 || fixSessionCount > MAX_FIX_SESSION_COUNT) {
+            throw new InvalidInputException(
+                    "--fix-sessions " + fixSessionCount + " is not from 1 to " + MAX_FIX_SESSION_COUNT);
+        }
+        if (protocol != VenueProtocolName.FIX && (fixSessionCount != 0 || !fixOverrides.isEmpty())) {
+            throw new InvalidInputException("--set-fix and --fix-sessions need --venue-protocol fix");
+        }
+    }
+
+    public boolean isFix() {
+        return protocol == VenueProtocolName.FIX;
+    }
+
+    public void configureBuilder(ClusterBuilder builder, long defaultFixSessionCount) {
+        builder.fixVenues(name -> isFix(), fixOverrides)
+                .fixSessionCount(
+                        fixSessionCount == 0
+                                ? (int) Math.min(defaultFixSessionCount, MAX_FIX_SESSION_COUNT)
+                                : fixSessionCount);
+    }
+}
