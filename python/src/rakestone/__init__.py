@@ -3,7 +3,7 @@
 from .async_client import AsyncGatewayClient
 from .cache import OrderCache, PositionCheckpoint
 from .client import GatewayClient
-from .configuration import ClientConfiguration, Route
+from .configuration import ClientConfiguration, Route, TlsMode
 from .errors import (
     BackPressureError,
     ClientTerminatedError,
@@ -64,6 +64,7 @@ __all__ = [
     "StateImage",
     "TerminationReason",
     "TimeInForce",
+    "TlsMode",
     "UnansweredRequestsWarning",
     "format_price",
     "parse_price",

@@ -16,6 +16,7 @@ from ._clock import CLOCK
 from ._day_end import DayEnd
 from ._session import GroupSession
 from ._signals import call_uninterrupted
+from ._tls import load_trusted_certificates
 from ._wire import MessageType, encode_frame, encode_name
 from .configuration import ClientConfiguration, Route
 from .errors import (
@@ -42,10 +43,11 @@ class BaseClient:
         """Create a client without waiting for its logons."""
         self.configuration = configuration
         self._options = options or ClientOptions()
+        trusted_certificates = load_trusted_certificates(configuration)
         self._selector = selectors.DefaultSelector()
         self._undelivered_events: list[Event] = []
         self._sessions = {
-            group_id: GroupSession(group_id, configuration, self._options, self._selector, self._undelivered_events)
+            group_id: GroupSession(group_id, configuration, self._options, self._selector, self._undelivered_events, trusted_certificates)
             for group_id in configuration.addresses
         }
         if self._options.cache:

@@ -11,6 +11,7 @@ from ._clock import CLOCK
 from ._frame_socket import BUFFER_SIZE, FrameSocket
 from ._handshake import Handshake
 from ._resolver import Resolver
+from ._tls import TlsStream, TrustedCertificates
 from ._wire import MessageType, encode_frame
 from .key import Key
 
@@ -48,7 +49,9 @@ class ReplicaConnection:
         listener: ConnectionListener,
         *,
         is_relayed: bool,
+        trusted_certificates: TrustedCertificates | None,
     ) -> None:
+        """Without `trusted_certificates`, the connection is plaintext."""
         self.is_relayed = is_relayed
         """Whether the replica forwards this connection's bytes to its primary."""
         self.is_abandoned = False
@@ -61,6 +64,7 @@ class ReplicaConnection:
         self._host, self._port = address
         self._resolver = Resolver(self._host)
         self._key = key
+        self._trusted_certificates = trusted_certificates
         self._selector = selector
         self._listener = listener
         self._socket: FrameSocket | None = None
@@ -79,14 +83,14 @@ class ReplicaConnection:
 
     @property
     def free_capacity(self) -> int:
-        return BUFFER_SIZE - len(self._socket.output) if self._socket else 0
+        return BUFFER_SIZE - self._socket.unsent_length if self._socket else 0
 
     def write(self, frames: bytes | bytearray) -> None:
         if self._socket:
             self._socket.output += frames
 
     def flush(self) -> None:
-        if self._socket and self._socket.output and not (self._is_authenticated and self._is_send_suspended):
+        if self._socket and self._socket.unsent_length and not (self._is_authenticated and self._is_send_suspended):
             try:
                 self._socket.flush()
             except OSError as error:
@@ -147,7 +151,9 @@ class ReplicaConnection:
         self._dial_time_s = self._receive_time_s = now_s
         try:
             family, ip_address = self._resolver.select_address()
-            self._socket = FrameSocket(socket.socket(family), self._selector, self)
+            trusted = self._trusted_certificates
+            tls = TlsStream(trusted.load_context(), self._host.partition("%")[0]) if trusted else None
+            self._socket = FrameSocket(socket.socket(family), self._selector, self, tls)
             self._socket.set_write_interest(True)
             self._socket.connect((ip_address, self._port))
         except OSError as error:

@@ -1,4 +1,4 @@
-"""Framing on one non-blocking TCP socket."""
+"""Framing on one non-blocking TCP socket, with or without TLS."""
 
 import selectors
 import socket
@@ -6,6 +6,7 @@ import sys
 from collections.abc import Iterator
 from contextlib import suppress
 
+from ._tls import TlsStream
 from ._wire import BODY_LENGTH_MASK, HEADER, TYPE_SHIFT
 
 BUFFER_SIZE = 64 * 1024
@@ -17,8 +18,16 @@ MIN_RETRANSMISSION_TIMEOUT_US = 20_000
 class FrameSocket:
     """Never blocks. Raises OSError when the connection fails or closes."""
 
-    def __init__(self, tcp_socket: socket.socket, selector: selectors.BaseSelector, selector_data: object) -> None:
+    def __init__(
+        self,
+        tcp_socket: socket.socket,
+        selector: selectors.BaseSelector,
+        selector_data: object,
+        tls: TlsStream | None = None,
+    ) -> None:
         self.output = bytearray()
+        self._tls = tls
+        self._ciphertext = bytearray()
         self._input = b""
         self._socket = tcp_socket
         self._selector = selector
@@ -29,17 +38,25 @@ class FrameSocket:
                 tcp_socket.setsockopt(socket.IPPROTO_TCP, TCP_RTO_MIN_US, MIN_RETRANSMISSION_TIMEOUT_US)
         self._key = selector.register(tcp_socket, selectors.EVENT_READ, selector_data)
 
+    @property
+    def unsent_length(self) -> int:
+        return len(self.output) + len(self._ciphertext)
+
     def connect(self, address: tuple[str, int]) -> None:
         with suppress(BlockingIOError):
             self._socket.connect(address)
 
     def flush(self) -> None:
         """Write as much of `output` as the socket accepts, and select for writing while some remains."""
-        if not self.output:
+        unsent = self.output
+        if self._tls:
+            unsent = self._ciphertext
+            unsent += self._tls.encrypt(self.output)
+        if not unsent:
             return
         with suppress(BlockingIOError):
-            del self.output[: self._socket.send(self.output)]
-        self.set_write_interest(bool(self.output))
+            del unsent[: self._socket.send(unsent)]
+        self.set_write_interest(bool(unsent))
 
     def set_write_interest(self, is_interested: bool) -> None:
         events = selectors.EVENT_READ | (selectors.EVENT_WRITE if is_interested else 0)
@@ -54,7 +71,7 @@ class FrameSocket:
             return
         if not received:
             raise ConnectionError("the peer closed the connection")
-        data = self._input + received
+        data = self._input + (self._tls.decrypt(received) if self._tls else received)
         offset = 0
         while (body_offset := offset + HEADER.size) <= len(data):
             (header,) = HEADER.unpack_from(data, offset)

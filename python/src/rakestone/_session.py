@@ -10,6 +10,7 @@ from ._paths import PathSelector
 from ._pending import PendingRequests
 from ._risk_status import NOTICE_TYPES
 from ._stream import EventStream
+from ._tls import TrustedCertificates
 from ._wire import MessageType
 from .configuration import ClientConfiguration
 from .errors import ClientTerminatedError, ProtocolError
@@ -25,6 +26,7 @@ class GroupSession:
         options: ClientOptions,
         selector: selectors.BaseSelector,
         undelivered_events: list[Event],
+        trusted_certificates: TrustedCertificates | None,
     ) -> None:
         self.group_id = group_id
         self.stream = EventStream(group_id, secrets.randbits(62) + 1, options)
@@ -32,7 +34,14 @@ class GroupSession:
         self.day_end: ClientTerminatedError | None = None
         self._undelivered_events = undelivered_events
         self._epochs = {
-            ReplicaConnection(address, configuration.key, selector, self, is_relayed=is_relayed): 0
+            ReplicaConnection(
+                address,
+                configuration.key,
+                selector,
+                self,
+                is_relayed=is_relayed,
+                trusted_certificates=trusted_certificates if configuration.tls.is_enabled_for(address[0]) else None,
+            ): 0
             for is_relayed in (False, True)
             for address in configuration.addresses[group_id]
         }

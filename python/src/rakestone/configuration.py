@@ -1,9 +1,11 @@
 """The part of cluster.toml that one strategy needs."""
 
+import ipaddress
 import re
 import tomllib
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
+from enum import Enum
 from os import PathLike
 from pathlib import Path
 from typing import NamedTuple, Self, TypeVar
@@ -20,6 +22,17 @@ class Route(NamedTuple):
     group_id: int
 
 
+class TlsMode(Enum):
+    """The `tls` key of cluster.toml. Gateways apply the same rule to the same addresses."""
+
+    AUTO = "auto"
+    ON = "on"
+    OFF = "off"
+
+    def is_enabled_for(self, host: str) -> bool:
+        return self is TlsMode.ON or (self is TlsMode.AUTO and not _is_loopback(host))
+
+
 @dataclass(frozen=True)
 class ClientConfiguration:
     key: Key
@@ -28,6 +41,9 @@ class ClientConfiguration:
     """By venue name."""
     addresses: Mapping[int, Sequence[tuple[str, int]]]
     """The host and port of each replica, by group ID."""
+    tls: TlsMode = TlsMode.AUTO
+    ca_path: Path | None = None
+    """The PEM file of the trusted CAs. It is read only if an address uses TLS."""
 
     @classmethod
     def read(cls, path: str | PathLike[str], strategy_id: int) -> Self:
@@ -43,13 +59,15 @@ class ClientConfiguration:
                 ]
                 for route in routes.values()
             }
-            key_path = Path(path).parent / root.get_value("key_directory", str) / f"strategy-{strategy_id}.key"
+            key_directory = Path(path).absolute().parent / root.get_value("key_directory", str)
+            tls = _parse_tls_mode(root.get_value("tls", str, "auto"))
         except (OSError, ValueError) as error:
             raise ConfigurationError(f"{path}: {error}") from error
+        key_path = key_directory / f"strategy-{strategy_id}.key"
         key = Key.read(key_path)
         if key.strategy_id != strategy_id:
             raise ConfigurationError(f"{key_path}: the key is for strategy {key.strategy_id}, expected {strategy_id}")
-        return cls(key, accounts, routes, addresses)
+        return cls(key, accounts, routes, addresses, tls, key_directory / "ca.crt")
 
 
 @dataclass(frozen=True)
@@ -104,6 +122,21 @@ def _find_group_id(sessions: Sequence[_Table], account: str) -> int | None:
         if not session_accounts:
             default_group_id = session.get_value("group", int)
     return default_group_id
+
+
+def _parse_tls_mode(text: str) -> TlsMode:
+    try:
+        return TlsMode(text.lower())
+    except ValueError:
+        raise ValueError(f'tls must be "auto", "on" or "off", but is {text!r}') from None
+
+
+def _is_loopback(host: str) -> bool:
+    """Uses no name resolution, which could give the two ends of a connection different answers."""
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host.lower() == "localhost"
 
 
 def _parse_address(replica: _Table) -> tuple[str, int]:
