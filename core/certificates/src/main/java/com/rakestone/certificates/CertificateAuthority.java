@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Date;
-import java.util.List;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
@@ -26,7 +25,6 @@ import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
-import org.bouncycastle.cert.jcajce.JcaX509CertificateHolder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
@@ -95,19 +93,6 @@ public record CertificateAuthority(X509Certificate certificate, PrivateKey priva
 
     public boolean hasIssued(X509Certificate serverCertificate) {
         return serverCertificate.getIssuerX500Principal().equals(certificate.getSubjectX500Principal());
-    }
-
-    /** Returns whether {@code serverCertificate} has each of {@code hosts} as a subject alternative name. */
-    public static boolean hasHosts(X509Certificate serverCertificate, Collection<String> hosts) {
-        try {
-            GeneralNames names = GeneralNames.fromExtensions(
-                    new JcaX509CertificateHolder(serverCertificate).getExtensions(), Extension.subjectAlternativeName);
-            return names != null
-                    && List.of(names.getNames())
-                            .containsAll(List.of(createNames(hosts).getNames()));
-        } catch (GeneralSecurityException cause) {
-            throw new IllegalArgumentException("cannot encode the certificate", cause);
-        }
     }
 
     public PemPair formatPem() {

@@ -45,10 +45,6 @@ class CertificateAuthorityTest {
 
         assertThat(certificate.getSubjectAlternativeNames())
                 .containsExactly(List.of(2, "gateway-a"), List.of(7, "10.0.0.1"), List.of(7, "fe80:0:0:0:0:0:0:1"));
-        assertThat(CertificateAuthority.hasHosts(certificate, List.of("[fe80:0::1]", "gateway-a")))
-                .isTrue();
-        assertThat(CertificateAuthority.hasHosts(certificate, List.of("gateway-a", "10.0.0.2")))
-                .isFalse();
     }
 
     private X509Certificate issueCertificate(String... hosts) throws GeneralSecurityException {

@@ -95,7 +95,7 @@ class ArchitectureTest {
 
         assertThat(artifactIds)
                 .contains("rakestone-gateway")
-                .doesNotContain("fastutil-core", "sbe-tool", "mina-core")
+                .doesNotContain("fastutil-core", "sbe-tool", "bcprov-jdk18on", "mina-core")
                 .noneMatch(artifactId -> artifactId.startsWith("quickfixj"));
         assertThat(artifactIds)
                 .filteredOn(artifactId -> artifactId.startsWith("rakestone-"))

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 
@@ -52,11 +53,16 @@ public final class KeyDirectory {
 
     /** As {@link #generateKeys}, but requires the cluster secret to exist. */
     public List<Path> issueKeys() {
+        return issueKeys(file -> true);
+    }
+
+    /** As {@link #issueKeys()}, for the files that {@code fileFilter} accepts. */
+    public List<Path> issueKeys(Predicate<Path> fileFilter) {
         ClusterSecret secret = loadClusterSecret();
         List<Path> writtenFiles = new ArrayList<>();
         getPrincipalsByFile().forEach((file, principal) -> {
             String key = secret.deriveCredential(principal).format();
-            if (Files.notExists(file) || !TextFiles.read(file).strip().equals(key)) {
+            if (fileFilter.test(file) && (Files.notExists(file) || !TextFiles.read(file).strip().equals(key))) {
                 TextFiles.writeSecret(file, key + "\n");
                 writtenFiles.add(file);
             }

@@ -21,8 +21,8 @@ import java.util.List;
 import java.util.regex.Pattern;
 
 /** The content of a PEM file at one time. Text outside of its blocks is ignored. */
-record PemFile(Path path, String text) {
-    static PemFile read(Path path) {
+public record PemFile(Path path, String text) {
+    public static PemFile read(Path path) {
         try {
             return new PemFile(path, Files.readString(path, ISO_8859_1));
         } catch (NoSuchFileException cause) {
@@ -35,7 +35,7 @@ record PemFile(Path path, String text) {
         }
     }
 
-    List<X509Certificate> parseCertificates() {
+    public List<X509Certificate> parseCertificates() {
         List<X509Certificate> certificates = new ArrayList<>();
         for (byte[] block : decodeBlocks("CERTIFICATE")) {
             try {
@@ -49,7 +49,7 @@ record PemFile(Path path, String text) {
         return List.copyOf(certificates);
     }
 
-    PrivateKey parsePrivateKey(String algorithm) {
+    public PrivateKey parsePrivateKey(String algorithm) {
         if (Pattern.compile("BEGIN \\w+ PRIVATE KEY").matcher(text).find()) {
             throw new TlsConfigurationException(
                     path, "the key is not unencrypted PKCS#8; convert it with 'openssl pkcs8 -topk8 -nocrypt'");

@@ -151,7 +151,7 @@ public final class TlsCertificate extends X509ExtendedKeyManager {
         return alias;
     }
 
-    private static boolean isKeyPair(PublicKey publicKey, PrivateKey privateKey) {
+    public static boolean isKeyPair(PublicKey publicKey, PrivateKey privateKey) {
         try {
             Signature signature = Signature.getInstance(SIGNATURES_BY_KEY_ALGORITHM.get(publicKey.getAlgorithm()));
             signature.initSign(privateKey);

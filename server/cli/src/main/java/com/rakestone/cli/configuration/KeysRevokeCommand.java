@@ -80,7 +80,8 @@ final class KeysRevokeCommand extends ChangeCommand {
         Toml.updateKey(configuration.getFile(), localKey.jsonPointer(), "key_generation", generation);
         KeyDirectory keys = new KeyDirectory(ClusterConfiguration.read(configuration.getFile()));
         if (Files.isReadable(keys.getClusterSecretFile())) {
-            KeysCommand.issueKeys(keys, report);
+            // Only this key, because the host may be a gateway's, which must not collect the others.
+            KeysCommand.reportFiles(keys.issueKeys(listKeyFiles(keys)::contains), report);
         }
         return new GroupResults(finalResults).reportOutcomes(report);
     }
@@ -94,6 +95,12 @@ final class KeysRevokeCommand extends ChangeCommand {
         return session.client()
                 .sendToPrimaries(Map.of(result.groupId(), new AdminRequest.Execute(generateOrigin(), command)), timeout)
                 .get(0);
+    }
+
+    private List<Path> listKeyFiles(KeyDirectory keys) {
+        return key.adminName != null
+                ? List.of(keys.getAdminKeyFile(key.adminName))
+                : List.of(keys.getStrategyKeyFile(key.strategyId), keys.getObserverKeyFile(key.strategyId));
     }
 
     private LocalKey findLocalKey(ClusterConfiguration cluster) {

@@ -7,6 +7,7 @@ import com.rakestone.cli.InitialCommands;
 import com.rakestone.cli.Report;
 import com.rakestone.cli.ReportingCommand;
 import com.rakestone.cli.node.NewReplicaOptions.Target;
+import com.rakestone.cli.certificates.CertificateIssuer;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.GroupConfiguration;
 import com.rakestone.config.KeyDirectory;
@@ -19,6 +20,7 @@ import com.rakestone.storage.disk.FileSystemDisk;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,7 +29,7 @@ import picocli.CommandLine.Mixin;
 @Command(
         name = "format",
         description =
-                "Create the data directories of a new group, and any missing keys. Never use it to replace a lost disk: an empty replica rebuilds itself.")
+                "Create the data directories of a new group, and any missing keys and certificates; with --replica, only if there is no cluster secret. Never use it to replace a lost disk: an empty replica rebuilds itself.")
 public final class FormatCommand extends ReportingCommand {
     @Mixin
     final NewReplicaOptions replicas = new NewReplicaOptions();
@@ -42,17 +44,27 @@ public final class FormatCommand extends ReportingCommand {
         report.addValue("accounts", limits.accounts().size());
         InitialCommands.validateCommands(cluster, limits);
 
-        KeyDirectory keys = new KeyDirectory(cluster);
-        List<Path> keyFiles = keys.generateKeys(new SecureRandom());
-        report.addValue("written_keys", keyFiles.size());
-        if (replicas.replicaId != null && keyFiles.contains(keys.getClusterSecretFile())) {
-            report.addValue(
-                    "next_step",
-                    "copy " + keys.getClusterSecretFile() + " to the other gateway hosts before formatting them");
-        }
+        writeKeys(cluster, report);
         replicas.createReplicas(
                 targets, report, identity -> GatewayProcess.format(cluster, identity.groupId(), identity.replicaId()));
         return ExitCodes.DONE;
+    }
+
+    /** A host that has the secret and formats one replica is a gateway's, and must not get the other hosts' keys. */
+    private void writeKeys(ClusterConfiguration cluster, Report report) {
+        KeyDirectory keys = new KeyDirectory(cluster);
+        List<Path> writtenFiles = new ArrayList<>();
+        if (replicas.replicaId == null || Files.notExists(keys.getClusterSecretFile())) {
+            writtenFiles.addAll(new CertificateIssuer(cluster).issueCertificates());
+            writtenFiles.addAll(keys.generateKeys(new SecureRandom()));
+        }
+        report.addValue("written_keys", writtenFiles.size());
+        if (replicas.replicaId != null && !writtenFiles.isEmpty()) {
+            report.addValue(
+                    "next_step",
+                    cluster.keyDirectory() + " now has every key of a new cluster. Move it to an operator's host, and "
+                            + "give each gateway host cluster.secret and its TLS files before you format the others");
+        }
     }
 
     private List<Target> selectTargets(ClusterConfiguration cluster) {
