@@ -15,7 +15,14 @@ class PathSelectorTest(unittest.TestCase):
     def setUp(self) -> None:
         selector = self.enterContext(selectors.DefaultSelector())
         self.direct, self.relayed = (
-            ReplicaConnection(("127.0.0.1", 0), Key.parse(KEY_TEXT), selector, mock.Mock(), is_relayed=is_relayed)
+            ReplicaConnection(
+                ("127.0.0.1", 0),
+                Key.parse(KEY_TEXT),
+                selector,
+                mock.Mock(),
+                is_relayed=is_relayed,
+                trusted_certificates=None,
+            )
             for is_relayed in (False, True)
         )
         self.paths = PathSelector(is_observer=False)

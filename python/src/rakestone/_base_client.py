@@ -47,7 +47,9 @@ class BaseClient:
         self._selector = selectors.DefaultSelector()
         self._undelivered_events: list[Event] = []
         self._sessions = {
-            group_id: GroupSession(group_id, configuration, self._options, self._selector, self._undelivered_events, trusted_certificates)
+            group_id: GroupSession(
+                group_id, configuration, self._options, self._selector, self._undelivered_events, trusted_certificates
+            )
             for group_id in configuration.addresses
         }
         if self._options.cache:

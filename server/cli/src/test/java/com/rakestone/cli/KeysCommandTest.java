@@ -57,7 +57,9 @@ class KeysCommandTest {
         configurationFile = directory.resolve("cluster.toml");
         keyDirectory = configuration.keyDirectory();
         configuration.write(configurationFile);
-        SymbolsFile.write(configuration.symbolsFile(), ReferenceData.createDefaultSymbols().subList(0, 1));
+        SymbolsFile.write(
+                configuration.symbolsFile(),
+                ReferenceData.createDefaultSymbols().subList(0, 1));
         LimitsFile.write(configuration.limitsFile(), ReferenceData.createDefaultLimits(builder.getStrategies()));
     }
 
@@ -81,7 +83,16 @@ class KeysCommandTest {
                 .mapAddresses(address -> Address.ofLoopback(address.port()))
                 .write(configurationFile);
 
-        assertThat(listWrittenFiles(run("keys init"))).contains("cluster.secret").doesNotContain("ca.crt");
+        assertThat(listWrittenFiles(run("keys init")))
+                .contains("cluster.secret")
+                .doesNotContain("ca.crt");
+    }
+
+    @Test
+    void plaintextClusterGetsCertificatesForItsChangeToTls() {
+        configuration.withOverrides(List.of("tls=off")).write(configurationFile);
+
+        assertThat(listWrittenFiles(run("keys init"))).contains("ca.crt", "gateway-1-0.crt");
     }
 
     @Test

@@ -62,7 +62,8 @@ public final class KeyDirectory {
         List<Path> writtenFiles = new ArrayList<>();
         getPrincipalsByFile().forEach((file, principal) -> {
             String key = secret.deriveCredential(principal).format();
-            if (fileFilter.test(file) && (Files.notExists(file) || !TextFiles.read(file).strip().equals(key))) {
+            if (fileFilter.test(file)
+                    && (Files.notExists(file) || !TextFiles.read(file).strip().equals(key))) {
                 TextFiles.writeSecret(file, key + "\n");
                 writtenFiles.add(file);
             }

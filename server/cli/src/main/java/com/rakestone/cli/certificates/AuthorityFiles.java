@@ -59,8 +59,8 @@ record AuthorityFiles(ClusterConfiguration configuration) {
     /** Makes a new CA the issuing one. The present CAs stay trusted. */
     void addAuthority(Instant now) {
         var unused = findAuthority(); // Refuses to replace a key that was not generated.
-        PemPair pair = CertificateAuthority.generate(configuration.clusterId(), now)
-                .formatPem();
+        PemPair pair =
+                CertificateAuthority.generate(configuration.clusterId(), now).formatPem();
         String previousText = Files.exists(getCertificateFile())
                 ? TextFiles.read(getCertificateFile()).stripTrailing() + "\n"
                 : "";

@@ -11,6 +11,7 @@ import com.rakestone.config.TlsFiles;
 import com.rakestone.transport.tls.PemFile;
 import com.rakestone.transport.tls.TlsCertificate;
 import com.rakestone.transport.tls.TlsConfigurationException;
+import com.rakestone.transport.tls.TlsMode;
 import com.rakestone.transport.tls.TrustedAuthorities;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,7 +24,10 @@ import java.util.stream.Stream;
 
 /** The certificate and the key of one gateway or simulated venue. */
 record ServerFiles(TlsFiles files, String name, List<String> hosts) {
-    /** Returns the servers that accept TLS on at least one port. A real venue, which has no data directory, is none. */
+    /**
+     * Returns the servers that accept TLS, or would without {@code tls = "off"}. A real venue, which has no data
+     * directory, has a certificate of its own.
+     */
     static List<ServerFiles> listServers(ClusterConfiguration configuration) {
         Stream<NodeTls.Node> gateways = configuration.groups().stream()
                 .flatMap(group -> IntStream.range(0, GroupConfiguration.REPLICA_COUNT)
@@ -33,7 +37,8 @@ record ServerFiles(TlsFiles files, String name, List<String> hosts) {
                 .map(NodeTls.Node::ofVenue);
         return Stream.concat(gateways, venues)
                 .filter(node -> configuration.tlsOptional()
-                        || node.addresses().stream().anyMatch(configuration::usesTls))
+                        || configuration.tls() == TlsMode.ON
+                        || node.addresses().stream().map(Address::host).anyMatch(TlsMode.AUTO::isEnabledFor))
                 .map(node -> new ServerFiles(
                         configuration.getTlsFiles(),
                         node.name(),

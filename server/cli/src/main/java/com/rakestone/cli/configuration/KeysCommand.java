@@ -108,6 +108,7 @@ public final class KeysCommand {
     }
 
     static void reportFiles(List<Path> writtenFiles, Report report) {
-        report.addValue("written_keys", writtenFiles.stream().map(Path::toString).toList());
+        report.addValue(
+                "written_keys", writtenFiles.stream().map(Path::toString).toList());
     }
 }
