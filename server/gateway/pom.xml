@@ -14,6 +14,11 @@
   <dependencies>
     <dependency>
       <groupId>com.rakestone</groupId>
+      <artifactId>rakestone-boringssl</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.rakestone</groupId>
       <artifactId>rakestone-replication</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -5,6 +5,7 @@ import static com.rakestone.protocol.Arguments.requireRange;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.WireProtocol;
 import com.rakestone.transport.Credential;
+import com.rakestone.transport.tls.TlsClient;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,7 +29,8 @@ public record ClientOptions(
         Optional<Duration> cancelOnDisconnectGracePeriod,
         int maxPendingRequests,
         int bufferCapacity,
-        Optional<OrderCache> cache) {
+        Optional<OrderCache> cache,
+        TlsClient tls) {
     private static final int PENDING_REQUESTS_LIMIT = 1 << 22;
     private static final int MIN_BUFFER_CAPACITY = 512;
 
@@ -53,7 +55,7 @@ public record ClientOptions(
                 period -> requireRange("gracePeriod in milliseconds", period.toMillis(), 0, Integer.MAX_VALUE));
     }
 
-    /** Creates options without a cache. */
+    /** Creates options without a cache or a CA file. */
     public ClientOptions(
             Credential credential,
             List<GroupRoute> routes,
@@ -72,7 +74,8 @@ public record ClientOptions(
                 cancelOnDisconnectGracePeriod,
                 maxPendingRequests,
                 bufferCapacity,
-                Optional.empty());
+                Optional.empty(),
+                TlsClient.LOOPBACK_ONLY);
     }
 
     public static Builder builder(Credential credential, List<GroupRoute> routes) {
@@ -112,6 +115,7 @@ public record ClientOptions(
         private int maxPendingRequests = 131_072;
         private int bufferCapacity = 64 * 1024;
         private Optional<OrderCache> cache = Optional.empty();
+        private TlsClient tls = TlsClient.LOOPBACK_ONLY;
 
         private Builder(Credential credential, List<GroupRoute> routes) {
             this.credential = credential;
@@ -177,6 +181,15 @@ public record ClientOptions(
             return this;
         }
 
+        /**
+         * Sets which addresses use TLS, and whom to trust: {@link TlsClient#create} with the cluster's {@code tls} setting and
+         * its ca.crt. Without it, the client connects only to loopback addresses, in plaintext.
+         */
+        public Builder tls(TlsClient tls) {
+            this.tls = tls;
+            return this;
+        }
+
         public ClientOptions build() {
             return new ClientOptions(
                     credential,
@@ -187,7 +200,8 @@ public record ClientOptions(
                     gracePeriod,
                     maxPendingRequests,
                     bufferCapacity,
-                    cache);
+                    cache,
+                    tls);
         }
     }
 }

@@ -59,7 +59,9 @@ public final class GatewayClient implements AutoCloseable {
         JvmRequirements.requireUnsafeAccess();
         this.listener = listener;
         this.clock = clock;
-        context = new TransportContext(transport.network(), transport.poller(), clock, transport.random());
+        options.routes().forEach(route -> options.tls().prepareFor(route.replicaAddresses()));
+        context = options.tls()
+                .wrapContext(new TransportContext(transport.network(), transport.poller(), clock, transport.random()));
         isObserver = options.isObserver();
         options.cache().ifPresent(cache -> cache.beginClient(options.routes()));
         sessions = new GroupSession[options.routes().size()];
@@ -74,9 +76,15 @@ public final class GatewayClient implements AutoCloseable {
 
     /** Creates a client on TCP, with a poller of its own. It returns at once, and connects during {@link #poll}. */
     public static GatewayClient connect(ClientOptions options, ClientListener listener) {
-        GatewayClient client = new GatewayClient(options, listener, TransportContext.createTcp());
-        client.ownsPoller = true;
-        return client;
+        TransportContext context = TransportContext.createTcp();
+        try {
+            GatewayClient client = new GatewayClient(options, listener, context);
+            client.ownsPoller = true;
+            return client;
+        } catch (RuntimeException failure) {
+            context.poller().close();
+            throw failure;
+        }
     }
 
     /**

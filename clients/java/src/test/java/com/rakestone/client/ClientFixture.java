@@ -8,6 +8,7 @@ import com.rakestone.transport.Poller;
 import com.rakestone.transport.Principal;
 import com.rakestone.transport.TransportContext;
 import com.rakestone.transport.memory.MemoryNetwork;
+import com.rakestone.transport.tls.TlsClient;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -76,7 +77,8 @@ final class ClientFixture implements ClientListener {
     GatewayClient startClient(UnaryOperator<ClientOptions.Builder> settings) {
         TransportContext context = network.createContext("strategy", random);
         client = new GatewayClient(
-                settings.apply(ClientOptions.builder(STRATEGY_KEY, routes)).build(),
+                settings.apply(ClientOptions.builder(STRATEGY_KEY, routes).tls(TlsClient.PLAINTEXT))
+                        .build(),
                 listener,
                 new TransportContext(context.network(), new ReplicaPoller(), clock, random),
                 new ContinuousClock(clock, () -> clock.nanoTime() + suspensionNs));

@@ -14,6 +14,7 @@ import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
 import com.rakestone.transport.TransportContext;
 import com.rakestone.transport.memory.MemoryNetwork;
+import com.rakestone.transport.tls.TlsClient;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -136,6 +137,7 @@ class StartupTest {
             TransportContext context = new MemoryNetwork(() -> 0).createContext("strategy", new SplittableRandom(1));
             new GatewayClient(
                             ClientOptions.builder(ClientFixture.STRATEGY_KEY, List.of(route))
+                                    .tls(TlsClient.PLAINTEXT)
                                     .build(),
                             (groupId, event) -> {},
                             context)

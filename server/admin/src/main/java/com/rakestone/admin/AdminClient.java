@@ -7,6 +7,7 @@ import com.rakestone.config.AdminRole;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.GroupConfiguration;
 import com.rakestone.config.KeyDirectory;
+import com.rakestone.config.ReplicaConfiguration;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.transport.ClusterSecret;
@@ -66,7 +67,12 @@ public final class AdminClient implements AutoCloseable {
     /** Creates a client that uses TCP and the configured key of {@code role}. */
     public static AdminClient open(ClusterConfiguration configuration, AdminRole role) {
         return new AdminClient(
-                configuration, new KeyDirectory(configuration).loadAdminKey(role), TransportContext.createTcp());
+                configuration, new KeyDirectory(configuration).loadAdminKey(role), createTransport(configuration));
+    }
+
+    /** Returns a context on real sockets, with the TLS of the admin ports. */
+    public static TransportContext createTransport(ClusterConfiguration configuration) {
+        return configuration.createTransport(configuration.listReplicaAddresses(ReplicaConfiguration::adminAddress));
     }
 
     /** Asks every replica at once. It waits for {@code timeout} only if a replica neither answers nor refuses. */

@@ -6,6 +6,7 @@ import com.rakestone.config.VenueProtocolName;
 import com.rakestone.supervisor.VenueProtocolOptions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 
 /** The options of every command that creates a local cluster. */
@@ -18,6 +19,9 @@ public abstract class CommonClusterOptions {
 
     @Option(names = "--durability", paramLabel = "MODE", description = "disk (default) or memory.")
     protected Durability durability = Durability.DISK;
+
+    @Option(names = "--tls", description = "TLS on every link, although the addresses are loopback.")
+    protected boolean usesTls;
 
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A configuration key, such as gateway.spin=off.")
     protected List<String> settings = new ArrayList<>();
@@ -45,5 +49,10 @@ public abstract class CommonClusterOptions {
 
     protected VenueProtocolOptions createVenueProtocolOptions() {
         return new VenueProtocolOptions(venueProtocol, fixSettings, fixSessionCount);
+    }
+
+    /** Returns the assignments to cluster.toml. */
+    protected List<String> listOverrides() {
+        return usesTls ? Stream.concat(Stream.of("tls=on"), settings.stream()).toList() : settings;
     }
 }

@@ -99,8 +99,9 @@ class ArchitectureTest {
                 .noneMatch(artifactId -> artifactId.startsWith("quickfixj"));
         assertThat(artifactIds)
                 .filteredOn(artifactId -> artifactId.startsWith("rakestone-"))
-                .allMatch(artifactId -> artifactId.matches("rakestone-(protocol|transport|storage|replication|engine"
-                        + "|eventstore|client|config|admin|gateway|node|warmup|venue|\\w+-adapter)"));
+                .allMatch(artifactId ->
+                        artifactId.matches("rakestone-(protocol|transport|boringssl|storage|replication|engine"
+                                + "|eventstore|client|config|admin|gateway|node|warmup|venue|\\w+-adapter)"));
     }
 
     private static String toPackage(String module) {

@@ -3,10 +3,12 @@ package com.rakestone.config;
 import com.rakestone.config.toml.Default;
 import com.rakestone.config.toml.Range;
 import com.rakestone.config.toml.Toml;
+import com.rakestone.transport.TransportContext;
 import com.rakestone.transport.tls.TlsClient;
 import com.rakestone.transport.tls.TlsMode;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
@@ -74,6 +76,20 @@ public record ClusterConfiguration(
     /** Returns the TLS of a strategy or a command, on the JDK's engine. */
     public TlsClient createTlsClient() {
         return TlsClient.create(tls, getTlsFiles().getCaFile());
+    }
+
+    /** Returns a context on real sockets for a command that connects to {@code addresses}. The caller closes its poller. */
+    public TransportContext createTransport(List<Address> addresses) {
+        TlsClient client = createTlsClient();
+        client.prepareFor(addresses.stream().map(Address::toSocketAddress).toList());
+        return client.wrapContext(TransportContext.createTcp());
+    }
+
+    public List<Address> listReplicaAddresses(Function<ReplicaConfiguration, Address> port) {
+        return groups.stream()
+                .flatMap(group -> group.replicas().stream())
+                .map(port)
+                .toList();
     }
 
     public Routes buildRoutes() {

@@ -13,10 +13,11 @@ import java.util.TreeMap;
 public final class StrategyClients {
     private StrategyClients() {}
 
-    /** Returns a builder with the strategy's routes and its key from the key directory. */
+    /** Returns a builder with the strategy's routes, its key from the key directory and the cluster's TLS. */
     public static ClientOptions.Builder buildOptions(ClusterConfiguration configuration, int strategyId) {
         List<GroupRoute> routes = buildRoutes(configuration, strategyId);
-        return ClientOptions.builder(new KeyDirectory(configuration).loadStrategyKey(strategyId), routes);
+        return ClientOptions.builder(new KeyDirectory(configuration).loadStrategyKey(strategyId), routes)
+                .tls(configuration.createTlsClient());
     }
 
     /** Returns the groups that serve the strategy's accounts, in ascending order of ID. */

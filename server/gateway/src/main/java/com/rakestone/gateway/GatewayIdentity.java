@@ -5,6 +5,7 @@ import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.GroupConfiguration;
 import com.rakestone.config.NodeTuning;
 import com.rakestone.config.ReplicaConfiguration;
+import com.rakestone.config.VenueConfiguration;
 import com.rakestone.gateway.allocation.PeerGroup;
 import com.rakestone.gateway.session.SessionEndpoints;
 import com.rakestone.protocol.sbe.Role;
@@ -85,6 +86,19 @@ public record GatewayIdentity(ClusterConfiguration configuration, ClusterSecret 
         return configuration.getGroup(groupId).replicas().stream()
                 .filter(replica -> !replica.equals(getReplica()))
                 .map(replica -> replica.strategyAddress().toSocketAddress())
+                .toList();
+    }
+
+    /** Returns the addresses that this gateway may connect to with the cluster's TLS. A FIX venue has its own. */
+    List<Address> listPeerAddresses() {
+        return Stream.of(
+                        configuration.listReplicaAddresses(ReplicaConfiguration::replicationAddress),
+                        configuration.listReplicaAddresses(ReplicaConfiguration::strategyAddress),
+                        configuration.venues().stream()
+                                .filter(venue -> !venue.isFix())
+                                .map(VenueConfiguration::address)
+                                .toList())
+                .flatMap(List::stream)
                 .toList();
     }
 

@@ -3,6 +3,7 @@ package com.rakestone.gateway;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.GatewaySettings;
 import com.rakestone.config.KeyDirectory;
+import com.rakestone.config.NodeTls;
 import com.rakestone.gateway.admin.InitialData;
 import com.rakestone.gateway.monitoring.MonitoringServer;
 import com.rakestone.gateway.session.VenueProtocol;
@@ -11,6 +12,7 @@ import com.rakestone.storage.Storage;
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.disk.FileSystemDisk;
 import com.rakestone.storage.metadata.SyncMarker;
+import com.rakestone.transport.boringssl.BoringSsl;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -59,7 +61,13 @@ public final class GatewayProcess implements AutoCloseable {
     public static GatewayProcess start(
             ClusterConfiguration configuration, int groupId, int replicaId, VenueProtocol venueProtocol) {
         GatewayIdentity identity = loadIdentity(configuration, groupId, replicaId);
-        GatewayThreads threads = new GatewayThreads(identity);
+        NodeTls tls = new NodeTls(
+                configuration,
+                NodeTls.Node.ofGateway(configuration, groupId, replicaId),
+                identity.listPeerAddresses(),
+                BoringSsl.PROVIDER,
+                LOG::warn);
+        GatewayThreads threads = new GatewayThreads(identity, tls);
         Gateway gateway = null;
         MonitoringServer monitoring = null;
         try {

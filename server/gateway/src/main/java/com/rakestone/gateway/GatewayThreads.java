@@ -1,6 +1,7 @@
 package com.rakestone.gateway;
 
 import com.rakestone.config.GatewaySettings.ThreadLayout;
+import com.rakestone.config.NodeTls;
 import com.rakestone.config.NodeTuning;
 import com.rakestone.gateway.pipeline.Stage;
 import com.rakestone.gateway.pipeline.StageChannels;
@@ -42,7 +43,10 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
 
     private final GatewayIdentity identity;
 
-    GatewayThreads(GatewayIdentity identity) {
+    private final NodeTls tls;
+
+    GatewayThreads(GatewayIdentity identity, NodeTls tls) {
+        this.tls = tls;
         tuning = identity.getTuning();
         this.identity = identity;
     }
@@ -163,7 +167,7 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
     }
 
     private Worker createWorker(String name, Stage stage) {
-        TransportContext transport = TransportContext.createTcp();
+        TransportContext transport = tls.wrapContext(TransportContext.createTcp());
         long blockTimeoutMs = switch (stage) {
             case STORAGE, HISTORY -> PACED_BLOCK_TIMEOUT_MS;
             case LOOKUP, DISK_LOOKUP -> LOOKUP_BLOCK_TIMEOUT_MS;

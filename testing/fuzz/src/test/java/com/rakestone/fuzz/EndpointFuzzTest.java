@@ -23,6 +23,7 @@ import com.rakestone.transport.Principal;
 import com.rakestone.transport.Socket;
 import com.rakestone.transport.TransportContext;
 import com.rakestone.transport.memory.MemoryNetwork;
+import com.rakestone.transport.tls.TlsClient;
 import com.rakestone.venue.VenueAgent;
 import com.rakestone.venue.VenueOptions;
 import com.rakestone.venue.VenueSizes;
@@ -133,7 +134,8 @@ class EndpointFuzzTest {
         TransportContext context = createContext();
         GroupRoute route =
                 new GroupRoute(1, List.of(createAddress(1), createAddress(2), createAddress(3)), Map.of("ALPHA", 1));
-        ClientOptions.Builder options = ClientOptions.builder(SECRET.deriveCredential(STRATEGY), List.of(route));
+        ClientOptions.Builder options = ClientOptions.builder(SECRET.deriveCredential(STRATEGY), List.of(route))
+                .tls(TlsClient.PLAINTEXT);
         LongArrayList sequences = new LongArrayList();
         ClientListener listener = (groupId, event) -> {
             if (event.sequence != 0) {

@@ -38,16 +38,10 @@ public final class DirectCancelClient implements FrameHandler {
     /**
      * Cancels every open order at the venue, and returns their number.
      *
+     * @param context its poller is closed
      * @param sessionIds the sessions to block even if they have never logged on, since a gateway may hold their orders
      * @throws IOException if the venue refuses the key, or does not answer within {@code timeout}
      */
-    public static long cancelAll(
-            InetSocketAddress address, Credential credential, List<Integer> sessionIds, Duration timeout)
-            throws IOException {
-        return cancelAll(TransportContext.createTcp(), address, credential, sessionIds, timeout);
-    }
-
-    /** As the other overload, on the network of {@code context}, whose poller it closes. */
     public static long cancelAll(
             TransportContext context,
             InetSocketAddress address,

@@ -1,11 +1,13 @@
 package com.rakestone.venue;
 
 import com.rakestone.config.ClusterConfiguration;
+import com.rakestone.config.NodeTls;
 import com.rakestone.config.NodeTuning;
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.disk.FileSystemDisk;
 import com.rakestone.transport.AgentThread;
 import com.rakestone.transport.TransportContext;
+import com.rakestone.transport.boringssl.BoringSsl;
 import com.rakestone.venue.ledger.LedgerSyncAgent;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -69,9 +71,15 @@ public final class VenueProcess implements AutoCloseable {
     }
 
     private void startThreads(ClusterConfiguration configuration, VenueOptions options) {
+        NodeTls tls = new NodeTls(
+                configuration,
+                NodeTls.Node.ofVenue(configuration.getVenue(options.name())),
+                List.of(),
+                BoringSsl.PROVIDER,
+                LOG::warn);
         Disk disk = FileSystemDisk.create(configuration.getVenue(options.name()).getDataDirectory());
         resources.push(disk.lock());
-        TransportContext context = TransportContext.createTcp();
+        TransportContext context = tls.wrapContext(TransportContext.createTcp());
         long blockTimeoutMs =
                 options.switches().reportLatencyUs() > 0 ? LATENCY_BLOCK_TIMEOUT_MS : IDLE_BLOCK_TIMEOUT_MS;
         NodeTuning tuning = NodeTuning.of(

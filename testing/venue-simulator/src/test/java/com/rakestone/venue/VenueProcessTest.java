@@ -10,6 +10,7 @@ import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.KeyDirectory;
 import com.rakestone.config.SymbolsFile;
 import com.rakestone.config.VenueConfiguration;
+import com.rakestone.transport.TransportContext;
 import com.rakestone.venue.ledger.LedgerReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -58,11 +59,12 @@ class VenueProcessTest {
         InetSocketAddress address = venue.getCancelAddress().toSocketAddress();
         VenueProcess process = VenueProcess.start(configuration, "ALPHA");
         try (process) {
-            assertThat(DirectCancelClient.cancelAll(address, keys.loadVenueCancelKey(1), List.of(1), TIMEOUT))
+            assertThat(DirectCancelClient.cancelAll(
+                            TransportContext.createTcp(), address, keys.loadVenueCancelKey(1), List.of(1), TIMEOUT))
                     .isZero();
             assertThatIOException()
-                    .isThrownBy(
-                            () -> DirectCancelClient.cancelAll(address, keys.loadVenueTradeKey(1), List.of(1), TIMEOUT))
+                    .isThrownBy(() -> DirectCancelClient.cancelAll(
+                            TransportContext.createTcp(), address, keys.loadVenueTradeKey(1), List.of(1), TIMEOUT))
                     .withMessageContaining("NOT_AUTHORIZED");
         }
         process.awaitTermination();

@@ -5,13 +5,17 @@ import com.rakestone.bench.cluster.GatewayNode;
 import com.rakestone.bench.load.StrategyProcess;
 import com.rakestone.bench.proxy.Framing;
 import com.rakestone.bench.proxy.ProxyLink;
+import com.rakestone.bench.proxy.ProxyLink.Withholding;
+import com.rakestone.bench.proxy.TlsTermination;
 import com.rakestone.config.Address;
 import com.rakestone.config.ClusterConfiguration;
+import com.rakestone.config.NodeTls;
 import com.rakestone.config.VenueConfiguration;
 import com.rakestone.protocol.sbe.VenueCancelOrderEncoder;
 import com.rakestone.protocol.sbe.VenueEndOfDayEncoder;
 import com.rakestone.protocol.sbe.VenueNewOrderEncoder;
 import com.rakestone.protocol.sbe.VenueReplaceOrderEncoder;
+import com.rakestone.transport.tls.TlsProvider;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -20,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The proxies of a run. A proxy adds latency, so only the links that the run's faults may affect have one. A gateway with
@@ -83,7 +88,7 @@ final class FaultNetwork implements AutoCloseable {
                         .getGroup(gateway.getGroupId())
                         .getReplica(gateway.getReplicaId())
                         .strategyAddress();
-                ProxyLink proxy = openProxy(address, Framing.ofFrameTypes(frameType -> false));
+                ProxyLink proxy = openProxy(address, null);
                 proxies.put(address, proxy);
                 strategyLinks.put(gateway, proxy);
             }
@@ -104,7 +109,7 @@ final class FaultNetwork implements AutoCloseable {
                         .getGroup(peer.getGroupId())
                         .getReplica(peer.getReplicaId())
                         .replicationAddress();
-                ProxyLink proxy = openProxy(address, Framing.ofFrameTypes(frameType -> false));
+                ProxyLink proxy = openProxy(address, null);
                 proxies.put(address, proxy);
                 peerLinks.add(new PeerLink(gateway, peer, proxy));
             }
@@ -120,7 +125,9 @@ final class FaultNetwork implements AutoCloseable {
             if (faults.stream().anyMatch(fault -> affectsVenueLink(fault, gateway, venue.name()))) {
                 ProxyLink proxy = openProxy(
                         venue.address(),
-                        venue.isFix() ? Framing.FIX : Framing.ofFrameTypes(FaultNetwork::isVenueRequest));
+                        new Withholding(
+                                venue.isFix() ? Framing.FIX : Framing.ofFrameTypes(FaultNetwork::isVenueRequest),
+                                createTermination(configuration, venue)));
                 proxies.put(venue.address(), proxy);
                 venueLinks.add(new VenueLink(gateway, venue.name(), proxy));
             }
@@ -139,8 +146,20 @@ final class FaultNetwork implements AutoCloseable {
                 .write(file);
     }
 
-    private static ProxyLink openProxy(Address destination, Framing framing) {
-        return new ProxyLink(new InetSocketAddress(destination.host(), destination.port()), framing);
+    private static @Nullable TlsTermination createTermination(
+            ClusterConfiguration configuration, VenueConfiguration venue) {
+        if (venue.isFix() || !configuration.usesTls(venue.address())) {
+            return null;
+        }
+        NodeTls tls =
+                new NodeTls(configuration, NodeTls.Node.ofVenue(venue), List.of(), TlsProvider.JDK, warning -> {});
+        return new TlsTermination(
+                tls.findCertificate().orElseThrow().createSslContext(),
+                tls.getAuthorities().createSslContext());
+    }
+
+    private static ProxyLink openProxy(Address destination, @Nullable Withholding withholding) {
+        return new ProxyLink(new InetSocketAddress(destination.host(), destination.port()), withholding);
     }
 
     private static boolean affectsPeerLink(Fault fault, GatewayNode source, GatewayNode destination) {

@@ -13,6 +13,8 @@ import com.rakestone.client.GatewayClient;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.StrategyClients;
 import com.rakestone.transport.TransportContext;
+import com.rakestone.transport.boringssl.BoringSsl;
+import com.rakestone.transport.tls.TlsClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -32,6 +34,10 @@ public final class StrategyProcess {
     private final Spool spool;
     private final ClusterConfiguration configuration;
     private final ClusterConfiguration oddStrategyConfiguration;
+
+    /** On BoringSSL: the JDK's engine allocates, and this process's collections would count as the gateway's latency. */
+    private final TlsClient tls;
+
     private final ControlFile control;
     private final AsyncFileIo fileIo = new AsyncFileIo();
     private final LatencyHistogram sendLag = new LatencyHistogram();
@@ -43,6 +49,7 @@ public final class StrategyProcess {
         Path oddStrategyFile = getOddStrategyConfigurationFile(Path.of(job.configurationFile()));
         oddStrategyConfiguration =
                 Files.exists(oddStrategyFile) ? ClusterConfiguration.read(oddStrategyFile) : configuration;
+        tls = configuration.createTlsClient().withProvider(BoringSsl.PROVIDER);
         control = ControlFile.open(spool.directory());
     }
 
@@ -91,6 +98,7 @@ public final class StrategyProcess {
         long bufferLength = rate * BUFFERED_BYTES_PER_REQUEST;
         ClientOptions.Builder options = StrategyClients.buildOptions(
                         strategy.id() % 2 == 0 ? configuration : oddStrategyConfiguration, strategy.id())
+                .tls(tls)
                 .maxPendingRequests((int) Math.min(MAX_PENDING_REQUESTS, Math.max(MIN_PENDING_REQUESTS, rate)));
         if (!hasEarlierRequests(strategy.id())) {
             // A SESSION_DOWN can precede the first logon. Without it the day is partial, which disables checks.
@@ -111,6 +119,7 @@ public final class StrategyProcess {
     /** Logs on to learn whether the strategy has used an ID today. Returns true if the logon times out. */
     private boolean hasEarlierRequests(int strategyId) {
         ClientOptions options = StrategyClients.buildOptions(configuration, strategyId)
+                .tls(tls)
                 .maxPendingRequests(1)
                 .build();
         try (GatewayClient client = GatewayClient.connect(options, (groupId, event) -> {})) {

@@ -3,7 +3,7 @@ package com.rakestone.bench.proxy;
 import com.rakestone.bench.support.DaemonThreads;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.SocketChannel;
+import java.nio.channels.WritableByteChannel;
 import org.agrona.CloseHelper;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * bytes are bounded by the gateway's cap on unanswered venue requests.
  */
 final class FrameFilter {
-    private final SocketChannel target;
+    private final WritableByteChannel target;
     private final Framing framing;
     private final Gate gate;
     private final UnsafeBuffer view = new UnsafeBuffer();
@@ -24,7 +24,7 @@ final class FrameFilter {
     /** Delivers the withheld frames when the gate opens, since the relay thread may then be blocked in a read. */
     private @Nullable Thread deliveryThread;
 
-    FrameFilter(SocketChannel target, Framing framing, Gate gate) {
+    FrameFilter(WritableByteChannel target, Framing framing, Gate gate) {
         this.target = target;
         this.framing = framing;
         this.gate = gate;

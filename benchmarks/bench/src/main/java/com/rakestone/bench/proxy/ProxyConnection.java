@@ -1,5 +1,6 @@
 package com.rakestone.bench.proxy;
 
+import com.rakestone.bench.proxy.ProxyLink.Withholding;
 import com.rakestone.bench.support.DaemonThreads;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -7,6 +8,7 @@ import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
 
 /** One proxied connection: the socket from the gateway and the socket to the destination. */
 final class ProxyConnection {
@@ -23,19 +25,28 @@ final class ProxyConnection {
         this.trafficGate = trafficGate;
     }
 
-    /** Relays both directions, and returns when both have ended. */
-    void relayUntilClosed(InetSocketAddress destination, FrameFilter filter) throws IOException {
+    /** Relays both directions, and returns when both have ended. Without {@code withholding} it parses nothing. */
+    void relayUntilClosed(InetSocketAddress destination, @Nullable Withholding withholding, Gate frameGate)
+            throws IOException {
         trafficGate.awaitOpen();
         outbound.connect(destination);
         outbound.setOption(StandardSocketOptions.TCP_NODELAY, true);
         accepted.setOption(StandardSocketOptions.TCP_NODELAY, true);
+        TlsTermination tls = withholding == null ? null : withholding.tls();
+        Endpoint source = tls == null ? Endpoint.ofPlaintext(accepted) : tls.wrapAccepted(accepted);
+        Endpoint target = tls == null ? Endpoint.ofPlaintext(outbound) : tls.wrapOutbound(outbound, destination);
         Thread inboundThread = DaemonThreads.start("proxy-inbound", () -> {
-            relayBytes(outbound, accepted::write);
-            propagateClose(accepted);
+            relayBytes(target, source.output()::write);
+            propagateClose(source);
         });
-        relayBytes(accepted, filter::forwardFrames);
-        filter.awaitDelivery();
-        propagateClose(outbound);
+        if (withholding == null) {
+            relayBytes(source, target.output()::write);
+        } else {
+            FrameFilter filter = new FrameFilter(target.output(), withholding.framing(), frameGate);
+            relayBytes(source, filter::forwardFrames);
+            filter.awaitDelivery();
+        }
+        propagateClose(target);
         DaemonThreads.join(inboundThread);
     }
 
@@ -43,10 +54,10 @@ final class ProxyConnection {
         CloseHelper.quietCloseAll(accepted, outbound);
     }
 
-    private void relayBytes(SocketChannel source, ByteSink sink) {
+    private void relayBytes(Endpoint source, ByteSink sink) {
         ByteBuffer buffer = ByteBuffer.allocateDirect(BUFFER_CAPACITY);
         try {
-            while (source.read(buffer) >= 0) {
+            while (source.input().read(buffer) >= 0) {
                 trafficGate.awaitOpen();
                 sink.write(buffer.flip());
                 buffer.compact();
@@ -56,10 +67,10 @@ final class ProxyConnection {
         }
     }
 
-    private void propagateClose(SocketChannel target) {
+    private void propagateClose(Endpoint target) {
         CloseHelper.quietClose(() -> {
             trafficGate.awaitOpen();
-            target.shutdownOutput();
+            target.outputShutdown().close();
         });
     }
 

@@ -10,6 +10,7 @@ import java.nio.channels.SocketChannel;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A TCP proxy on a loopback port that stands for the network path from one gateway to one destination. While the link is
@@ -17,18 +18,26 @@ import org.agrona.CloseHelper;
  * TCP retransmissions would. Each direction of each connection has a blocking thread. Any thread may call any method.
  */
 public final class ProxyLink implements AutoCloseable {
+    /**
+     * What {@link #withholdFrames} holds.
+     *
+     * @param framing selects among the frames to the destination
+     * @param tls null if the link is plaintext
+     */
+    public record Withholding(Framing framing, @Nullable TlsTermination tls) {}
+
     private final InetSocketAddress destination;
     private final ServerSocketChannel listener;
     private final InetSocketAddress address;
-    private final Framing framing;
+    private final @Nullable Withholding withholding;
     private final Set<ProxyConnection> connections = ConcurrentHashMap.newKeySet();
     private final Gate trafficGate = new Gate();
     private final Gate frameGate = new Gate();
 
-    /** @param framing selects the frames to the destination that {@link #withholdFrames} holds */
-    public ProxyLink(InetSocketAddress destination, Framing framing) {
+    /** Without {@code withholding}, the link forwards bytes of any protocol. */
+    public ProxyLink(InetSocketAddress destination, @Nullable Withholding withholding) {
         this.destination = destination;
-        this.framing = framing;
+        this.withholding = withholding;
         try {
             listener = ServerSocketChannel.open().bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
             address = (InetSocketAddress) listener.getLocalAddress();
@@ -88,7 +97,7 @@ public final class ProxyLink implements AutoCloseable {
             ProxyConnection connection = new ProxyConnection(accepted, outbound, trafficGate);
             connections.add(connection);
             try {
-                connection.relayUntilClosed(destination, new FrameFilter(outbound, framing, frameGate));
+                connection.relayUntilClosed(destination, withholding, frameGate);
             } finally {
                 connections.remove(connection);
             }

@@ -22,6 +22,7 @@ import java.util.stream.Collectors;
 record ClusterReport(
         String durability,
         String layout,
+        String tls,
         int groups,
         int cores,
         String fileSystem,
@@ -35,6 +36,7 @@ record ClusterReport(
         return new ClusterReport(
                 configuration.durability().toString(),
                 configuration.deriveLayout().toString(),
+                configuration.tls().toString(),
                 configuration.groups().size(),
                 Runtime.getRuntime().availableProcessors(),
                 Io.call(() -> Files.getFileStore(dataDirectory)).type(),

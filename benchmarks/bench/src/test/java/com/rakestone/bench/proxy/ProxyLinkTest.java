@@ -29,7 +29,8 @@ class ProxyLinkTest {
     void connectThroughProxy() throws IOException {
         listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
         link = new ProxyLink(
-                (InetSocketAddress) listener.getLocalSocketAddress(), Framing.ofFrameTypes(type -> type == REQUEST[3]));
+                (InetSocketAddress) listener.getLocalSocketAddress(),
+                new ProxyLink.Withholding(Framing.ofFrameTypes(type -> type == REQUEST[3]), null));
         gateway = connectGateway();
         venue = listener.accept();
     }

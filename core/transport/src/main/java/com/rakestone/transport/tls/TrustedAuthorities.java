@@ -10,6 +10,7 @@ import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509ExtendedTrustManager;
@@ -45,6 +46,11 @@ public final class TrustedAuthorities extends X509ExtendedTrustManager {
     /** Returns why the file was not used when it was last read. */
     public Optional<String> findReloadFailure() {
         return delegate.findReloadFailure();
+    }
+
+    /** Creates a client context of the JDK that follows the file. */
+    public SSLContext createSslContext() {
+        return JdkTlsProvider.createContext(null, this);
     }
 
     /** Returns why no trusted CA vouches for {@code chain}. It checks no host name. */

@@ -7,7 +7,6 @@ import com.rakestone.cli.ReportingCommand;
 import com.rakestone.config.AdminRole;
 import com.rakestone.config.KeyDirectory;
 import com.rakestone.transport.Credential;
-import com.rakestone.transport.TransportContext;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +45,10 @@ public abstract class AdminCommand extends ReportingCommand {
         KeyDirectory keys = new KeyDirectory(configuration.get());
         Credential credential = keyFile == null ? keys.loadAdminKey(requiredRole) : keys.loadKey(keyFile);
         try (AdminClient client = new AdminClient(
-                configuration.get(), credential, TransportContext.createTcp(), keys::findClusterSecret)) {
+                configuration.get(),
+                credential,
+                AdminClient.createTransport(configuration.get()),
+                keys::findClusterSecret)) {
             return runRequests(new AdminSession(configuration.get(), client, timeout), report);
         }
     }

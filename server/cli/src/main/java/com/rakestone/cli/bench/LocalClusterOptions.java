@@ -54,7 +54,7 @@ final class LocalClusterOptions extends CommonClusterOptions {
                         layout,
                         groupCount,
                         durability,
-                        settings,
+                        listOverrides(),
                         venueSettings,
                         createVenueProtocolOptions(),
                         gatewayJvmOptions,

@@ -61,7 +61,7 @@ final class NewClusterOptions extends CommonClusterOptions {
                 .venueNames(venueNames == null ? ClusterBuilder.DEFAULT_VENUES : venueNames)
                 .venueSwitches(VenueSwitches.DEFAULTS.withOverrides(venueSettings))
                 .strategies(ClusterBuilder.createStrategies(strategyCount))
-                .addOverrides(settings);
+                .addOverrides(listOverrides());
         createVenueProtocolOptions().configureBuilder(builder, 1);
         LimitTable limits = ReferenceData.createDefaultLimits(builder.getStrategies());
         if (limitsFile != null) {

@@ -10,6 +10,7 @@ import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.KeyDirectory;
 import com.rakestone.config.VenueConfiguration;
+import com.rakestone.transport.tls.TlsConfigurationException;
 import com.rakestone.venue.DirectCancelClient;
 import java.io.IOException;
 import java.time.Duration;
@@ -71,13 +72,14 @@ final class VenueCancelAllCommand extends ReportingCommand {
     private VenueResult cancelOrders(ClusterConfiguration cluster, VenueConfiguration venue) {
         try {
             long canceledCount = DirectCancelClient.cancelAll(
+                    cluster.createTransport(List.of(venue.getCancelAddress())),
                     venue.getCancelAddress().toSocketAddress(),
                     new KeyDirectory(cluster).loadVenueCancelKey(venue.id()),
                     cluster.listSessionIds(venue.name()),
                     timeout);
             return new VenueResult(
                     venue.name(), Outcome.DONE, canceledCount, "blocked until 'resume --venue " + venue.name() + "'");
-        } catch (IOException | InvalidInputException failure) {
+        } catch (IOException | InvalidInputException | TlsConfigurationException failure) {
             return new VenueResult(
                     venue.name(),
                     failure instanceof IOException ? Outcome.UNKNOWN : Outcome.REFUSED,

@@ -126,6 +126,7 @@ public final class DropCopyCommand extends BaseCommand {
             KeyDirectory keys = new KeyDirectory(configuration.get());
             routes = StrategyClients.buildRoutes(configuration.get(), strategy.id());
             options = ClientOptions.builder(keys.loadKey(keys.getObserverKeyFile(strategy.id())), routes)
+                    .tls(configuration.get().createTlsClient())
                     .observer(true)
                     .replayFromStartOfDay()
                     .maxPendingRequests(1);

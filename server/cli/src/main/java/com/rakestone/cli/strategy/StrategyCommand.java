@@ -77,7 +77,9 @@ abstract class StrategyCommand extends BaseCommand {
             throw new InvalidInputException(
                     file + " is the key of " + credential.getPrincipal() + ", not of strategy " + strategyId);
         }
-        return ClientOptions.builder(credential, routes).maxPendingRequests(1);
+        return ClientOptions.builder(credential, routes)
+                .tls(configuration.get().createTlsClient())
+                .maxPendingRequests(1);
     }
 
     final void awaitReady(GatewayClient client) {
