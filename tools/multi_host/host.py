@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import os
 import shutil
 import signal
 import socket
@@ -9,7 +10,8 @@ import sys
 import tempfile
 import threading
 import time
-from contextlib import AbstractContextManager, ExitStack, nullcontext, suppress
+from collections.abc import Iterator
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext, suppress
 from datetime import UTC, datetime
 from functools import partial
 from pathlib import Path
@@ -22,8 +24,8 @@ from .plan import (
     RECORD_FILE,
     Fault,
     Gateway,
-    Load,
     Plan,
+    ReleaseChange,
     RunError,
     create_empty_directory,
     read_plan,
@@ -53,26 +55,34 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--start-at", type=int, required=True, metavar="UNIX_TIME", help="when the load starts")
     parser.add_argument("--output", type=Path, required=True, help="an empty directory for the results")
     parser.add_argument("--data-dir", type=Path, help="the parent of the nodes' temporary data directory")
+    parser.add_argument("--resume", action="store_true", help="continue a gateway host's run after a power loss")
 
 
 def execute_command(arguments: argparse.Namespace) -> int:
     plan = read_plan(arguments.directory)
     if arguments.host not in plan.hosts:
         raise RunError(f"--host {arguments.host} is not one of {', '.join(plan.hosts)}")
-    if not 0 < arguments.start_at - time.time() < 3600:
+    if not arguments.resume and not 0 < arguments.start_at - time.time() < 3600:
         raise RunError(
             f"--start-at {arguments.start_at} is not within an hour after the current time {time.time():.0f}"
         )
     if any(fault.action in faults.NETWORK_ACTIONS for fault in plan.faults) and not shutil.which("nft"):
         raise RunError("the plan has network faults, which need root and nft on the PATH")
-    create_empty_directory(arguments.output)
-    plan.write_file(arguments.output)
+    directory = Path(arguments.data_dir or tempfile.gettempdir(), f"rakestone-{arguments.host}-{arguments.start_at}")
+    if not arguments.resume:
+        create_empty_directory(arguments.output)
+        plan.write_file(arguments.output)
+        directory.mkdir(mode=0o700, parents=True)
+        shutil.copytree(arguments.directory, directory / "cluster")
+        os.sync()
+    elif any(node.host == arguments.host for node in (*plan.venues, *plan.loads)):
+        raise RunError(f"--resume needs a host that runs only gateways, but {arguments.host} has a venue or a load")
+    run = HostRun(plan, arguments, directory / "cluster")
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    if arguments.data_dir is not None:
-        arguments.data_dir.mkdir(parents=True, exist_ok=True)
-    with tempfile.TemporaryDirectory(prefix="rakestone-host-", dir=arguments.data_dir) as directory:
-        cluster_directory = shutil.copytree(arguments.directory, Path(directory) / "cluster")
-        errors = HostRun(plan, arguments, cluster_directory).execute_plan()
+    try:
+        errors = run.execute_plan()
+    finally:
+        shutil.rmtree(directory)
     print(f"{arguments.host}: {'; '.join(errors) or 'done'}", file=sys.stderr)
     return 1 if errors else 0
 
@@ -83,10 +93,10 @@ def read_cpu_ticks() -> tuple[int, int, int]:
     return sum(ticks), ticks[3] + ticks[4], ticks[7]
 
 
-def is_load_running(load: Load) -> bool:
+def is_load_running(host: str, port: int) -> bool:
     """A host that does not answer is lost, and the report states that."""
     try:
-        socket.create_connection((load.host, load.port), LOAD_QUERY_TIMEOUT_S).close()
+        socket.create_connection((host, port), LOAD_QUERY_TIMEOUT_S).close()
     except OSError:
         return False
     return True
@@ -97,6 +107,17 @@ def close_connections(listener: socket.socket) -> None:
     with suppress(OSError):
         while True:
             listener.accept()[0].close()
+
+
+@contextmanager
+def announce_load(host: str, port: int) -> Iterator[None]:
+    """Keep every host's nodes running until the context ends."""
+    with socket.create_server((host, port)) as listener:
+        threading.Thread(target=close_connections, args=(listener,), daemon=True).start()
+        try:
+            yield
+        finally:
+            listener.shutdown(socket.SHUT_RDWR)
 
 
 class HostRun:
@@ -111,34 +132,48 @@ class HostRun:
         self._load_cleanup = self._cleanup.enter_context(ExitStack())
         self._nodes: dict[str, NodeProcess] = {}
         self._errors: list[str] = []
-        self._takeover_count = 0
-        self._injections: list[dict[str, object]] = []
-        self._cpu_ticks: list[tuple[int, int, int]] = []
+        self._is_resumed: bool = arguments.resume
+        self._record_path = self._output_directory / RECORD_FILE
+        self._record_lock = threading.Lock()
+        record = json.loads(self._record_path.read_text()) if self._is_resumed else {}
+        self._takeover_counts: list[int] = record.get("takeover_counts", [])
+        self._injections: list[dict[str, object]] = record.get("injections", [])
+        self._cpu_ticks: list[tuple[int, int, int]] = record.get("cpu_ticks", [])
+        if self._is_resumed:
+            self._injections.append({"index": None, "target": self._host, "time_s": len(self._cpu_ticks) - 1})
 
     def execute_plan(self) -> list[str]:
         """Write the host's record, whatever the outcome, and return its errors."""
-        threading.Thread(target=self._sample_cpu_ticks, daemon=True).start()
+        sampler = threading.Thread(target=self._sample_each_second, daemon=True)
+        sampler.start()
         try:
             with self._cleanup:
                 self._cleanup.callback(self._delete_sync_markers)
                 self._start_nodes()
                 load = self._start_load()
                 self._run_schedule()
+                sampler.join()
                 self._wait_for_loads(load)
                 self._stop_nodes()
                 self._collect_results(load)
         except (RunError, OSError, KeyboardInterrupt) as error:
             self._errors.append(str(error) or "interrupted")
+        self._write_record(self._errors)
+        return self._errors
+
+    def _write_record(self, errors: list[str]) -> None:
         record = {
             "host": self._host,
             "start_time_s": self._start_time_s,
-            "errors": self._errors,
-            "takeover_count": self._takeover_count,
+            "errors": errors,
+            "takeover_counts": self._takeover_counts,
             "injections": self._injections,
             "cpu_ticks": self._cpu_ticks,
         }
-        (self._output_directory / RECORD_FILE).write_text(json.dumps(record))
-        return self._errors
+        with self._record_lock:
+            new_path = self._record_path.with_suffix(".new")
+            new_path.write_text(json.dumps(record))
+            new_path.replace(self._record_path)
 
     def _get_time_s(self) -> float:
         return time.time() - self._start_time_s
@@ -146,10 +181,14 @@ class HostRun:
     def _sleep_until(self, time_s: float) -> None:
         time.sleep(max(0, time_s - self._get_time_s()))
 
-    def _sample_cpu_ticks(self) -> None:
-        for second in range(self._plan.duration_s + 1):
+    def _sample_each_second(self) -> None:
+        """The record is written with each sample, so that --resume can continue it."""
+        for second in range(len(self._cpu_ticks), self._plan.duration_s + 1):
             self._sleep_until(second)
             self._cpu_ticks.append(read_cpu_ticks())
+            if second in (0, self._plan.duration_s):
+                self._takeover_counts.append(self._count_takeovers())
+            self._write_record(self._errors or ["the run did not end"])
 
     def _start_process(self, name: str, arguments: list[str], launcher: str | None = None) -> NodeProcess:
         process = NodeProcess(self._cluster_directory, self._output_directory / f"{name}.log", arguments, launcher)
@@ -158,21 +197,22 @@ class HostRun:
 
     def _start_nodes(self) -> None:
         """The nodes get the same options as in deploy/systemd."""
+        if self._is_resumed:
+            delete_sync_markers(self._cluster_directory)  # A reboot empties their directory.
         for name in self._venue_names:
             self._nodes[name] = self._start_process(name, ["venue", f"--venue={name}"])
         for gateway in self._plan.gateways:
             if gateway.host == self._host:
-                launcher = self._plan.initial_launcher
-                run_rakestone(self._cluster_directory, "format", *gateway.options, launcher=launcher)
+                launcher = self._plan.get_launcher(gateway.replica_id, self._get_time_s())
+                if not self._is_resumed:
+                    run_rakestone(self._cluster_directory, "format", *gateway.options, launcher=launcher)
                 self._nodes[gateway.name] = self._start_process(gateway.name, ["gateway", *gateway.options], launcher)
 
     def _start_load(self) -> NodeProcess | None:
         load = next((load for load in self._plan.loads if load.host == self._host), None)
         if load is None:
             return None
-        listener = self._load_cleanup.enter_context(socket.create_server((load.host, load.port)))
-        threading.Thread(target=close_connections, args=(listener,), daemon=True).start()
-        self._load_cleanup.callback(listener.shutdown, socket.SHUT_RDWR)
+        self._load_cleanup.enter_context(announce_load(load.host, load.port))
         options = [
             f"--first-strategy={load.first_strategy_id}",
             f"--last-strategy={load.last_strategy_id}",
@@ -196,31 +236,27 @@ class HostRun:
     def _run_schedule(self) -> None:
         self._warm_up_metrics(0)
         self._sleep_until(0)
-        initial_count = self._count_takeovers()
         steps = [
             (fault.time_s, partial(self._inject_fault, index, fault)) for index, fault in enumerate(self._plan.faults)
         ]
-        for replica_id, time_s in enumerate(self._plan.upgrade_times_s):
-            steps.append((time_s, partial(self._upgrade_replicas, replica_id, time_s)))
-        try:
-            with self._start_promise_check():
-                for _, run_step in sorted(steps, key=lambda step: step[0]):
+        steps += [(change.time_s, partial(self._change_release, change)) for change in self._plan.release_changes]
+        first_time_s = self._get_time_s() if self._is_resumed else 0
+        with ExitStack() as check:
+            if self._plan.promise_check_seed is not None and self._venue_names:
+                check.enter_context(announce_load(self._host, self._plan.loads[0].port + 1))
+                directories = self._cluster_directory, self._output_directory
+                check.enter_context(promise_check.run_check(self._plan, self._start_time_s, *directories))
+            for time_s, run_step in sorted(steps, key=lambda step: step[0]):
+                if time_s >= first_time_s:
                     run_step()
-                self._sleep_until(self._plan.duration_s)
-        finally:
-            self._takeover_count = self._count_takeovers() - initial_count
+            self._sleep_until(self._plan.duration_s)
 
-    def _start_promise_check(self) -> AbstractContextManager[None]:
-        if self._plan.promise_check_seed is None or not self._venue_names:
-            return nullcontext()
-        return promise_check.run_check(self._cluster_directory, self._output_directory, self._plan.promise_check_seed)
-
-    def _upgrade_replicas(self, replica_id: int, time_s: int) -> None:
-        self._sleep_until(time_s)
+    def _change_release(self, change: ReleaseChange) -> None:
+        self._sleep_until(change.time_s)
         self._require_running_nodes()
         for gateway in self._plan.gateways:
-            if (gateway.host, gateway.replica_id) == (self._host, replica_id):
-                self._nodes[gateway.name].upgrade_process()
+            if (gateway.host, gateway.replica_id) == (self._host, change.replica_id):
+                self._nodes[gateway.name].change_release(self._plan.get_launcher(change.replica_id, change.time_s))
 
     def _count_takeovers(self) -> int:
         return sum(node.log_path.read_bytes().count(b"Takeover: epoch=") for node in self._nodes.values())
@@ -259,7 +295,10 @@ class HostRun:
                 raise RunError(node.describe_exit())
 
     def _wait_for_loads(self, own_load: NodeProcess | None) -> None:
-        while running_hosts := [load.host for load in self._plan.loads if is_load_running(load)]:
+        addresses = [(load.host, load.port) for load in self._plan.loads]
+        if self._plan.promise_check_seed is not None:
+            addresses.append((self._plan.venues[0].host, self._plan.loads[0].port + 1))
+        while running_hosts := [host for host, port in addresses if is_load_running(host, port)]:
             if self._get_time_s() > self._plan.duration_s + LOAD_TIMEOUT_S:
                 raise RunError(f"the load of {', '.join(running_hosts)} still runs {LOAD_TIMEOUT_S} s after its end")
             if own_load and own_load.get_exit_code() is not None:

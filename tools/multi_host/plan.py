@@ -11,6 +11,7 @@ from cluster_control import CONFIGURATION_FILE
 LAUNCHER = Path(__file__).resolve().parents[2] / "bin/rakestone"
 PLAN_FILE = "plan.json"
 RECORD_FILE = "host.json"
+OUTAGES_FILE = "outages.json"
 GATEWAY_PORT_NAMES = ("replication", "strategy", "admin", "http")
 
 
@@ -63,9 +64,17 @@ class Fault:
 
 
 @dataclass(frozen=True)
+class ReleaseChange:
+    time_s: int
+    replica_id: int
+    is_rollback: bool
+
+
+@dataclass(frozen=True)
 class Plan:
     description: str
     duration_s: int
+    load_duration_s: int
     load_options: list[str]
     disk_iops: int
     gateways: list[Gateway]
@@ -74,8 +83,7 @@ class Plan:
     faults: list[Fault]
     initial_launcher: str | None
     """The release that the gateways run until their upgrade."""
-    upgrade_times_s: list[int]
-    """By replica ID."""
+    release_changes: list[ReleaseChange]
     promise_check_seed: int | None
 
     @property
@@ -89,13 +97,19 @@ class Plan:
     def get_replicas(self, group_id: int) -> list[Gateway]:
         return [gateway for gateway in self.gateways if gateway.group_id == group_id]
 
+    def get_launcher(self, replica_id: int, time_s: float) -> str | None:
+        """Return `initial_launcher` if the replica runs that release at `time_s`, and None if it runs this one."""
+        changes = [each for each in self.release_changes if each.replica_id == replica_id and each.time_s <= time_s]
+        return self.initial_launcher if not changes or changes[-1].is_rollback else None
+
     def write_file(self, directory: Path) -> None:
         (directory / PLAN_FILE).write_text(json.dumps(dataclasses.asdict(self), indent=1))
 
 
 def read_plan(directory: Path) -> Plan:
     fields = json.loads((directory / PLAN_FILE).read_text())
-    for key, item_type in (("gateways", Gateway), ("venues", Venue), ("loads", Load), ("faults", Fault)):
+    types = {"gateways": Gateway, "venues": Venue, "loads": Load, "faults": Fault, "release_changes": ReleaseChange}
+    for key, item_type in types.items():
         fields[key] = [item_type(**item) for item in fields[key]]
     return Plan(**fields)
 

@@ -19,6 +19,7 @@ from .plan import (
     Gateway,
     Load,
     Plan,
+    ReleaseChange,
     RunError,
     Venue,
     create_empty_directory,
@@ -65,9 +66,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--faults", type=parse_list, default=[], metavar="ACTION,...", help=", ".join(ACTIONS))
     parser.add_argument("--set", action="append", default=[], metavar="TABLE.KEY=VALUE", help="a TOML assignment")
     parser.add_argument("--load-option", action="append", default=[], help="an option of 'rakestone load'")
-    parser.add_argument("--upgrade-from", metavar="LAUNCHER", help="start the gateways with it, and upgrade them")
+    parser.add_argument("--last-fault-time", type=parse_count, metavar="N", help="leave later times to your own faults")
+    parser.add_argument("--upgrade-from", metavar="LAUNCHER", help="start with it; upgrade, roll back and upgrade")
     parser.add_argument("--promise-check", action="store_true", help="run tools/promise-check on the venues' host")
-    parser.add_argument("--load-duration", type=parse_count, metavar="N", help="end the load before --duration")
     parser.add_argument("--history", action="store_true", help="record the history, which 'report' verifies")
 
 
@@ -98,8 +99,9 @@ def validate_arguments(arguments: argparse.Namespace) -> None:
         raise RunError(
             f"--fault-interval {arguments.fault_interval} must be from --fault-duration + 2 to half of --duration"
         )
-    if arguments.upgrade_from and arguments.duration < 6 * arguments.fault_interval:
-        raise RunError(f"--upgrade-from needs a --duration of six fault intervals, but it is {arguments.duration}")
+    last_change_time_s = max((change.time_s for change in list_release_changes(arguments)), default=0)
+    if (missing_s := last_change_time_s + arguments.fault_interval - get_load_duration_s(arguments)) > 0:
+        raise RunError(f"--duration {arguments.duration} must be at least {arguments.duration + missing_s}")
     if arguments.promise_check and (len(arguments.venue_hosts + arguments.load_hosts) > 2 or arguments.history):
         raise RunError("--promise-check needs one venue host, one load host and no --history")
     if len(arguments.load_hosts) > min(arguments.strategies, len(set(arguments.load_hosts))):
@@ -124,11 +126,12 @@ def create_plan(arguments: argparse.Namespace) -> Plan:
         for number in range(1, arguments.venues + 1)
     ]
     load_options = [f"--{name}={getattr(arguments, name)}" for name in ("rate", "seed")]
-    load_options.append(f"--duration={arguments.load_duration or arguments.duration}")
+    load_options.append(f"--duration={get_load_duration_s(arguments)}")
     return Plan(
         f"layout={arguments.layout} groups={group_count} sessions={sum(len(venue.group_ids) for venue in venues)}"
         f" strategies={arguments.strategies} symbols={arguments.symbols} rate={arguments.rate} seed={arguments.seed}",
         arguments.duration,
+        get_load_duration_s(arguments),
         load_options + arguments.load_option + (["--history"] if arguments.history else []),
         arguments.disk_iops,
         gateways,
@@ -136,7 +139,7 @@ def create_plan(arguments: argparse.Namespace) -> Plan:
         split_strategies(arguments.load_hosts, next(ports), arguments.strategies, count_recorders(arguments)),
         draw_faults(arguments, group_ids),
         arguments.upgrade_from,
-        list_upgrade_times(arguments),
+        list_release_changes(arguments),
         arguments.seed if arguments.promise_check else None,
     )
 
@@ -146,9 +149,17 @@ def count_recorders(arguments: argparse.Namespace) -> int:
     return promise_check.STRATEGY_COUNT if arguments.promise_check else 0
 
 
-def list_upgrade_times(arguments: argparse.Namespace) -> list[int]:
-    """Upgrades alternate with the first faults, so these affect groups of mixed releases."""
-    return [number * arguments.fault_interval for number in (1, 3, 5) if arguments.upgrade_from]
+def get_load_duration_s(arguments: argparse.Namespace) -> int:
+    return int(arguments.duration) - (promise_check.NEXT_DAY_DURATION_S if arguments.promise_check else 0)
+
+
+def list_release_changes(arguments: argparse.Namespace) -> list[ReleaseChange]:
+    """The changes alternate with the first faults, so these affect groups of mixed releases."""
+    steps = itertools.product((False, True, False), range(3)) if arguments.upgrade_from else ()
+    return [
+        ReleaseChange((2 * index + 1) * arguments.fault_interval, replica_id, is_rollback)
+        for index, (is_rollback, replica_id) in enumerate(steps)
+    ]
 
 
 def split_strategies(hosts: list[str], port: int, strategy_count: int, recorder_count: int) -> list[Load]:
@@ -171,9 +182,9 @@ def draw_faults(arguments: argparse.Namespace, group_ids: list[int]) -> list[Fau
     targets = list(itertools.product(arguments.faults, group_ids))
     generator.shuffle(targets)
     interval_s = arguments.fault_interval
-    times_s = sorted(
-        {*range(interval_s, arguments.duration - interval_s + 1, interval_s)} - {*list_upgrade_times(arguments)}
-    )
+    last_time_s = min(arguments.last_fault_time or arguments.duration, arguments.duration - interval_s)
+    change_times_s = {change.time_s for change in list_release_changes(arguments)}
+    times_s = sorted({*range(interval_s, last_time_s + 1, interval_s)} - change_times_s)
     return [
         Fault(round(time_s + generator.random(), 3), arguments.fault_duration, action, group_id)
         for time_s, (action, group_id) in zip(times_s, itertools.cycle(targets), strict=False)

@@ -21,9 +21,9 @@ class NodeProcess:
         with self.log_path.open("a") as log:
             self._process = subprocess.Popen(self._command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
 
-    def upgrade_process(self) -> None:
+    def change_release(self, launcher: str | None) -> None:
         self.stop_process()
-        self._command[0] = str(LAUNCHER)
+        self._command[0] = launcher or str(LAUNCHER)
         self.start_process()
 
     def get_pid(self) -> int:

@@ -7,31 +7,40 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from .plan import LAUNCHER, RunError
+from .plan import LAUNCHER, OUTAGES_FILE, Plan, RunError
 
 STRATEGY_COUNT = 4
 SYMBOL_COUNT = 3
+NEXT_DAY_DURATION_S = 25
+"""`load` runs within one trading day, so it ends this long before the run does."""
+
+LOAD_DRAIN_S = 3
 VENUE_SWITCHES = {"partial_fill_probability": 0.3, "reject_probability": 0.02, "bust_probability": 0.01}
 
 
 @contextmanager
-def run_check(cluster_directory: Path, output_directory: Path, seed: int) -> Iterator[None]:
+def run_check(plan: Plan, start_time_s: int, cluster_directory: Path, output_directory: Path) -> Iterator[None]:
     """The record is large, so it is written beside the nodes' temporary directory."""
     root = LAUNCHER.parents[1]
     log_path = output_directory / "promise-check.log"
     record_directory = f"{cluster_directory.parent}-record"
+    activation_time_s = max((change.time_s for change in plan.release_changes), default=0)
     command = [
         sys.executable,
         str(root / "tools/promise-check"),
         f"--attach={cluster_directory}",
-        f"--seed={seed}",
+        f"--seed={plan.promise_check_seed}",
+        f"--activate-at={start_time_s + activation_time_s}",
+        f"--roll-day-at={start_time_s + plan.load_duration_s + LOAD_DRAIN_S}",
+        f"--outages-file={output_directory / OUTAGES_FILE}",
         f"--output-directory={record_directory}",
     ]
     environment = os.environ | {"PYTHONPATH": str(root / "python/src")}
     with log_path.open("w") as log, subprocess.Popen(command, env=environment, stdout=log, stderr=log) as process:
         try:
             yield
-        finally:
+        except BaseException:
             (cluster_directory / "stop-strategies").touch()
+            raise
     if process.returncode != 0:
         raise RunError(f"promise-check exited with {process.returncode}; see {log_path.name} and {record_directory}")

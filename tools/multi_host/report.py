@@ -10,9 +10,10 @@ from pathlib import Path
 from typing import Any
 
 from .faults import NETWORK_ACTIONS
-from .plan import LAUNCHER, PLAN_FILE, RECORD_FILE, read_plan
+from .plan import LAUNCHER, OUTAGES_FILE, PLAN_FILE, RECORD_FILE, read_plan
 
 OUTAGE_REASONS = ("SESSION_DOWN", "CAPACITY", "ORDER_TOO_OLD")
+OUTAGE_DETECTION_S = 0.5
 
 
 def parse_external_fault(text: str) -> tuple[float, str]:
@@ -64,6 +65,11 @@ class RunReport:
         self._plan = read_plan(next(iter(records)))
         self._cpu = {record["host"]: compute_cpu_percentages(record["cpu_ticks"]) for record in records.values()}
         self._loads = [json.loads(path.read_text()) for path in self._find_files("load/report.json")]
+        self._outages = [
+            (start_time - start_time_s, end_time - start_time_s)
+            for path in self._find_files(OUTAGES_FILE)
+            for start_time, end_time in json.loads(path.read_text())
+        ]
         self._failures = [f"{record['host']}: {error}" for record in records.values() for error in record["errors"]]
 
     def print_report(self, arguments: argparse.Namespace) -> list[str]:
@@ -75,6 +81,8 @@ class RunReport:
         self._print_traffic(arguments.max_wait_ms)
         self._print_faults(arguments.external_fault)
         self._verify_history()
+        for path in self._find_files("promise-check.log"):
+            print("  " + path.read_text().strip().replace("\n", "\n  "))
         return self._failures
 
     def _find_files(self, pattern: str) -> list[Path]:
@@ -96,11 +104,27 @@ class RunReport:
         denials: Counter[str] = sum((Counter(load["denied"]) for load in self._loads), Counter())
         max_wait_ms = max((load["max_wait_ms"] for load in self._loads), default=0)
         print(" ", *(f"{key}={value}" for key, value in {**totals, "max_wait_ms": max_wait_ms, **denials}.items()))
+        outage_reasons = set(OUTAGE_REASONS)
+        if self._outages:
+            max_wait_ms = self._compute_max_wait_with_quorum_ms()
+            outage_reasons.remove("ORDER_TOO_OLD")  # Such a denial also counts as a wait of over one second.
+            intervals = ", ".join(f"{start_s:.1f} to {end_s:.1f} s" for start_s, end_s in self._outages)
+            print(f"  max_wait_ms={max_wait_ms}, except while a group had no quorum: {intervals}")
         if max_wait_ms > limit_ms:
             self._failures.append(f"max_wait_ms {max_wait_ms} exceeds {limit_ms}")
-        if unserved_count := totals["unanswered"] + sum(denials[reason] for reason in OUTAGE_REASONS):
+        if unserved_count := totals["unanswered"] + sum(denials[reason] for reason in outage_reasons):
             self._failures.append(f"{unserved_count} requests are unanswered or denied with {'/'.join(OUTAGE_REASONS)}")
-        print(f"  takeovers={sum(record['takeover_count'] for record in self._records.values())}")
+        counts = [record["takeover_counts"] or [0] for record in self._records.values()]
+        print(f"  takeovers={sum(each[-1] - each[0] for each in counts)}")
+
+    def _compute_max_wait_with_quorum_ms(self) -> float:
+        waits_us = [
+            point["wait_us"]["max"]
+            for load in self._loads
+            for second, point in enumerate(load["series"])
+            if not any(start_s - OUTAGE_DETECTION_S < second + 1 and second < end_s for start_s, end_s in self._outages)
+        ]
+        return float(max(waits_us, default=0)) / 1000
 
     def _list_injected_faults(self) -> list[tuple[float, str]]:
         injected_faults = []
@@ -114,12 +138,19 @@ class RunReport:
                 self._failures.append(f"{len(parts)} of {expected_count} hosts injected {fault} into {sorted(targets)}")
             if parts:
                 injected_faults.append((min(part["time_s"] for part in parts), f"{fault.action} {min(targets)}"))
+        for record in self._records.values():
+            resumptions = [part for part in record["injections"] if part["index"] is None]
+            injected_faults += [(part["time_s"], f"POWER_LOSS {part['target']}") for part in resumptions]
         return injected_faults
 
     def _print_faults(self, external_faults: list[tuple[float, str]]) -> None:
         """A row covers the requests that were due from the second before its fault until the next row."""
         periods = [(unix_time - self._start_time_s, label) for unix_time, label in external_faults]
         periods += [(0, "start"), *self._list_injected_faults()]
+        periods += [
+            (change.time_s, f"{'ROLLBACK' if change.is_rollback else 'UPGRADE'} replica {change.replica_id}")
+            for change in self._plan.release_changes
+        ]
         periods = sorted(period for period in periods if 0 <= period[0] < self._plan.duration_s)
         bounds = [max(0, int(time_s) - 1) for time_s, _ in periods] + [self._plan.duration_s + 1]
         print(f"  {'time_s':>6}  {'fault':<40}{'max_wait_ms':>12}{'max_steal_%':>13}")

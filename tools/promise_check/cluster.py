@@ -28,6 +28,7 @@ from .record import LedgerRow
 
 UNKNOWN_OUTCOME_EXIT_CODE = 3
 COMMAND_TIMEOUT_S = 150
+INBOUND_TYPES = {"LOGON", "NEW", "CANCEL", "REPLACE"}
 
 
 def wait_for_listener(address: tuple[str, int]) -> int:
@@ -104,11 +105,18 @@ class Cluster:
                 self.start_nodes()
                 return listen_time_ns.result()
 
-    def read_ledger(self, day: int) -> Iterator[LedgerRow]:
+    def read_ledger(self, day: int, strategy_ids: set[int]) -> Iterator[LedgerRow]:
+        """Yield the logons, every strategy's arrivals, and all rows of `strategy_ids`."""
         output_directory = self.directory / f"ledger-{day}"
         self.run_command(f"export-ledger --day {day} --output", output_directory)
         with (output_directory / "venue.csv").open(newline="") as file:
-            for row in csv.DictReader(file):
+            reader = csv.reader(file)
+            names = next(reader)
+            type_index, strategy_index = names.index("type"), names.index("strategy")
+            for values in reader:
+                if values[type_index] not in INBOUND_TYPES and int(values[strategy_index] or 0) not in strategy_ids:
+                    continue
+                row = dict(zip(names, values, strict=True))
                 yield LedgerRow(
                     day=day,
                     time_ns=int(row["time_ns"]),

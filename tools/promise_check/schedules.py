@@ -61,7 +61,11 @@ def inject_faults(cluster: Cluster, record: Record, seed: int, is_finished: Call
 
 
 class Operator:
-    def __init__(self, cluster: Cluster, record: Record) -> None:
+    """The two times are Unix times. Until the day roll is due, the first day's commands are repeated."""
+
+    def __init__(self, cluster: Cluster, record: Record, activation_time_s: int = 0, day_roll_time_s: int = 0) -> None:
+        self.activation_time_s = activation_time_s
+        self.day_roll_time_s = day_roll_time_s
         self.cluster = cluster
         self.record = record
         self.command_ids = itertools.count(1)
@@ -77,7 +81,7 @@ class Operator:
             self.record.settings += [Setting(strategy_id, symbol, 0, 0, 0) for symbol in SYMBOLS]
 
     def run_commands(self) -> None:
-        steps: list[Callable[[], object]] = [
+        first_day_steps: list[Callable[[], object]] = [
             lambda: self.suspend_trading([4], "kill --strategy 4", "resume --strategy 4"),
             lambda: self.set_limits(1, {"long-position": 600, "short-position": 900}),
             lambda: self.load_position(1, SYMBOLS[0], 400),
@@ -89,12 +93,24 @@ class Operator:
             lambda: self.load_position(1, SYMBOLS[0], -300),
             lambda: self.cluster.run_command("snapshot take", exit_codes=(0, 1)),
             lambda: self.suspend_trading(list(LIMITS_BY_STRATEGY), "day close --yes", "day reopen"),
+            lambda: self.set_limits(1, LIMITS_BY_STRATEGY[1]),
+            lambda: self.set_limits(3, LIMITS_BY_STRATEGY[3]),
+        ]
+        next_day_steps: list[Callable[[], object]] = [
             self.roll_day,
             lambda: self.set_limits(2, {"gross-notional": 1_500_000}),
             lambda: self.suspend_trading(list(LIMITS_BY_STRATEGY), "kill --firm", "resume --firm"),
         ]
-        self.activate_version()
-        for run_step in steps:
+        is_activated = False
+        for index, run_step in enumerate(itertools.cycle(first_day_steps)):
+            if not is_activated and time.time() >= self.activation_time_s:
+                self.activate_version()
+                is_activated = True
+            if is_activated and index >= len(first_day_steps) and time.time() >= self.day_roll_time_s:
+                break
+            time.sleep(3)
+            run_step()
+        for run_step in next_day_steps:
             time.sleep(3)
             run_step()
 
@@ -144,4 +160,4 @@ class Operator:
         with suppress(ClientTerminatedError), client:
             while time.monotonic() < deadline_s:
                 client.poll(timeout_s=0.05)
-        self.record.is_revoked_key_accepted = bool(client.state_images)
+        self.record.is_revoked_key_accepted |= bool(client.state_images)
