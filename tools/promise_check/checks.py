@@ -2,7 +2,8 @@
 
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from typing import Any
 
 from rakestone import EventType, Reason
 
@@ -10,6 +11,7 @@ from .history import NOTIONAL_KEY, History, Step, get_event_key, get_request_key
 from .record import ADDED_VENUE, SECOND_NS, SYMBOLS, Receipt, Record, Request
 
 ARRIVAL_METHODS = {"NEW": "submit_order", "CANCEL": "cancel_order", "REPLACE": "replace_order"}
+INBOUND_COLUMNS = ("type", "session", "epoch", "strategy", "client_order_id")
 EXECUTION_SIGNS = {"FILLED": 1, "BUSTED": -1}
 REFUSAL_REASONS = ("SESSION_DOWN", "ORDER_TOO_OLD", "ALLOCATION_UNAVAILABLE", "CAPACITY", "VENUE_BREAK")
 SHED_REASONS = (Reason.ORDER_TOO_OLD, Reason.UNKNOWN_ORDER)
@@ -62,18 +64,27 @@ def check_reports(history: History) -> Iterator[str]:
             yield f"the position in {symbol} is {position}, expected {positions[symbol]}"
 
 
+def find_duplicates(rows: Iterable[tuple[Any, ...]]) -> Iterator[str]:
+    """`rows` have the INBOUND_COLUMNS of one venue and day. The export of each day has the logons of all days."""
+    keys: set[tuple[int, int]] = set()
+    epochs: Counter[object] = Counter()
+    for row in rows:
+        row_type, session_id, epoch, strategy_id, client_order_id = row
+        if row_type == "LOGON":
+            epochs[session_id] = max(epochs[session_id], int(epoch))
+        elif row_type in ARRIVAL_METHODS and int(client_order_id or 0):
+            key = (int(strategy_id), int(client_order_id))
+            if key in keys or int(epoch) < epochs[session_id]:
+                yield f"{row} repeats an ID or precedes epoch {epochs[session_id]}"
+            keys.add(key)
+
+
 def check_duplicates(record: Record) -> Iterator[str]:
     """Promise 2, for the background load too: an ID arrives once, and never from a superseded epoch."""
-    keys: set[tuple[int, str, int, int]] = set()
-    epochs: Counter[tuple[int, int]] = Counter()  # The export of each day has the logons of all days.
-    for row in record.ledger:
-        if row.type == "LOGON":
-            epochs[row.day, row.session_id] = max(epochs[row.day, row.session_id], row.epoch)
-        elif row.type in ARRIVAL_METHODS and row.client_order_id:
-            key = (row.day, row.venue, row.strategy_id, row.client_order_id)
-            if key in keys or row.epoch < epochs[row.day, row.session_id]:
-                yield f"{row} repeats an ID or precedes epoch {epochs[row.day, row.session_id]}"
-            keys.add(key)
+    yield from record.background_violations
+    for day, venue in {(row.day, row.venue) for row in record.ledger}:
+        rows = [row for row in record.ledger if (row.day, row.venue) == (day, venue)]
+        yield from find_duplicates((r.type, r.session_id, r.epoch, r.strategy_id, r.client_order_id) for r in rows)
 
 
 def list_admissions(steps: list[Step]) -> list[tuple[int, Step, Request]]:

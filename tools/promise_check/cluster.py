@@ -1,6 +1,5 @@
 """A local cluster that is controlled through the `rakestone` command and signals."""
 
-import csv
 import json
 import os
 import signal
@@ -8,7 +7,6 @@ import socket
 import subprocess
 import threading
 import time
-from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -22,13 +20,9 @@ from cluster_control import (
     read_pids,
     wipe_data_directory,
 )
-from rakestone import parse_price
-
-from .record import LedgerRow
 
 UNKNOWN_OUTCOME_EXIT_CODE = 3
 COMMAND_TIMEOUT_S = 150
-INBOUND_TYPES = {"LOGON", "NEW", "CANCEL", "REPLACE"}
 
 
 def wait_for_listener(address: tuple[str, int]) -> int:
@@ -104,31 +98,3 @@ class Cluster:
                 listen_time_ns = threads.submit(wait_for_listener, address)
                 self.start_nodes()
                 return listen_time_ns.result()
-
-    def read_ledger(self, day: int, strategy_ids: set[int]) -> Iterator[LedgerRow]:
-        """Yield the logons, every strategy's arrivals, and all rows of `strategy_ids`."""
-        output_directory = self.directory / f"ledger-{day}"
-        self.run_command(f"export-ledger --day {day} --output", output_directory)
-        with (output_directory / "venue.csv").open(newline="") as file:
-            reader = csv.reader(file)
-            names = next(reader)
-            type_index, strategy_index = names.index("type"), names.index("strategy")
-            for values in reader:
-                if values[type_index] not in INBOUND_TYPES and int(values[strategy_index] or 0) not in strategy_ids:
-                    continue
-                row = dict(zip(names, values, strict=True))
-                yield LedgerRow(
-                    day=day,
-                    time_ns=int(row["time_ns"]),
-                    venue=row["venue"],
-                    session_id=int(row["session"]),
-                    epoch=int(row["epoch"] or 0),
-                    type=row["type"],
-                    strategy_id=int(row["strategy"] or 0),
-                    client_order_id=int(row["client_order_id"] or 0),
-                    symbol=row["symbol"],
-                    side=row["side"],
-                    quantity=int(row["quantity"] or 0),
-                    price=parse_price(row["price"] or "0"),
-                    execution_id=int(row["execution_id"] or 0),
-                )

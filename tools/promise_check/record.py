@@ -87,6 +87,8 @@ class Record:
     quorum_outages: list[tuple[int, int]] = field(default_factory=list)
     faults: list[tuple[int, str]] = field(default_factory=list)
     ledger: list[LedgerRow] = field(default_factory=list)
+    background_arrival_count: int = 0
+    background_violations: list[str] = field(default_factory=list)
     final_positions: dict[tuple[str, str], int] = field(default_factory=dict)
     is_revoked_key_accepted: bool = False
     added_venue_listen_time_ns: int = 0
