@@ -292,6 +292,24 @@ The checker was wrong four times. The table has the waits after these correction
 Partitions, power losses, disk and venue faults, memory durability, cancel-on-disconnect, send deadlines, backup and restore, upgrades, and rates above
 20,000 requests/s. A client's record cannot show that two replicas held an entry.
 
+## Release 0.3.0 on separate machines
+
+`tools/multi-host plan --promise-check --rate 100000` ran on five virtual machines: three gateway hosts and the venues' host with 8 vCPUs, and the load's with 4.
+Their traffic goes through tunnels with a round trip of at least 2 ms, and their speed varies. `load` sends 55,000 requests/s from 56 strategies, beside
+the four recording strategies. The operator repeats its commands throughout, and opens the next day after the load.
+
+Every 12 s a primary gets a fault: a kill, SIGTERM, a freeze, a wiped disk, a transfer, or a partition from its peers, a venue or the load. Then each
+gateway host in turn loses power, which discards its unsynced writes and sync markers, and then all three do. An upgrade run has no power loss. It starts on 3a4138e, and between its
+faults one replica at a time is upgraded, rolled back and upgraded again, before the activation.
+
+Waits are exempt only from the time that two replicas of a group refuse connections until one second after all three are ready. All
+[checks](#operator-commands-during-faults) apply to the recording strategies. For the load's requests, only waits, answers and promise 2 are checked.
+
+| Build | Run | Seed | Recorded answers; all arrivals | Longest wait (ms) | Power loss on all three: longest wait (s) | Steal, %: highest mean; second | Result |
+|---|---|---|---|---|---|---|---|
+| 200ef8a | `shared` | 9101 | 321,149; 8,073,100 | 301 | 9.8 | 5.6; 14.0 | No violation. The runner failed: the checker took over 300 s. |
+| 200ef8a | `per-venue` | 9102 | 313,830; 8,223,192 | 392 | 10.1 | 11.0; 50.0 | Passed |
+
 ## Fault tests changed since 0.2.0
 
 The verdicts are by reading.
@@ -307,3 +325,22 @@ The verdicts are by reading.
 | The waits of `tools/promise-check` | Weaker: an abandoned request now counts until its instance ends, and an added venue from when it listens, for refusals too. |
 | `WaitCheck`, `SharedLimitScenarioTest`, `BackupTest`, moves without a restart | Stricter |
 | `DivergenceTest`, `RelayTest` | As strict; they follow intended changes. |
+
+These changed between a68c664 and 200ef8a.
+
+| Test | Verdict |
+|---|---|
+| `HaltCheck` | **Weaker** than the rule. It excuses a replace during a halt that is smaller than any acked version, so a halt that admitted 100, 50, 80 would pass. The engine compares with the newest version. It now also follows chains of replaces, which is stricter. |
+| `StaleRequests` (7b36d0e) | Slightly weaker. A request must now be late in elapsed time too, which matches the promise for a forward clock jump. That deadline starts when the batch is first sent or synced, so a pause before then extends it. |
+| `RiskOperations` (7b36d0e) | As strict: a limit counts from the first command that may have set it. |
+| `SeedRun`, after a flood | Weaker, for phase 0 of 1 seed in 30: the exemption of overlapping faults lasts while the flooder receives at least 30 events in 60 ms. It covers every strategy, although only the flooder has the backlog. No safety check is affected. |
+| `RetryScenarioTest` | The stalled lookups are tested as before, and with a limit of 250 ms after the first 500 ms, which is stricter. The stall that must cause no handover fell from 126 to 120 ms. |
+| `StateImageHeapTest` | As strict: the cap and the smallest passing heap both grew by 5 MiB, and the images' own bound is unchanged. |
+| `HeapBudgetTest` | As strict: 1,440 MiB is the default heap, and both sides of the second case use one heap size. |
+| `PerVenueCommandsTest` | As strict: no assertion changed. Its send deadline of 10 s exceeds its allocation wait of 8 s, so it no longer uses the default. |
+| `EventStreamTest` | The same assertion after 2,000 cycles instead of 100. It states no time limit, but the change is unexplained in a commit that only restructures. |
+| `OverloadTest`, `InFlightLimitTest` | As strict; they follow intended changes, and each old behaviour has a case for its replacement. |
+| `DivergenceTest` | As strict: the group now recovers, and the third replica's state must be the correct one. |
+| `BulkCancelScenarioTest`, `StaleRequestTest` | As strict: only version 2 holds requests behind a cancel-all, and version 3 has its own case. |
+| `FrameObserver` | As strict: a request counts as sent at its first byte, and a relay's copy is not checked twice. |
+| `tools/check-upgrade` | As strict: it accepts exit code 1 from 0.2.0, but still demands the message. |

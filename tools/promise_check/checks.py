@@ -2,12 +2,14 @@
 
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from functools import partial
 from typing import Any
 
 from rakestone import EventType, Reason
 
 from .history import NOTIONAL_KEY, History, Step, get_event_key, get_request_key
+from .parallel import call_in_processes
 from .record import ADDED_VENUE, SECOND_NS, SYMBOLS, Receipt, Record, Request
 
 ARRIVAL_METHODS = {"NEW": "submit_order", "CANCEL": "cancel_order", "REPLACE": "replace_order"}
@@ -291,12 +293,12 @@ STRATEGY_CHECKS = (
 
 def find_violations(record: Record, histories: list[History]) -> dict[str, list[str]]:
     """Return the violations by the name of their check."""
-    violations = {
-        check.__name__: [
-            f"strategy {history.strategy.strategy_id}: {text}" for history in histories for text in check(history)
-        ]
-        for check in STRATEGY_CHECKS
-    }
+
+    def run_check(check: Callable[[History], Iterator[str]]) -> list[str]:
+        return [f"strategy {history.strategy.strategy_id}: {text}" for history in histories for text in check(history)]
+
+    results = call_in_processes([partial(run_check, check) for check in STRATEGY_CHECKS])
+    violations = {check.__name__: result for check, result in zip(STRATEGY_CHECKS, results, strict=True)}
     violations["check_duplicates"] = list(check_duplicates(record))
     violations["check_revocation"] = ["a revoked key logged on"] if record.is_revoked_key_accepted else []
     return violations

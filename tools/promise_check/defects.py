@@ -2,11 +2,13 @@
 
 from collections.abc import Callable, Iterator
 from dataclasses import replace
+from functools import partial
 
 from rakestone import EventType, Reason
 
 from . import checks
 from .history import History
+from .parallel import call_in_processes
 from .record import SECOND_NS, Halt, Record
 
 Check = Callable[[History], Iterator[str]]
@@ -61,7 +63,10 @@ def check_defects(history: History) -> dict[str, bool]:
     """Return, for each defect, whether its check reports a violation that `history` does not have."""
     record = replace(history.record, strategies=[history.strategy], ledger=history.ledger)
     baseline = History(record, history.strategy)
-    return {
-        description: bool(set(check(History(defective, defective.strategies[0]))) - set(check(baseline)))
-        for description, check, defective in generate_defects(record)
-    }
+
+    def is_detected(check: Check, defective: Record) -> bool:
+        return bool(set(check(History(defective, defective.strategies[0]))) - set(check(baseline)))
+
+    defects = list(generate_defects(record))
+    results = call_in_processes([partial(is_detected, check, defective) for _, check, defective in defects])
+    return {description: result for (description, _, _), result in zip(defects, results, strict=True)}
