@@ -3,15 +3,15 @@
 import multiprocessing
 import os
 from collections.abc import Callable, Sequence
-from typing import Any, TypeVar
+from typing import TypeVar, cast
 
 Result = TypeVar("Result")
 MAX_PROCESS_COUNT = 8
 
-_functions: Sequence[Callable[[], Any]] = ()
+_functions: Sequence[Callable[[], object]] = ()
 
 
-def _call_function(index: int) -> Any:
+def _call_function(index: int) -> object:
     return _functions[index]()
 
 
@@ -19,4 +19,4 @@ def call_in_processes(functions: Sequence[Callable[[], Result]]) -> list[Result]
     global _functions
     _functions = functions
     with multiprocessing.get_context("fork").Pool(min(MAX_PROCESS_COUNT, os.cpu_count() or 1)) as pool:
-        return pool.map(_call_function, range(len(functions)), chunksize=1)
+        return cast(list[Result], pool.map(_call_function, range(len(functions)), chunksize=1))
