@@ -77,6 +77,7 @@ class Reason(IntEnum):
     STRATEGY_DISCONNECTED = 43
     SEND_DEADLINE = 44
     UNSENT = 45
+    UNANSWERED_REQUEST = 46
     IOC_EXPIRED = 60
     DAY_EXPIRED = 61
     VENUE_UNSOLICITED = 62
@@ -87,6 +88,7 @@ class Reason(IntEnum):
     TOO_LATE = 67
     VENUE_POST_ONLY = 68
     PREVIOUS_DAY = 80
+    CORRECTION = 81
 
 
 class TerminationReason(IntEnum):

@@ -345,7 +345,8 @@
     <field name="sessionId" id="2" type="uint16"/>
   </sbe:message>
 
-  <!-- A request was not sent: a new order or replace that was halted or past its send deadline, a killed order, or a later request of an unsent order. -->
+  <!-- A request was not sent: a new order or replace that was halted or past its send deadline, a killed order, or a later request of an unsent order.
+       In a sequenced session it records a gap fill, which proves nothing: the order is canceled. -->
   <sbe:message name="OrderWithheldEntry" id="17">
     <field name="requestNumber" id="1" type="int64"/>
     <field name="sessionId" id="2" type="uint16"/>

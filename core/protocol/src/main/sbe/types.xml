@@ -93,6 +93,7 @@
     <validValue name="STRATEGY_DISCONNECTED">43</validValue>
     <validValue name="SEND_DEADLINE">44</validValue>
     <validValue name="UNSENT">45</validValue>
+    <validValue name="UNANSWERED_REQUEST">46</validValue>
     <validValue name="IOC_EXPIRED">60</validValue>
     <validValue name="DAY_EXPIRED">61</validValue>
     <validValue name="VENUE_UNSOLICITED">62</validValue>
@@ -103,6 +104,7 @@
     <validValue name="TOO_LATE">67</validValue>
     <validValue name="VENUE_POST_ONLY">68</validValue>
     <validValue name="PREVIOUS_DAY">80</validValue>
+    <validValue name="CORRECTION">81</validValue>
   </enum>
   <enum name="LogoutReason" encodingType="uint8">
     <validValue name="NOT_PRIMARY">1</validValue>

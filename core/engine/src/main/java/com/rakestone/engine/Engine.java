@@ -13,6 +13,7 @@ import com.rakestone.engine.api.EngineOutput;
 import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.ImageSource;
 import com.rakestone.engine.api.LimitValues;
+import com.rakestone.engine.api.OutboundQueue;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.VenueQueue;
@@ -23,6 +24,7 @@ import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.HeapEstimate;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.SnapshotCursor;
+import com.rakestone.engine.venue.SequencedQueue;
 import com.rakestone.engine.venue.SessionQueue;
 import com.rakestone.protocol.EventHistory;
 import com.rakestone.protocol.Frame;
@@ -198,6 +200,11 @@ public final class Engine {
     /** Allocates a view; the caller keeps it. */
     public VenueQueue getVenueQueue(int sessionId) {
         return new SessionQueue(services, sessionId);
+    }
+
+    /** Allocates a view; the caller keeps it. */
+    public OutboundQueue getOutboundQueue(int sessionId) {
+        return new SequencedQueue(services, sessionId);
     }
 
     /**

@@ -4,6 +4,7 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import com.rakestone.engine.state.StagedLimitsLayout;
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.InboundMessageCodec;
 import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.sbe.AllocationConfirmationEntryDecoder;
 import com.rakestone.protocol.sbe.AllocationEntryDecoder;
@@ -19,6 +20,7 @@ import com.rakestone.protocol.sbe.DiskSpaceEntryDecoder;
 import com.rakestone.protocol.sbe.ExecutionReportEntryDecoder;
 import com.rakestone.protocol.sbe.ExpiredOrderEntryDecoder;
 import com.rakestone.protocol.sbe.ExpiredReplaceEntryDecoder;
+import com.rakestone.protocol.sbe.InboundMessageEntryDecoder;
 import com.rakestone.protocol.sbe.LogonEntryDecoder;
 import com.rakestone.protocol.sbe.NewOrderEntryDecoder;
 import com.rakestone.protocol.sbe.OrderReportEntryDecoder;
@@ -29,6 +31,7 @@ import com.rakestone.protocol.sbe.ReportRunEntryDecoder;
 import com.rakestone.protocol.sbe.RestoreEntryDecoder;
 import com.rakestone.protocol.sbe.RetryCountsEntryDecoder;
 import com.rakestone.protocol.sbe.SessionBreakEntryDecoder;
+import com.rakestone.protocol.sbe.SessionControlEntryDecoder;
 import com.rakestone.protocol.sbe.SessionDownEntryDecoder;
 import com.rakestone.protocol.sbe.SessionReconciledEntryDecoder;
 import com.rakestone.protocol.sbe.SessionResetEntryDecoder;
@@ -88,6 +91,7 @@ final class EntryDecoders {
     final VenueRestartEntryDecoder venueRestart = registerDecoder(new VenueRestartEntryDecoder());
     final SessionResetEntryDecoder sessionReset = registerDecoder(new SessionResetEntryDecoder());
     final OrderWithheldEntryDecoder orderWithheld = registerDecoder(new OrderWithheldEntryDecoder());
+    final SessionControlEntryDecoder sessionControl = registerDecoder(new SessionControlEntryDecoder());
     final UsedIdEntryDecoder usedId = registerDecoder(new UsedIdEntryDecoder());
     final PeerGenerationEntryDecoder peerGeneration = registerDecoder(new PeerGenerationEntryDecoder());
     final DiskSpaceEntryDecoder diskSpace = registerDecoder(new DiskSpaceEntryDecoder());
@@ -114,6 +118,7 @@ final class EntryDecoders {
                         new ShedRunEntryDecoder(),
                         new OrderReportEntryDecoder(),
                         new ReportRunEntryDecoder(),
+                        new InboundMessageEntryDecoder(),
                         new TickEntryDecoder(),
                         new ColdStartEntryDecoder(),
                         new RestoreEntryDecoder(),
@@ -142,10 +147,7 @@ final class EntryDecoders {
         int type = Frame.getType(buffer, frameOffset);
         int length = Frame.getBodyLength(buffer, frameOffset);
         int offset = frameOffset + Frame.HEADER_LENGTH;
-        boolean isValid = length <= buffer.capacity() - offset
-                && (CommandFrames.isCommand(type)
-                        ? isValidCommand(type, buffer, offset, length)
-                        : isValidLength(type, length) || StagedLimitsLayout.isValidEntry(type, length));
+        boolean isValid = length <= buffer.capacity() - offset && isValidBody(type, buffer, offset, length);
         MessageDecoderFlyweight decoder = decodersByType[type];
         if (isValid && decoder != null) {
             decoder.wrap(buffer, offset, blockLengthsByType[type], 0);
@@ -168,6 +170,15 @@ final class EntryDecoders {
                 ? length >= blockLengthsByType[type]
                 : length == blockLengthsByType[type]
                         || (length == blockLengthsByType[type] + OrderInstructions.LENGTH && isNewOrder(type));
+    }
+
+    private boolean isValidBody(int type, DirectBuffer buffer, int offset, int length) {
+        if (type == InboundMessageEntryDecoder.TEMPLATE_ID) {
+            return InboundMessageCodec.isValidBody(buffer, offset, length);
+        }
+        return CommandFrames.isCommand(type)
+                ? isValidCommand(type, buffer, offset, length)
+                : isValidLength(type, length) || StagedLimitsLayout.isValidEntry(type, length);
     }
 
     private static boolean isNewOrder(int type) {

@@ -10,6 +10,7 @@ import com.rakestone.engine.api.UnsupportedJournalException;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.Alarms;
 import com.rakestone.engine.state.GroupTable;
+import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.strategy.DisconnectTimers;
 import com.rakestone.engine.strategy.HeldRequests;
 import com.rakestone.engine.strategy.LogonHandler;
@@ -17,6 +18,7 @@ import com.rakestone.engine.strategy.RequestEntry;
 import com.rakestone.engine.strategy.RequestHandler;
 import com.rakestone.engine.venue.JournalRestore;
 import com.rakestone.engine.venue.ReportEntries;
+import com.rakestone.engine.venue.SequencedSessions;
 import com.rakestone.engine.venue.SessionHandler;
 import com.rakestone.engine.venue.SessionResets;
 import com.rakestone.protocol.Frame;
@@ -37,6 +39,7 @@ import com.rakestone.protocol.sbe.DiskSpaceEntryDecoder;
 import com.rakestone.protocol.sbe.ExecutionReportEntryDecoder;
 import com.rakestone.protocol.sbe.ExpiredOrderEntryDecoder;
 import com.rakestone.protocol.sbe.ExpiredReplaceEntryDecoder;
+import com.rakestone.protocol.sbe.InboundMessageEntryDecoder;
 import com.rakestone.protocol.sbe.LogonEntryDecoder;
 import com.rakestone.protocol.sbe.NewOrderEntryDecoder;
 import com.rakestone.protocol.sbe.OrderReportEntryDecoder;
@@ -47,6 +50,7 @@ import com.rakestone.protocol.sbe.ReportRunEntryDecoder;
 import com.rakestone.protocol.sbe.RestoreEntryDecoder;
 import com.rakestone.protocol.sbe.RetryCountsEntryDecoder;
 import com.rakestone.protocol.sbe.SessionBreakEntryDecoder;
+import com.rakestone.protocol.sbe.SessionControlEntryDecoder;
 import com.rakestone.protocol.sbe.SessionDownEntryDecoder;
 import com.rakestone.protocol.sbe.SessionReconciledEntryDecoder;
 import com.rakestone.protocol.sbe.SessionResetEntryDecoder;
@@ -62,6 +66,7 @@ import com.rakestone.protocol.sbe.VersionEntryDecoder;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
+import org.agrona.collections.IntArrayList;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Passes each entry to the handler of its type. */
@@ -81,6 +86,9 @@ final class EntryDispatcher implements RequestProcessor {
     private final SessionResets sessionResets;
     private final JournalRestore restore;
     private final ReportEntries reports;
+    private final SequencedSessions sequencedSessions;
+    private final SessionTable sessionTable;
+    private final IntArrayList enqueuedSequencedSessions;
     private final CommandHandler commands;
     private final VersionActivation versions;
     private final GroupTable group;
@@ -100,6 +108,9 @@ final class EntryDispatcher implements RequestProcessor {
         commands = new CommandHandler(services, logons);
         restore = new JournalRestore(services, logons, commands::startLostDay);
         reports = new ReportEntries(services, sessions, restore);
+        sequencedSessions = new SequencedSessions(services, sessions, reports, restore);
+        sessionTable = services.state().sessions;
+        enqueuedSequencedSessions = services.state().requests.getEnqueuedSequencedSessions();
         staging = commands.getStaging();
         versions = new VersionActivation(services);
         group = services.state().group;
@@ -120,6 +131,9 @@ final class EntryDispatcher implements RequestProcessor {
         } else {
             frames.wrap(bytes);
             dispatchEntry(frames, frameOffset);
+        }
+        if (!enqueuedSequencedSessions.isEmpty()) {
+            sequencedSessions.assignNewRequestSlots();
         }
     }
 
@@ -249,6 +263,7 @@ final class EntryDispatcher implements RequestProcessor {
                 applyReportRun(body.byteArray(), 0, Frame.getBodyLength(buffer, frameOffset));
             case EntryDecoders.EPOCH_STARTED -> {
                 logons.applyEpochStart();
+                sequencedSessions.applyEpochStart();
                 waitingRequests.shortenWaits();
                 staging.discardRows();
             }
@@ -286,7 +301,9 @@ final class EntryDispatcher implements RequestProcessor {
                 sessionResets.applyReset(decoders.sessionReset);
                 restore.finishIfReplayed();
             }
-            case OrderWithheldEntryDecoder.TEMPLATE_ID -> sessions.applyOrderWithheld(decoders.orderWithheld);
+            case OrderWithheldEntryDecoder.TEMPLATE_ID -> applyOrderWithheld(decoders.orderWithheld);
+            case SessionControlEntryDecoder.TEMPLATE_ID, InboundMessageEntryDecoder.TEMPLATE_ID ->
+                applySequencedEntry(buffer, frameOffset);
             case TickEntryDecoder.TEMPLATE_ID -> {
                 commands.continueCommands();
                 continueBulkCancels();
@@ -310,6 +327,24 @@ final class EntryDispatcher implements RequestProcessor {
             case StageBeginEntryDecoder.TEMPLATE_ID -> staging.beginCommand(decoders.stageBegin.commandId());
             case StagePrepareEntryDecoder.TEMPLATE_ID -> staging.prepareRows(decoders.stagePrepare.rowCount());
             default -> staging.stageFrame(buffer, frameOffset);
+        }
+    }
+
+    private void applyOrderWithheld(OrderWithheldEntryDecoder entry) {
+        if (sessionTable.isSequenced(entry.sessionId())) {
+            sequencedSessions.applyGapFill(entry.sessionId(), entry.requestNumber());
+        } else {
+            sessions.applyOrderWithheld(entry);
+        }
+    }
+
+    private void applySequencedEntry(DirectBuffer buffer, int frameOffset) {
+        if (!group.isActive(Rule.SEQUENCED_SESSIONS)) {
+            handleUnknownEntry(EntryDecoders.describeHeader(buffer, frameOffset));
+        } else if (Frame.getType(buffer, frameOffset) == SessionControlEntryDecoder.TEMPLATE_ID) {
+            sequencedSessions.applyControl(decoders.sessionControl);
+        } else {
+            sequencedSessions.applyMessage(buffer, frameOffset + Frame.HEADER_LENGTH);
         }
     }
 

@@ -20,7 +20,7 @@ public final class Event {
     public long journalTimeNs;
     public EventType type = EventType.NULL_VAL;
     public Reason reason = Reason.NONE;
-    /** With the reason PREVIOUS_DAY: the negated ID, because the current day can use that ID again. */
+    /** With the reason PREVIOUS_DAY or CORRECTION: the negated ID, so that the event counts toward no order. */
     public long clientOrderId;
 
     /** FILLED and BUSTED: the executed quantity. REPLACED: the new total. CANCELED: the quantity that was open. */
@@ -49,7 +49,7 @@ public final class Event {
     /** SESSION_DOWN and SESSION_UP: the venue. */
     public int venueId;
 
-    /** FILLED and BUSTED, with the reason PREVIOUS_DAY or a cache. Null if the gateway does not know the names. */
+    /** FILLED and BUSTED, with a reason or a cache. Null if the gateway does not know the names. */
     public @Nullable ExecutedOrder executedOrder;
 
     /** In a client with a cache: the order after this event. Null if there is none, or it has left the cache. */

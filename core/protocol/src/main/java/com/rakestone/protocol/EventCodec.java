@@ -68,10 +68,10 @@ public final class EventCodec {
         return Frame.HEADER_LENGTH + NamedExecutionEventEncoder.BLOCK_LENGTH;
     }
 
-    /** Returns whether the event frame at {@code frameOffset} has the reason PREVIOUS_DAY. */
+    /** Returns whether the event frame at {@code frameOffset} has the reason PREVIOUS_DAY or CORRECTION. */
     public static boolean isLateExecution(DirectBuffer buffer, int frameOffset) {
-        return buffer.getByte(frameOffset + Frame.HEADER_LENGTH + EventFieldsEncoder.reasonEncodingOffset())
-                == Reason.PREVIOUS_DAY.value();
+        int reasonCode = buffer.getByte(frameOffset + Frame.HEADER_LENGTH + EventFieldsEncoder.reasonEncodingOffset());
+        return reasonCode == Reason.PREVIOUS_DAY.value() || reasonCode == Reason.CORRECTION.value();
     }
 
     /** As {@link #encodeFrame}, for the {@link EventRecord} at {@code offset}. */

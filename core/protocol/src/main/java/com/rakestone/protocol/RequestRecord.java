@@ -86,6 +86,10 @@ public final class RequestRecord {
         words[offset + ACCOUNT_AND_DAY] = (long) accountId << Integer.SIZE | Integer.toUnsignedLong(tradingDay);
     }
 
+    public static void clearClientOrderId(long[] words, int offset) {
+        words[offset + CLIENT_ORDER_ID] = 0;
+    }
+
     public static void putTerms(long[] words, int offset, long quantity, long price, long attributes) {
         words[offset + QUANTITY] = quantity;
         words[offset + PRICE] = price;

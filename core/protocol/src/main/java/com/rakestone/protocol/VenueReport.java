@@ -12,6 +12,7 @@ import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.Side;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A venue's report in no venue's encoding. It names its order by (trading day, strategy ID, order ID). One instance is
@@ -60,6 +61,12 @@ public final class VenueReport {
 
     /** Valid if {@link #symbolId} is negative. */
     public String unknownSymbol = "";
+
+    /** A fill that replaces a busted one. It does not count toward its order again. */
+    public boolean isCorrection;
+
+    /** The message of a sequenced session that the report is made from, with the venue's IDs, time and text. */
+    public @Nullable InboundMessage message;
 
     public static boolean isExecutionType(int typeCode) {
         return typeCode == FILLED_CODE || typeCode == BUSTED_CODE;

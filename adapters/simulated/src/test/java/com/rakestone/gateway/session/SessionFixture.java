@@ -5,6 +5,7 @@ import static com.rakestone.gateway.pipeline.PipelineFixture.BUFFER_SIZES;
 import static com.rakestone.gateway.pipeline.PipelineFixture.SECRET;
 import static com.rakestone.gateway.pipeline.PipelineFixture.filterByType;
 
+import com.rakestone.engine.api.OutboundQueue;
 import com.rakestone.gateway.adapters.simulated.SimulatedAdapter;
 import com.rakestone.gateway.pipeline.PipelineFixture;
 import com.rakestone.gateway.pipeline.PipelineFixture.Message;
@@ -28,6 +29,7 @@ import com.rakestone.transport.Acceptor;
 import com.rakestone.transport.Connection;
 import com.rakestone.transport.Credential;
 import com.rakestone.transport.Principal;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -56,7 +58,11 @@ final class SessionFixture {
     private final List<Message> entries = new ArrayList<>();
     private final Acceptor acceptor =
             new Acceptor(environment.transport, ADDRESS, SECRET.getClusterId(), SECRET::deriveCredential, BUFFER_SIZES);
-    private final SessionFeed feed = new SessionFeed(queue, state -> {}, () -> {});
+    /** A simulated session only ever asks this queue whether it may connect. */
+    private final OutboundQueue outboundQueue = (OutboundQueue) Proxy.newProxyInstance(
+            getClass().getClassLoader(), new Class<?>[] {OutboundQueue.class}, (proxy, method, arguments) -> false);
+
+    private final SessionFeed feed = new SessionFeed(queue, outboundQueue, state -> {}, () -> {});
     private Connection venue;
 
     /** Runs until the venue has the first logon. */

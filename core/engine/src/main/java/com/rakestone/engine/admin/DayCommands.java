@@ -89,6 +89,7 @@ final class DayCommands {
             state.strategies.resetDailyState(strategyId);
         }
         state.shedRanges.deleteAllRows();
+        state.sentRequests.deleteAllRows();
         // What was traded under a mistyped date belongs to the corrected day.
         if (!isCorrection) {
             carryExposureOver();

@@ -4,7 +4,7 @@ import com.rakestone.protocol.OutboundMessage;
 
 /**
  * A read-only view of a sequenced session's connection and slots, for the engine thread between entries. A slot is an
- * outbound message number with its content. The caller keeps the cursor.
+ * outbound message number with its content. An {@link OutboundCursor} reads them.
  */
 public interface OutboundQueue {
     /** Returns whether a connect would get a Logon. */

@@ -79,10 +79,25 @@ public final class OrderLifecycle {
         state.replaceChainIndex.addDeniedAlias(order, clientOrderId);
     }
 
-    /** Makes a replace the current version of an open order. {@link #retireRequest} must follow. */
+    /** Makes a replace the current version of an open order, with a REPLACED event. {@link #retireRequest} must follow. */
     public void confirmReplace(int order, long clientOrderId, long quantity, long price) {
         images.preserveOrder(order);
         orders.setVersion(order, clientOrderId, quantity, price);
+        events.publishRecord(
+                EventRecord.createHeader(
+                        orders.getInt(order, OrderTable.STRATEGY_ID), EventRecord.REPLACED, Reason.NONE.value()),
+                clientOrderId,
+                quantity,
+                price,
+                orders.get(order, OrderTable.ORDER_ID),
+                EventHistory.NOT_FOUND);
+    }
+
+    /** Applies terms that the venue has set without a request, and that do not raise the open order's reservation. */
+    public void restateOrder(int order, long quantity, long price) {
+        orders.addExtension(order);
+        confirmReplace(order, orders.getCurrentId(order), quantity, price);
+        refreshOrder(order);
     }
 
     /** Releases the filled part of an open order's reservation, and finishes the order if nothing remains. */
@@ -127,6 +142,11 @@ public final class OrderLifecycle {
             queueCancel(order, 0, reason);
         }
         return isCancelable;
+    }
+
+    /** The order must have a pending cancel. */
+    public void setCancelReason(int order, Reason reason) {
+        orders.set(order, OrderTable.CANCEL_REASON, reason.value());
     }
 
     /** Makes an open order cancelable again, after the venue has rejected its cancel. */

@@ -43,6 +43,11 @@ public final class Alarms {
 
     /** Denies the session's new orders until {@link #endBreak}; in version 1, the group's until {@link #clearAlarms}. */
     public void raiseBreak(int sessionId, BreakCause cause, long number) {
+        raiseBreak(sessionId, cause, number, "");
+    }
+
+    /** {@code problem} continues the alarm's detail. */
+    public void raiseBreak(int sessionId, BreakCause cause, long number, String problem) {
         if (state.sessions.isSet(sessionId, SessionTable.HAS_BREAK)) {
             return;
         }
@@ -51,7 +56,8 @@ public final class Alarms {
         state.group.setFlag(GroupTable.HAS_BREAK, stopsGroup);
         Alarm alarm = createEntryAlarm(
                 Alarm.Kind.VENUE_BREAK,
-                state.sessions.describeSession(sessionId) + ": " + cause + " at number " + number);
+                state.sessions.describeSession(sessionId) + ": " + cause + " at number " + number
+                        + (problem.isEmpty() ? "" : ": " + problem));
         state.alarms.latchAlarm(alarm, stopsGroup ? 0 : sessionId);
         output.onAlarm(alarm);
         breakListener.accept(sessionId);

@@ -125,6 +125,9 @@ public final class GroupTable extends ScalarTable {
     /** The words in the {@link RateWindowTable} that are marks of a strategy. */
     static final Column MARK_COUNT = LAYOUT.addLong("mark_count");
 
+    /** A row of the {@link RecentExecutionTable}. */
+    static final Column LAST_EVICTED_EXECUTION = LAYOUT.addRowNumber("last_evicted_execution");
+
     GroupTable() {
         super(LAYOUT);
     }

@@ -13,6 +13,7 @@ import com.rakestone.engine.table.RowLayout;
 import com.rakestone.engine.table.RowTable;
 import com.rakestone.protocol.RequestRecord;
 import java.util.Arrays;
+import org.agrona.collections.IntArrayList;
 
 /**
  * The unanswered venue requests of all sessions. The sessions share one table because any one of them may have to hold
@@ -49,6 +50,7 @@ public final class RequestTable extends RowTable {
 
     private final SessionTable sessions;
     private final RequestPageOrder pageOrder;
+    private final IntArrayList enqueuedSequencedSessions = new IntArrayList();
 
     /** A direct-mapped cache of pages: each has its key, and then its session ID above its row. */
     private final long[] recentPages = new long[2 * RECENT_PAGE_COUNT];
@@ -96,6 +98,14 @@ public final class RequestTable extends RowTable {
         }
         UNANSWERED_COUNT.add(sessionWords, session, 1);
         writeRequest(toRow(page, number), kind, order, argument);
+        if (SessionTable.IS_SEQUENCED.isSet(sessionWords, session)) {
+            enqueuedSequencedSessions.addInt(sessionId);
+        }
+    }
+
+    /** Returns the sequenced session of each request of the current entry. The caller empties it before the next. */
+    public IntArrayList getEnqueuedSequencedSessions() {
+        return enqueuedSequencedSessions;
     }
 
     public void removeRequest(int request) {

@@ -58,6 +58,9 @@ public final class SessionTable extends TopologyTable {
     /** The journal generation whose restore has reset the session. */
     public static final Column JOURNAL_GENERATION = LAYOUT.addLong("journal_generation");
 
+    /** The state machine numbers the session's messages; see {@link SequencedSessionTable}. It is never cleared. */
+    public static final Column IS_SEQUENCED = LAYOUT.addFlag("is_sequenced");
+
     public final SessionAddressTable addresses = new SessionAddressTable();
 
     SessionTable() {
@@ -67,6 +70,15 @@ public final class SessionTable extends TopologyTable {
     /** A retired session has left the topology. It stays logged on to receive busts, and gets no request. */
     public boolean isRetired(int sessionId) {
         return isSet(sessionId, RETIREMENT_DAY);
+    }
+
+    public boolean isSequenced(int sessionId) {
+        return isConfigured(sessionId) && isSet(sessionId, IS_SEQUENCED);
+    }
+
+    /** A session that has logged on with another protocol may have sent requests that have no slot. */
+    public boolean mayBecomeSequenced(int sessionId) {
+        return isConfigured(sessionId) && !isSet(sessionId, RECONCILED_EPOCH);
     }
 
     public IntStream streamRetiredIds() {

@@ -17,6 +17,9 @@ public final class State {
     public final GroupTable group = new GroupTable();
     public final CounterTable counters = new CounterTable();
     public final SessionTable sessions = new SessionTable();
+    public final SequencedSessionTable sequencedSessions = new SequencedSessionTable();
+    public final OutboundSlotTable outboundSlots = new OutboundSlotTable();
+    public final RecentExecutionTable recentExecutions = new RecentExecutionTable(group);
     public final CarriedExposureTable carriedExposure = new CarriedExposureTable();
     public final RouteTable routes = new RouteTable();
     public final PermissionTable permissions = new PermissionTable();
@@ -46,6 +49,7 @@ public final class State {
     public final ReplaceChainTable replaceChains;
     public final ReplaceChainIndex replaceChainIndex;
     public final RequestTable requests;
+    public final SentRequestTable sentRequests;
     public final HeldRequestTable heldRequests;
     public final ShedRangeTable shedRanges;
     public final RateWindowTable rateWindow;
@@ -65,6 +69,7 @@ public final class State {
         replaceChains = new ReplaceChainTable(HeapEstimate.countAliasRows(preallocation));
         replaceChainIndex = new ReplaceChainIndex(replaceChains, orders, strategies, group);
         requests = new RequestTable(HeapEstimate.countRequestRows(preallocation, PREALLOCATED_SESSION_COUNT), sessions);
+        sentRequests = new SentRequestTable(orders, requests, replaceChains);
         heldRequests = new HeldRequestTable(strategies);
         shedRanges = new ShedRangeTable(strategies);
         rateWindow = new RateWindowTable(preallocation.maxOrdersPerSecond(), group, accounts, strategies);
@@ -109,7 +114,11 @@ public final class State {
                 .addTable("request_pages", requests.pages)
                 .addTable("held_requests", heldRequests)
                 .addTable("shed_ranges", shedRanges)
-                .addTable("rate_window", rateWindow);
+                .addTable("rate_window", rateWindow)
+                .addTable("sequenced_sessions", sequencedSessions)
+                .addTable("outbound_slots", outboundSlots)
+                .addTable("sent_requests", sentRequests)
+                .addTable("recent_executions", recentExecutions);
         shared.addTables(tables);
     }
 

@@ -50,8 +50,8 @@ public final class ExecutionHandler {
         boolean isFill = report.getType() == EventType.FILLED;
         boolean isCurrentDay = report.tradingDay == state.group.getTradingDay();
         // The reservation is released first, so that the fill is never counted twice in the over-limit review.
-        boolean isConsistent = !isFill || !isCurrentDay || fillOrder(report, position);
-        if (isFill && state.sessions.isSet(report.sessionId, SessionTable.IS_DETACHED)) {
+        boolean isConsistent = !isFill || !isCurrentDay || report.isCorrection || fillOrder(report, position);
+        if (isFill && !report.isCorrection && state.sessions.isSet(report.sessionId, SessionTable.IS_DETACHED)) {
             carriedExposure.releaseFill(report.sessionId, position, report.getSide(), report.quantity);
         }
         long sign = isFill ? 1 : -1;
@@ -67,7 +67,8 @@ public final class ExecutionHandler {
         }
         services.allocations().reviewPosition(position);
         state.counters.incrementCounter(isFill ? CounterTable.FILLS : CounterTable.BUSTS);
-        publishExecution(report, isCurrentDay ? Reason.NONE : Reason.PREVIOUS_DAY);
+        Reason currentDayReason = report.isCorrection ? Reason.CORRECTION : Reason.NONE;
+        publishExecution(report, isCurrentDay ? currentDayReason : Reason.PREVIOUS_DAY);
         if (!isCurrentDay) {
             services.alarms()
                     .raiseOnce(
@@ -158,7 +159,7 @@ public final class ExecutionHandler {
     private void publishExecution(VenueReport report, Reason reason) {
         if (state.strategies.isConfigured(report.strategyId)) {
             // Client order IDs restart each day and are positive, so no order of the current day has the negated one.
-            boolean isNegated = reason == Reason.PREVIOUS_DAY && state.group.isActive(Rule.NEGATED_PREVIOUS_DAY_ID);
+            boolean isNegated = reason != Reason.NONE && state.group.isActive(Rule.NEGATED_PREVIOUS_DAY_ID);
             Event event = services.events()
                     .prepareEvent(report.getType(), isNegated ? -report.clientOrderId : report.clientOrderId, reason);
             if (isNegated || state.group.isActive(Rule.NAMED_EXECUTIONS)) {

@@ -184,13 +184,7 @@ public final class OrderReportHandler {
         long quantity = state.replaceChains.get(alias, ReplaceChainTable.QUANTITY);
         long price = state.replaceChains.get(alias, ReplaceChainTable.PRICE);
         lifecycle.confirmReplace(order, clientOrderId, quantity, price);
-        events.publishRecord(
-                EventRecord.createHeader(orders.getInt(order, OrderTable.STRATEGY_ID), EventRecord.REPLACED, NO_REASON),
-                clientOrderId,
-                quantity,
-                price,
-                orders.get(order, OrderTable.ORDER_ID),
-                EventHistory.NOT_FOUND);
+
         return true;
     }
 

@@ -3,6 +3,7 @@ package com.rakestone.engine.venue;
 import static com.rakestone.protocol.LittleEndian.getUnsignedShort;
 
 import com.rakestone.engine.order.EngineServices;
+import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.ReportRunReader;
 import com.rakestone.protocol.VenueReport;
@@ -65,11 +66,21 @@ public final class ReportEntries {
         applyReport(singleReport);
     }
 
-    private void applyReport(VenueReport report) {
-        restore.inspectReport(report);
+    /** Applies a report whose session has already deduplicated it. */
+    void applyNextReport(VenueReport report) {
+        report.sequence = state.sessions.get(report.sessionId, SessionTable.LAST_REPORT_SEQUENCE) + 1;
+        applyReport(report);
+    }
+
+    void observeReport(VenueReport report) {
         if (observer != null) {
             observer.accept(report);
         }
+    }
+
+    private void applyReport(VenueReport report) {
+        restore.inspectReport(report);
+        observeReport(report);
 
         if (!sessionHandler.acceptReport(report.sessionId, report.sequence)) {
             return;

@@ -49,6 +49,10 @@ public final class SessionHandler {
         if (!checkConnectionEntry(sessionId) || isStale(entry)) {
             return;
         }
+        if (sessions.isSequenced(sessionId)) {
+            raiseProtocolChange(sessionId);
+            return;
+        }
         long venueRequestNumber = entry.lastRequestNumber();
         sessions.set(sessionId, SessionTable.RECONCILED_EPOCH, entry.epoch());
         sessions.set(sessionId, SessionTable.RECONCILED_LOGON_NUMBER, entry.logonNumber());
@@ -64,10 +68,7 @@ public final class SessionHandler {
                 || !state.group.isActive(Rule.BREAK_KEEPS_UNSENT_REQUESTS)) {
             unsentRequests.dropStaleRequests(sessionId, venueRequestNumber, entry.wallClockNs());
         }
-        if (sessions.isSet(sessionId, IS_DOWN) && !sessions.isSet(sessionId, SessionTable.IS_DETACHED)) {
-            sessions.setFlag(sessionId, IS_DOWN, false);
-            notifier.notifyReconnection(sessionId);
-        }
+        markSessionUp(sessionId);
         services.output().onSessionReconciled(sessionId, entry.epoch(), entry.logonNumber(), venueRequestNumber);
     }
 
@@ -109,6 +110,18 @@ public final class SessionHandler {
         unsentRequests.applyOmission(entry.sessionId(), entry.requestNumber());
     }
 
+    void markSessionUp(int sessionId) {
+        if (sessions.isSet(sessionId, IS_DOWN) && !sessions.isSet(sessionId, SessionTable.IS_DETACHED)) {
+            sessions.setFlag(sessionId, IS_DOWN, false);
+            notifier.notifyReconnection(sessionId);
+        }
+    }
+
+    void raiseProtocolChange(int sessionId) {
+        alarms.raiseMalformedEntry(sessions.describeSession(sessionId)
+                + " has used another venue protocol; give the new protocol a new session ID");
+    }
+
     /** A direct cancel stands in for a kill, so it becomes one: orders that wait anywhere must not trade afterwards. */
     void applyDirectCancel(int sessionId) {
         sessions.add(sessionId, SessionTable.DIRECT_CANCEL_COUNT, 1);
@@ -143,7 +156,7 @@ public final class SessionHandler {
     }
 
     /** The primary can journal a change of a connection before it has applied the removal of its session. */
-    private boolean checkConnectionEntry(int sessionId) {
+    boolean checkConnectionEntry(int sessionId) {
         return !isRemoved(sessionId) && checkSessionId(sessionId);
     }
 

@@ -8,6 +8,7 @@ import static com.rakestone.engine.state.SessionTable.LAST_REQUEST_NUMBER;
 
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.SessionNotifier;
+import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.Column;
@@ -45,7 +46,7 @@ public final class SessionResets {
     /** Returns the number of the venue's sessions that have a break. */
     public long requestResync(int venueId) {
         int[] sessionIds = findSessions(venueId, HAS_BREAK);
-        IntStream.of(sessionIds).forEach(sessionId -> sessions.setFlag(sessionId, IS_RESYNC_REQUESTED, true));
+        IntStream.of(sessionIds).forEach(this::requestSessionResync);
         return sessionIds.length;
     }
 
@@ -65,20 +66,35 @@ public final class SessionResets {
 
     /** Takes one bounded step. The primary repeats the entry while a reset is due. */
     public void applyReset(SessionResetEntryDecoder entry) {
-        int sessionId = entry.sessionId();
+        if (!sessions.isSequenced(entry.sessionId())) {
+            resetSession(entry.sessionId(), entry.lastRequestNumber());
+        }
+    }
+
+    /** Takes one bounded step, if a reset is due. */
+    void resetSession(int sessionId, long venueRequestNumber) {
         if (!sessions.isConfigured(sessionId) || !sessions.isResetDue(sessionId)) {
             return;
         }
-        if (entry.lastRequestNumber() < 0 || entry.lastRequestNumber() > MAX_VENUE_NUMBER) {
-            services.alarms()
-                    .raiseMalformedEntry("lastRequestNumber " + entry.lastRequestNumber() + " is out of range");
+        if (venueRequestNumber < 0 || venueRequestNumber > MAX_VENUE_NUMBER) {
+            services.alarms().raiseMalformedEntry("lastRequestNumber " + venueRequestNumber + " is out of range");
             return;
         }
         sessionOrders.retireRequests(sessionId, Long.MAX_VALUE, MAX_ROWS_PER_STEP);
         if (!sessions.isSet(sessionId, SessionTable.UNANSWERED_COUNT)
                 && sessionOrders.finishOrders(sessionId, MAX_ROWS_PER_STEP, this::cancelOrder) < MAX_ROWS_PER_STEP
                 && carriedExposure.releaseSession(sessionId, MAX_ROWS_PER_STEP)) {
-            completeReset(sessionId, entry);
+            completeReset(sessionId, venueRequestNumber);
+        }
+    }
+
+    /** Numbers that contradict each other restart, with the operator's consent: the venue's unread reports are lost. */
+    private void requestSessionResync(int sessionId) {
+        sessions.setFlag(sessionId, IS_RESYNC_REQUESTED, true);
+        SequencedSessionTable layers = state.sequencedSessions;
+        if (sessions.isSequenced(sessionId) && layers.isSet(sessionId, SequencedSessionTable.HAS_NUMBERING_BREAK)) {
+            layers.setFlag(sessionId, SequencedSessionTable.HAS_NUMBERING_BREAK, false);
+            layers.setFlag(sessionId, SequencedSessionTable.IS_RESET_PENDING, true);
         }
     }
 
@@ -87,12 +103,12 @@ public final class SessionResets {
     }
 
     /** No request number is assigned twice, so the numbering continues after the higher of the two sides' numbers. */
-    private void completeReset(int sessionId, SessionResetEntryDecoder entry) {
+    private void completeReset(int sessionId, long venueRequestNumber) {
         sessions.set(
                 sessionId,
                 LAST_REQUEST_NUMBER,
-                Math.max(sessions.get(sessionId, LAST_REQUEST_NUMBER), entry.lastRequestNumber()));
-        sessions.set(sessionId, SessionTable.LAST_ANSWERED_NUMBER, entry.lastRequestNumber());
+                Math.max(sessions.get(sessionId, LAST_REQUEST_NUMBER), venueRequestNumber));
+        sessions.set(sessionId, SessionTable.LAST_ANSWERED_NUMBER, venueRequestNumber);
         sessions.setFlag(sessionId, IS_DETACHED, false);
         if (sessions.isSet(sessionId, IS_RESYNC_REQUESTED)) {
             sessions.setFlag(sessionId, IS_RESYNC_REQUESTED, false);

@@ -76,6 +76,13 @@ final class UnsentRequests {
         }
     }
 
+    /** Returns whether a request that is proven unsent has ended, because it must not be sent any more. */
+    boolean tryDropRequest(int sessionId, long number) {
+        int request = requests.findRow(sessionId, number);
+        endRequest(request, findEndReason(request, services.context().wallClockNs));
+        return !requests.isSet(request, RequestTable.KIND);
+    }
+
     /** A cancel, and a replace that can only lower the quantity at the venue, are sent at any time. */
     private boolean isPerishable(int kind, int order, long argument) {
         return kind == RequestTable.NEW || (kind == RequestTable.REPLACE && !isReduction((int) argument, order));
@@ -118,7 +125,7 @@ final class UnsentRequests {
     }
 
     /** Returns why an unsent request must not be sent any more, or NONE. */
-    private Reason findEndReason(int request, long wallClockNs) {
+    Reason findEndReason(int request, long wallClockNs) {
         int kind = requests.getInt(request, RequestTable.KIND);
         int order = requests.getInt(request, RequestTable.ORDER);
         long argument = requests.get(request, RequestTable.ARGUMENT);

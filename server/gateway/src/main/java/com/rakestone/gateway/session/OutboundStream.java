@@ -1,5 +1,6 @@
 package com.rakestone.gateway.session;
 
+import com.rakestone.engine.api.OutboundCursor;
 import com.rakestone.engine.api.OutboundQueue;
 import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.protocol.OutboundMessage;
@@ -17,21 +18,14 @@ final class OutboundStream {
     private final OutboundMessage[] messages = new OutboundMessage[CAPACITY];
     private final AtomicLong head = new AtomicLong();
     private final AtomicLong tail = new AtomicLong();
-    private final long epoch;
-    private final long logonNumber;
+    private final OutboundCursor cursor;
     private final Runnable producerWakeup;
 
     /** LOGOUT_SENT only once the last message is in the ring. */
     private volatile OutboundQueue.Phase phase = OutboundQueue.Phase.LOGON_SENT;
 
-    // The producer's cursors.
-    private long nextSlot;
-    private long nextResentSlot;
-    private long resendCount;
-
     OutboundStream(long epoch, long logonNumber, Runnable producerWakeup) {
-        this.epoch = epoch;
-        this.logonNumber = logonNumber;
+        cursor = new OutboundCursor(epoch, logonNumber);
         this.producerWakeup = producerWakeup;
     }
 
@@ -55,12 +49,12 @@ final class OutboundStream {
 
     /** Appends the messages that fit. Returns whether the consumer has something new to see. */
     boolean fillFrom(OutboundQueue queue) {
-        if (!queue.isLatestConnection(epoch, logonNumber)) {
+        if (!cursor.isLatestConnection(queue)) {
             return false;
         }
         OutboundQueue.Phase newPhase = queue.getPhase();
-        boolean hasAdvanced = newPhase != OutboundQueue.Phase.DOWN && appendMessages(queue);
-        if (newPhase == phase || (newPhase == OutboundQueue.Phase.LOGOUT_SENT && nextSlot < queue.getNextSlot())) {
+        boolean hasAdvanced = appendMessages(queue);
+        if (newPhase == phase || (newPhase == OutboundQueue.Phase.LOGOUT_SENT && cursor.hasNextMessage(queue))) {
             return hasAdvanced;
         }
         phase = newPhase;
@@ -80,26 +74,11 @@ final class OutboundStream {
         tail.setRelease(endPosition);
     }
 
-    /** A resend follows the first transmission of its slots, or a session message among them would never be written. */
     private boolean appendMessages(OutboundQueue queue) {
-        if (resendCount != queue.getResendCount()) {
-            resendCount = queue.getResendCount();
-            nextResentSlot = queue.getResendBeginSlot();
-        }
-        nextSlot = Math.max(nextSlot, queue.getLogonSlot());
-        nextResentSlot = Math.max(nextResentSlot, queue.getConfirmedSlot() + 1);
-        long resendEndSlot = resendCount == 0 ? 0 : queue.getResendEndSlot();
-        long endSlot = queue.getNextSlot();
         long endPosition = head.getAcquire() + CAPACITY;
         long position = tail.getPlain();
-        for (; position < endPosition; position++) {
-            if (nextSlot >= resendEndSlot && nextResentSlot < resendEndSlot) {
-                queue.copySlot(nextResentSlot++, true, claimMessage(position));
-            } else if (nextSlot < endSlot) {
-                queue.copySlot(nextSlot++, false, claimMessage(position));
-            } else {
-                break;
-            }
+        for (; position < endPosition && cursor.hasNextMessage(queue); position++) {
+            cursor.copyNextMessage(queue, claimMessage(position));
         }
         if (position == tail.getPlain()) {
             return false;

@@ -1,5 +1,6 @@
 package com.rakestone.gateway.session;
 
+import com.rakestone.engine.api.OutboundQueue;
 import com.rakestone.engine.api.VenueQueue;
 import java.lang.invoke.VarHandle;
 import java.util.concurrent.atomic.AtomicLong;
@@ -9,14 +10,20 @@ import java.util.function.Consumer;
 final class SessionFeed {
     final SessionChannel channel = new SessionChannel();
     final VenueQueue queue;
+    private final OutboundQueue outboundQueue;
 
     private final Consumer<ReplicatedSessionState> stateListener;
     private final Runnable venueWakeup;
     private ReplicatedSessionState state = ReplicatedSessionState.INITIAL;
     private long withholdingVersion;
 
-    SessionFeed(VenueQueue queue, Consumer<ReplicatedSessionState> stateListener, Runnable venueWakeup) {
+    SessionFeed(
+            VenueQueue queue,
+            OutboundQueue outboundQueue,
+            Consumer<ReplicatedSessionState> stateListener,
+            Runnable venueWakeup) {
         this.queue = queue;
+        this.outboundQueue = outboundQueue;
         this.stateListener = stateListener;
         this.venueWakeup = venueWakeup;
     }
@@ -25,14 +32,7 @@ final class SessionFeed {
     int poll() {
         boolean hasStateChanged = publishState();
         RequestStream stream = channel.stream;
-        if (stream == null) {
-            return 0;
-        }
-        if (hasStateChanged || withholdingVersion != queue.getWithholdingVersion()) {
-            withholdingVersion = queue.getWithholdingVersion();
-            stream.markWithheldRequests(queue);
-        }
-        if (!stream.fillFrom(queue)) {
+        if (!(stream == null ? fillOutboundStream(hasStateChanged) : fillRequestStream(stream, hasStateChanged))) {
             return 0;
         }
         venueWakeup.run();
@@ -57,6 +57,33 @@ final class SessionFeed {
         state = newState;
         stateListener.accept(newState);
         return true;
+    }
+
+    private boolean fillRequestStream(RequestStream stream, boolean hasStateChanged) {
+        if (pollWithholdingChange() || hasStateChanged) {
+            stream.markWithheldRequests(queue);
+        }
+        return stream.fillFrom(queue);
+    }
+
+    private boolean fillOutboundStream(boolean hasStateChanged) {
+        if (channel.mayConnect != outboundQueue.mayConnect()) {
+            channel.mayConnect = outboundQueue.mayConnect();
+        }
+        OutboundStream stream = channel.outboundStream;
+        if (stream == null) {
+            return false;
+        }
+        if (pollWithholdingChange() || hasStateChanged) {
+            stream.markWithheldRequests(queue);
+        }
+        return stream.fillFrom(outboundQueue);
+    }
+
+    private boolean pollWithholdingChange() {
+        long previousVersion = withholdingVersion;
+        withholdingVersion = queue.getWithholdingVersion();
+        return withholdingVersion != previousVersion;
     }
 
     private static boolean publishValue(AtomicLong target, long value) {

@@ -92,6 +92,7 @@ public final class VenueFeed {
                 session.sessionId(),
                 sessionId -> new SessionFeed(
                         engine.getVenueQueue(sessionId),
+                        engine.getOutboundQueue(sessionId),
                         state -> venueChannel.tasks.execute(() -> stage.onStateChanged(sessionId, state)),
                         venueChannel.wakeup));
         feed.channel.referenceData = referenceData;

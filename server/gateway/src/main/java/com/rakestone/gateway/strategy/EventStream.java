@@ -156,7 +156,7 @@ final class EventStream {
         // This grows the array.
         readFrames.checkLimit(readLength + EventCodec.MAX_FRAME_LENGTH);
         if (supportsNamedExecutions
-                && (namesEveryExecution || event.reason == Reason.PREVIOUS_DAY)
+                && (namesEveryExecution || event.reason == Reason.PREVIOUS_DAY || event.reason == Reason.CORRECTION)
                 && event.getOrderKey() != OrderKeys.NONE) {
             ReferenceSnapshot names = referenceData.get();
             Event.ExecutedOrder order = OrderKeys.resolveNames(event.getOrderKey(), names.accounts(), names.symbols());

@@ -1,0 +1,49 @@
+package com.rakestone.engine.api;
+
+import com.rakestone.protocol.OutboundMessage;
+
+/** Reads the messages of one connection from an {@link OutboundQueue}, in the order in which they are written. */
+public final class OutboundCursor {
+    private final long epoch;
+    private final long logonNumber;
+    private long nextSlot;
+    private long nextResentSlot;
+    private long resendCount;
+
+    public OutboundCursor(long epoch, long logonNumber) {
+        this.epoch = epoch;
+        this.logonNumber = logonNumber;
+    }
+
+    /** Is false until the connect entry is applied, and once a later one is. */
+    public boolean isLatestConnection(OutboundQueue queue) {
+        return queue.isLatestConnection(epoch, logonNumber);
+    }
+
+    public boolean hasNextMessage(OutboundQueue queue) {
+        if (!isLatestConnection(queue) || queue.getPhase() == OutboundQueue.Phase.DOWN) {
+            return false;
+        }
+        if (resendCount != queue.getResendCount()) {
+            resendCount = queue.getResendCount();
+            nextResentSlot = queue.getResendBeginSlot();
+        }
+        nextSlot = Math.max(nextSlot, queue.getLogonSlot());
+        nextResentSlot = Math.max(nextResentSlot, queue.getConfirmedSlot() + 1);
+        return isResending(queue) || nextSlot < queue.getNextSlot();
+    }
+
+    /** Must follow a true result of {@link #hasNextMessage}, with no entry applied since. */
+    public void copyNextMessage(OutboundQueue queue, OutboundMessage target) {
+        if (isResending(queue)) {
+            queue.copySlot(nextResentSlot++, true, target);
+        } else {
+            queue.copySlot(nextSlot++, false, target);
+        }
+    }
+
+    /** A resend follows the first transmission of its slots, or a session message among them would never be written. */
+    private boolean isResending(OutboundQueue queue) {
+        return resendCount > 0 && nextSlot >= queue.getResendEndSlot() && nextResentSlot < queue.getResendEndSlot();
+    }
+}

@@ -1,0 +1,47 @@
+package com.rakestone.engine.state;
+
+import com.rakestone.engine.table.Column;
+import com.rakestone.engine.table.KeyedTable;
+import com.rakestone.engine.table.RowLayout;
+import com.rakestone.protocol.OutboundMessage;
+
+/** The unconfirmed slots of the sequenced sessions, keyed by (session ID, slot). A slot without a row is a gap fill. */
+public final class OutboundSlotTable extends KeyedTable {
+    private static final OutboundMessage.Type[] TYPES = OutboundMessage.Type.values();
+    private static final RowLayout LAYOUT = createKeyedLayout();
+    private static final Column TYPE = LAYOUT.addBits("type", Byte.SIZE);
+
+    /** A further slot of a cancel, which must not repeat the cancel's ID. */
+    public static final Column IS_RETRY = LAYOUT.addFlag("is_retry");
+    /** See {@link OutboundMessage.Type}. */
+    public static final Column ARGUMENT = LAYOUT.addLong("argument");
+    /** 0 for a session message. */
+    public static final Column REQUEST_NUMBER = LAYOUT.addLong("request_number");
+
+    public static final Column WALL_CLOCK_NS = LAYOUT.addLong("wall_clock_ns");
+
+    OutboundSlotTable() {
+        super(LAYOUT, 0);
+    }
+
+    @SuppressWarnings("EnumOrdinal") // The enum states that its order is stored.
+    public int addSlot(int sessionId, long slot, OutboundMessage.Type type, long argument, long wallClockNs) {
+        int row = insertRow(sessionId, slot);
+        set(row, TYPE, type.ordinal());
+        set(row, ARGUMENT, argument);
+        set(row, WALL_CLOCK_NS, wallClockNs);
+        return row;
+    }
+
+    /** Does nothing if the slot has no row. */
+    public void removeSlot(int sessionId, long slot) {
+        int row = findRow(sessionId, slot);
+        if (row != NO_ROW) {
+            deleteRow(row);
+        }
+    }
+
+    public OutboundMessage.Type getType(int row) {
+        return TYPES[getInt(row, TYPE)];
+    }
+}

@@ -1,0 +1,145 @@
+package com.rakestone.engine.state;
+
+import com.rakestone.engine.table.Column;
+import com.rakestone.engine.table.KeyedTable;
+import com.rakestone.engine.table.RowLayout;
+
+/**
+ * Finds the unanswered requests that have a slot by what their answers name: a replace by its own ID, and a new order or
+ * a cancel by the order ID. A request that a reset or a detach removes leaves its row until the next day.
+ */
+public final class SentRequestTable extends KeyedTable {
+    /** The kind of the row that has, as its PREVIOUS_ID, the ID of the order's latest replace with a slot. */
+    private static final int LATEST_REPLACE = 1;
+
+    private static final RowLayout LAYOUT = createKeyedLayout();
+    private static final Column SESSION_ID = LAYOUT.addBits("session_id", Short.SIZE);
+
+    /** The venue has reported the new order as pending. */
+    public static final Column HAS_REPORT = LAYOUT.addFlag("has_report");
+    /** The request was gap-filled or has timed out, so the venue probably lacks it. */
+    public static final Column IS_PRESUMED_LOST = LAYOUT.addFlag("is_presumed_lost");
+    /** The cancel followed a replace that was unanswered. */
+    public static final Column FOLLOWS_REPLACE = LAYOUT.addFlag("follows_replace");
+
+    public static final Column REQUEST_NUMBER = LAYOUT.addLong("request_number");
+    /** 0 if the request has no slot in the current numbering, and yet may have been sent. */
+    public static final Column FIRST_SLOT = LAYOUT.addLong("first_slot");
+    /** Only a cancel can have more than one slot. */
+    public static final Column LAST_SLOT = LAYOUT.addLong("last_slot");
+    /** The version of the order that a replace names. */
+    public static final Column PREVIOUS_ID = LAYOUT.addLong("previous_id");
+
+    private final OrderTable orders;
+    private final RequestTable requests;
+    private final ReplaceChainTable aliases;
+
+    SentRequestTable(OrderTable orders, RequestTable requests, ReplaceChainTable aliases) {
+        super(LAYOUT, 0);
+        this.orders = orders;
+        this.requests = requests;
+        this.aliases = aliases;
+    }
+
+    /** Adds the row of an unanswered request of an order, and returns it. */
+    public int addRequest(int sessionId, long number) {
+        int request = requests.findRow(sessionId, number);
+        int order = requests.getInt(request, RequestTable.ORDER);
+        int kind = requests.getInt(request, RequestTable.KIND);
+        int row = replaceRow(getOwner(order, kind), getKey(request));
+        set(row, SESSION_ID, sessionId);
+        set(row, REQUEST_NUMBER, number);
+        set(row, PREVIOUS_ID, findLatestId(order));
+        if (kind == RequestTable.REPLACE) {
+            set(replaceRow(getOwner(order, LATEST_REPLACE), getOrderId(order)), PREVIOUS_ID, getKey(request));
+        }
+        return row;
+    }
+
+    /** The request must still be unanswered. */
+    public void removeRequest(int row) {
+        int order = getOrder(row);
+        if (getKind(row) == RequestTable.REPLACE) {
+            int latestRow = findRow(getOwner(order, LATEST_REPLACE), getOrderId(order));
+            if (latestRow != NO_ROW && get(latestRow, PREVIOUS_ID) == get(row, KEY)) {
+                deleteRow(latestRow);
+            }
+        }
+        deleteRow(row);
+    }
+
+    /** Returns {@code NO_ROW} unless the request is unanswered and has a row. */
+    public int findByNumber(int sessionId, long number) {
+        int request = requests.findRow(sessionId, number);
+        int order = requests.getInt(request, RequestTable.ORDER);
+        int row = findByKey(order, requests.getInt(request, RequestTable.KIND), getKey(request));
+        return get(row, REQUEST_NUMBER) == number ? row : NO_ROW;
+    }
+
+    public int findNewOrder(int order) {
+        return findByKey(order, RequestTable.NEW, getOrderId(order));
+    }
+
+    public int findCancel(int order) {
+        return findByKey(order, RequestTable.CANCEL, getOrderId(order));
+    }
+
+    public int findReplace(int order, long clientOrderId) {
+        return findByKey(order, RequestTable.REPLACE, clientOrderId);
+    }
+
+    public int findLatestReplace(int order) {
+        return orders.getPendingReplaceCount(order) == 0
+                ? NO_ROW
+                : findReplace(order, get(findRow(getOwner(order, LATEST_REPLACE), getOrderId(order)), PREVIOUS_ID));
+    }
+
+    /** Returns the ID that the order has at the venue if every replace that the venue has received succeeds. */
+    public long findLatestId(int order) {
+        int row = findLatestReplace(order);
+        while (isSet(row, IS_PRESUMED_LOST)) {
+            row = findReplace(order, get(row, PREVIOUS_ID));
+        }
+        return row == NO_ROW ? orders.getCurrentId(order) : get(row, KEY);
+    }
+
+    /** Returns the row in the {@link RequestTable}. */
+    public int getRequest(int row) {
+        return requests.findRow(getInt(row, SESSION_ID), get(row, REQUEST_NUMBER));
+    }
+
+    public int getOrder(int row) {
+        return requests.getInt(getRequest(row), RequestTable.ORDER);
+    }
+
+    public int getKind(int row) {
+        return getInt(row, OWNER) >>> Short.SIZE;
+    }
+
+    private int findByKey(int order, int kind, long key) {
+        int row = findRow(getOwner(order, kind), key);
+        return order != NO_ROW && row != NO_ROW && getOrder(row) == order ? row : NO_ROW;
+    }
+
+    private int replaceRow(int owner, long key) {
+        int staleRow = findRow(owner, key);
+        if (staleRow != NO_ROW) {
+            deleteRow(staleRow);
+        }
+        return insertRow(owner, key);
+    }
+
+    private int getOwner(int order, int kind) {
+        return kind << Short.SIZE | orders.getInt(order, OrderTable.STRATEGY_ID);
+    }
+
+    private long getKey(int request) {
+        return requests.getInt(request, RequestTable.KIND) == RequestTable.REPLACE
+                ? aliases.get(requests.getInt(request, RequestTable.ARGUMENT), ReplaceChainTable.CLIENT_ORDER_ID)
+                : getOrderId(requests.getInt(request, RequestTable.ORDER));
+    }
+
+    private long getOrderId(int order) {
+        return orders.get(order, OrderTable.ORDER_ID);
+    }
+}

@@ -1,0 +1,77 @@
+package com.rakestone.engine.state;
+
+import com.rakestone.engine.api.OutboundQueue.Phase;
+import com.rakestone.engine.table.Column;
+import com.rakestone.engine.table.RowLayout;
+import com.rakestone.engine.table.SmallTable;
+import com.rakestone.protocol.sbe.SequenceResetPolicy;
+
+/** The session layer of each session with {@link SessionTable#IS_SEQUENCED}, by session ID. Times are journal times. */
+public final class SequencedSessionTable extends SmallTable {
+    private static final Phase[] PHASES = Phase.values();
+    private static final RowLayout LAYOUT = new RowLayout();
+    private static final Column PHASE = LAYOUT.addBits("phase", Byte.SIZE);
+
+    // The primary's settings.
+    public static final Column RESET_POLICY = LAYOUT.addBits("reset_policy", Byte.SIZE);
+    public static final Column HEARTBEAT_INTERVAL_MS = LAYOUT.addBits("heartbeat_interval_ms", Integer.SIZE);
+    public static final Column REPORT_TIMEOUT_MS = LAYOUT.addBits("report_timeout_ms", Integer.SIZE);
+
+    // The numbering.
+    public static final Column NEXT_SLOT = LAYOUT.addLong("next_slot");
+    public static final Column CONFIRMED_SLOT = LAYOUT.addLong("confirmed_slot");
+    public static final Column NEXT_INBOUND_NUMBER = LAYOUT.addLong("next_inbound_number");
+    /** A slot below this one may have been written twice. */
+    public static final Column RESEND_END_SLOT = LAYOUT.addLong("resend_end_slot");
+    /** The trading day on which the numbers last restarted. */
+    public static final Column NUMBERING_DAY = LAYOUT.addBits("numbering_day", Integer.SIZE);
+    /** The next Logon has ResetSeqNumFlag. Its reply ends this. */
+    public static final Column IS_RESET_PENDING = LAYOUT.addFlag("is_reset_pending");
+    /** The two sides' numbers contradict each other, so no Logon is sent until a resync. */
+    public static final Column HAS_NUMBERING_BREAK = LAYOUT.addFlag("has_numbering_break");
+
+    /** The requests above this number have no slot, so no primary has sent them. */
+    public static final Column LAST_ASSIGNED_NUMBER = LAYOUT.addLong("last_assigned_number");
+    /** The trading day on which a request last got a slot. */
+    public static final Column LAST_REQUEST_DAY = LAYOUT.addBits("last_request_day", Integer.SIZE);
+
+    // The latest connection.
+    public static final Column CONNECTION_EPOCH = LAYOUT.addLong("connection_epoch");
+    public static final Column LOGON_NUMBER = LAYOUT.addLong("logon_number");
+    public static final Column LOGON_SLOT = LAYOUT.addLong("logon_slot");
+    public static final Column RESEND_COUNT = LAYOUT.addLong("resend_count");
+    public static final Column RESEND_BEGIN_SLOT = LAYOUT.addLong("resend_begin_slot");
+    /** The inbound number that revealed the open gap; 0 without one. */
+    public static final Column GAP_END_NUMBER = LAYOUT.addLong("gap_end_number");
+
+    // The timers.
+    public static final Column LAST_SLOT_TIME_NS = LAYOUT.addLong("last_slot_time_ns");
+    public static final Column RETRY_TIME_NS = LAYOUT.addLong("retry_time_ns");
+    /** NEXT_INBOUND_NUMBER at RETRY_TIME_NS. */
+    public static final Column RETRY_INBOUND_NUMBER = LAYOUT.addLong("retry_inbound_number");
+
+    public static final Column CHECKPOINT_TIME_NS = LAYOUT.addLong("checkpoint_time_ns");
+    /** CONFIRMED_SLOT at CHECKPOINT_TIME_NS. */
+    public static final Column CHECKPOINT_SLOT = LAYOUT.addLong("checkpoint_slot");
+
+    SequencedSessionTable() {
+        super(LAYOUT, 0);
+    }
+
+    public Phase getPhase(int sessionId) {
+        return PHASES[getInt(sessionId, PHASE)];
+    }
+
+    @SuppressWarnings("EnumOrdinal") // The enum states that its order is stored.
+    public void setPhase(int sessionId, Phase phase) {
+        set(sessionId, PHASE, phase.ordinal());
+    }
+
+    public boolean isLoggedOn(int sessionId) {
+        return getPhase(sessionId) == Phase.RECOVERING || getPhase(sessionId) == Phase.OPEN;
+    }
+
+    public boolean hasResetPolicy(int sessionId, SequenceResetPolicy policy) {
+        return get(sessionId, RESET_POLICY) == policy.value();
+    }
+}

@@ -1,0 +1,106 @@
+package com.rakestone.engine.venue;
+
+import static com.rakestone.engine.state.SequencedSessionTable.HAS_NUMBERING_BREAK;
+import static com.rakestone.engine.state.SequencedSessionTable.IS_RESET_PENDING;
+import static com.rakestone.engine.state.SequencedSessionTable.LOGON_SLOT;
+import static com.rakestone.engine.state.SequencedSessionTable.NEXT_INBOUND_NUMBER;
+
+import com.rakestone.engine.api.OutboundQueue.Phase;
+import com.rakestone.engine.order.EngineServices;
+import com.rakestone.engine.state.EntryContext;
+import com.rakestone.engine.state.SequencedSessionTable;
+import com.rakestone.protocol.OutboundMessage;
+import com.rakestone.protocol.sbe.BreakCause;
+
+/** The transitions between the phases of a sequenced session's connection. */
+final class Connections {
+    private final EngineServices services;
+    private final EntryContext context;
+    private final SequencedSessionTable layers;
+    private final SessionHandler sessionHandler;
+    private final JournalRestore restore;
+    private final Slots slots;
+
+    Connections(EngineServices services, SessionHandler sessionHandler, JournalRestore restore) {
+        this.services = services;
+        this.sessionHandler = sessionHandler;
+        this.restore = restore;
+        context = services.context();
+        layers = services.state().sequencedSessions;
+        slots = new Slots(services);
+    }
+
+    /** Each connection takes a new slot for its Logon, because the venue may have consumed that of the previous one. */
+    void startConnection(int sessionId, long logonNumber) {
+        endConnection(sessionId);
+        layers.set(sessionId, SequencedSessionTable.CONNECTION_EPOCH, context.epoch);
+        layers.set(sessionId, SequencedSessionTable.LOGON_NUMBER, logonNumber);
+        if (layers.isSet(sessionId, HAS_NUMBERING_BREAK)) {
+            return;
+        }
+        if (slots.isDailyResetDue(sessionId) || layers.isSet(sessionId, IS_RESET_PENDING)) {
+            slots.restartNumbering(sessionId);
+            layers.setFlag(sessionId, IS_RESET_PENDING, true);
+        }
+        layers.set(sessionId, SequencedSessionTable.RESEND_COUNT, 0);
+        layers.set(sessionId, SequencedSessionTable.GAP_END_NUMBER, 0);
+        layers.set(sessionId, LOGON_SLOT, layers.get(sessionId, SequencedSessionTable.NEXT_SLOT));
+        layers.setPhase(sessionId, Phase.LOGON_SENT);
+        slots.assignSlot(sessionId, OutboundMessage.Type.LOGON, layers.get(sessionId, IS_RESET_PENDING));
+    }
+
+    void applyLogonReply(int sessionId) {
+        layers.setPhase(sessionId, Phase.RECOVERING);
+        layers.setFlag(sessionId, IS_RESET_PENDING, false);
+        startRetryInterval(sessionId);
+    }
+
+    void requestResend(int sessionId) {
+        slots.assignSlot(sessionId, OutboundMessage.Type.RESEND_REQUEST, layers.get(sessionId, NEXT_INBOUND_NUMBER));
+        startRetryInterval(sessionId);
+    }
+
+    void startRetryInterval(int sessionId) {
+        layers.set(sessionId, SequencedSessionTable.RETRY_TIME_NS, context.journalTimeNs);
+        layers.set(sessionId, SequencedSessionTable.RETRY_INBOUND_NUMBER, layers.get(sessionId, NEXT_INBOUND_NUMBER));
+    }
+
+    /** Neither side lacks a message, so the venue is not ahead of the journal either. */
+    void openSession(int sessionId) {
+        if (layers.getPhase(sessionId) == Phase.RECOVERING) {
+            layers.setPhase(sessionId, Phase.OPEN);
+            startReportTimeout(sessionId);
+            restore.checkSession(sessionId, 0);
+            sessionHandler.markSessionUp(sessionId);
+        }
+    }
+
+    void startReportTimeout(int sessionId) {
+        layers.set(sessionId, SequencedSessionTable.CHECKPOINT_TIME_NS, context.journalTimeNs);
+        layers.set(
+                sessionId,
+                SequencedSessionTable.CHECKPOINT_SLOT,
+                layers.get(sessionId, SequencedSessionTable.CONFIRMED_SLOT));
+    }
+
+    void logOut(int sessionId) {
+        slots.assignSlot(sessionId, OutboundMessage.Type.LOGOUT, 0);
+        layers.setPhase(sessionId, Phase.LOGOUT_SENT);
+    }
+
+    /** An unanswered Logon keeps no row, so a venue that refuses logons for hours costs no memory. */
+    void endConnection(int sessionId) {
+        if (layers.getPhase(sessionId) == Phase.LOGON_SENT) {
+            services.state().outboundSlots.removeSlot(sessionId, layers.get(sessionId, LOGON_SLOT));
+        }
+        layers.setPhase(sessionId, Phase.DOWN);
+    }
+
+    /** Replaces an earlier break's alarm, because only this one needs the numbers reset. */
+    void raiseNumberingBreak(int sessionId, BreakCause cause, long number, String problem) {
+        endConnection(sessionId);
+        layers.setFlag(sessionId, HAS_NUMBERING_BREAK, true);
+        services.alarms().endBreak(sessionId);
+        services.alarms().raiseBreak(sessionId, cause, number, problem);
+    }
+}

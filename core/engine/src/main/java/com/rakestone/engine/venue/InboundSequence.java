@@ -1,0 +1,218 @@
+package com.rakestone.engine.venue;
+
+import static com.rakestone.engine.state.SequencedSessionTable.GAP_END_NUMBER;
+import static com.rakestone.engine.state.SequencedSessionTable.LOGON_SLOT;
+import static com.rakestone.engine.state.SequencedSessionTable.NEXT_INBOUND_NUMBER;
+import static com.rakestone.engine.state.SequencedSessionTable.NEXT_SLOT;
+
+import com.rakestone.engine.api.Alarm;
+import com.rakestone.engine.api.OutboundQueue.Phase;
+import com.rakestone.engine.order.EngineServices;
+import com.rakestone.engine.state.GroupTable;
+import com.rakestone.engine.state.SequencedSessionTable;
+import com.rakestone.engine.state.State;
+import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.OutboundMessage;
+import com.rakestone.protocol.sbe.BreakCause;
+import com.rakestone.protocol.sbe.InboundType;
+import com.rakestone.protocol.sbe.SequenceResetPolicy;
+
+/** Checks the number of each message from a sequenced session's venue, and answers the session messages. */
+final class InboundSequence {
+    /** An entry stores a message's number in 32 bits. */
+    private static final long MAX_NUMBER = 0xFFFF_FFFFL;
+
+    private final EngineServices services;
+    private final State state;
+    private final SequencedSessionTable layers;
+    private final InboundMessage message;
+    private final JournalRestore restore;
+    private final Slots slots;
+    private final Connections connections;
+    private final SequencedReports reports;
+
+    /** {@code message} holds each message while it is applied. */
+    InboundSequence(
+            EngineServices services,
+            InboundMessage message,
+            ReportEntries reportEntries,
+            JournalRestore restore,
+            Connections connections) {
+        this.services = services;
+        this.message = message;
+        this.restore = restore;
+        this.connections = connections;
+        state = services.state();
+        layers = state.sequencedSessions;
+        slots = new Slots(services);
+        reports = new SequencedReports(services, message, reportEntries, restore, slots);
+    }
+
+    /** A message that is ignored here keeps its number unconsumed, so the next connection requests it again. */
+    void applyMessage(int sessionId) {
+        boolean awaitsLogon = layers.getPhase(sessionId) == Phase.LOGON_SENT;
+        if (message.type == InboundType.GARBLED) {
+            raiseAlarm(sessionId, "received garbled input");
+        } else if (message.type == InboundType.LOGOUT && (awaitsLogon || layers.isLoggedOn(sessionId))) {
+            applyLogout(sessionId, awaitsLogon);
+        } else if (awaitsLogon ? message.type == InboundType.LOGON : layers.isLoggedOn(sessionId)) {
+            checkNumber(sessionId);
+        }
+    }
+
+    private void checkNumber(int sessionId) {
+        long expectedNumber = layers.get(sessionId, NEXT_INBOUND_NUMBER);
+        if (message.type == InboundType.SEQUENCE_RESET) {
+            applySequenceReset(sessionId, expectedNumber);
+        } else if (message.sequenceNumber >= expectedNumber) {
+            applyNewMessage(sessionId, expectedNumber);
+        } else if (!message.isPossibleDuplicate) {
+            applyRewind(sessionId, "MsgSeqNum is below the expected " + expectedNumber);
+        } else if (message.type == InboundType.GAP_FILL && message.argument > expectedNumber) {
+            advanceNumber(sessionId, message.argument);
+        }
+    }
+
+    /** Each side may wait for the other's resend, so a Logon and a ResendRequest count even after a gap. */
+    private void applyNewMessage(int sessionId, long expectedNumber) {
+        boolean isLogonReply = layers.getPhase(sessionId) == Phase.LOGON_SENT;
+        if (isLogonReply) {
+            connections.applyLogonReply(sessionId);
+        } else if (message.type == InboundType.RESEND_REQUEST && !tryStartResend(sessionId)) {
+            return;
+        }
+        if (message.sequenceNumber > expectedNumber) {
+            if (!layers.isSet(sessionId, GAP_END_NUMBER)) {
+                layers.set(sessionId, GAP_END_NUMBER, message.sequenceNumber);
+                connections.requestResend(sessionId);
+            }
+            return;
+        }
+        advanceNumber(
+                sessionId, Math.max(expectedNumber + 1, message.type == InboundType.GAP_FILL ? message.argument : 0));
+        if (isLogonReply) {
+            slots.sendTestRequest(sessionId);
+        }
+        applyInSequence(sessionId);
+    }
+
+    private void applyInSequence(int sessionId) {
+        switch (message.type) {
+            case HEARTBEAT -> applyHeartbeat(sessionId);
+            case TEST_REQUEST -> slots.assignSlot(sessionId, OutboundMessage.Type.HEARTBEAT, message.sequenceNumber);
+            case MESSAGE_REJECT -> {
+                if (!reports.tryApplyMessageReject(sessionId)) {
+                    raiseAlarm(sessionId, "had its message " + message.argument + " rejected");
+                }
+            }
+            case UNEXPECTED ->
+                services.alarms()
+                        .raiseBreak(
+                                sessionId,
+                                BreakCause.CONTRADICTORY_REPORT,
+                                message.sequenceNumber,
+                                message.text.toString());
+            default -> {
+                if (message.isReport()) {
+                    reports.applyReport(sessionId);
+                }
+            }
+        }
+    }
+
+    /** The venue has read every slot up to the TestRequest, and all that it sent before is applied. */
+    private void applyHeartbeat(int sessionId) {
+        long slot = message.argument;
+        if (slot > layers.get(sessionId, LOGON_SLOT)
+                && state.outboundSlots.getType(state.outboundSlots.findRow(sessionId, slot))
+                        == OutboundMessage.Type.TEST_REQUEST) {
+            slots.confirmSlot(sessionId, slot);
+            connections.openSession(sessionId);
+        }
+    }
+
+    private void advanceNumber(int sessionId, long nextNumber) {
+        layers.set(sessionId, NEXT_INBOUND_NUMBER, nextNumber);
+        if (layers.isSet(sessionId, GAP_END_NUMBER) && nextNumber > layers.get(sessionId, GAP_END_NUMBER)) {
+            // If the resend has left a further gap, the Heartbeat reveals it.
+            layers.set(sessionId, GAP_END_NUMBER, 0);
+            slots.sendTestRequest(sessionId);
+        }
+    }
+
+    /** Returns false if the venue has forgotten a message that it had consumed. Its resend could execute twice. */
+    private boolean tryStartResend(int sessionId) {
+        long confirmedSlot = layers.get(sessionId, SequencedSessionTable.CONFIRMED_SLOT);
+        if (message.argument <= confirmedSlot) {
+            applyRewind(
+                    sessionId, "the venue requests " + message.argument + " again, and had confirmed " + confirmedSlot);
+            return false;
+        }
+        layers.add(sessionId, SequencedSessionTable.RESEND_COUNT, 1);
+        layers.set(sessionId, SequencedSessionTable.RESEND_BEGIN_SLOT, message.argument);
+        layers.set(sessionId, SequencedSessionTable.RESEND_END_SLOT, layers.get(sessionId, NEXT_SLOT));
+        slots.sendTestRequest(sessionId);
+        return true;
+    }
+
+    /** In reset mode the message's own number is meaningless, and the skipped messages may have been reports. */
+    private void applySequenceReset(int sessionId, long expectedNumber) {
+        if (message.argument < expectedNumber) {
+            applyRewind(sessionId, "a SequenceReset lowers the expected " + expectedNumber + " to " + message.argument);
+        } else if (message.argument > expectedNumber) {
+            services.alarms()
+                    .raiseBreak(
+                            sessionId,
+                            BreakCause.REPORTS_UNAVAILABLE,
+                            expectedNumber,
+                            "a SequenceReset skips to " + message.argument);
+            advanceNumber(sessionId, message.argument);
+        }
+    }
+
+    private void applyRewind(int sessionId, String problem) {
+        if (layers.hasResetPolicy(sessionId, SequenceResetPolicy.VENUE_SCHEDULE)
+                && layers.getPhase(sessionId) != Phase.OPEN
+                && slots.isBetweenTradingDays(sessionId)) {
+            connections.endConnection(sessionId);
+            slots.restartNumbering(sessionId);
+        } else {
+            connections.raiseNumberingBreak(sessionId, BreakCause.VENUE_STATE_LOST, message.sequenceNumber, problem);
+        }
+    }
+
+    private void applyLogout(int sessionId, boolean refusesLogon) {
+        if (message.sequenceNumber == layers.get(sessionId, NEXT_INBOUND_NUMBER)) {
+            layers.add(sessionId, NEXT_INBOUND_NUMBER, 1);
+        }
+        if (!refusesLogon) {
+            connections.logOut(sessionId);
+            return;
+        }
+        connections.endConnection(sessionId);
+        if (message.argument >= layers.get(sessionId, NEXT_SLOT) && message.argument <= MAX_NUMBER) {
+            applyUnknownSlots(sessionId);
+        }
+    }
+
+    /** The venue has consumed numbers that this journal never assigned. A restore continues after them. */
+    private void applyUnknownSlots(int sessionId) {
+        restore.checkSession(sessionId, Long.MAX_VALUE);
+        if (state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)) {
+            slots.continueAt(sessionId, message.argument);
+        } else {
+            connections.raiseNumberingBreak(
+                    sessionId,
+                    BreakCause.UNKNOWN_REQUEST,
+                    layers.get(sessionId, LOGON_SLOT),
+                    "the venue expects MsgSeqNum " + message.argument);
+        }
+    }
+
+    private void raiseAlarm(int sessionId, String problem) {
+        services.alarms()
+                .raiseOnce(
+                        Alarm.Kind.MALFORMED_ENTRY,
+                        state.sessions.describeSession(sessionId) + " " + problem + ": " + message.text);
+    }
+}

@@ -1,0 +1,118 @@
+package com.rakestone.engine.venue;
+
+import static com.rakestone.engine.table.SlotTable.NO_ROW;
+
+import com.rakestone.engine.api.VenueQueue;
+import com.rakestone.engine.order.EngineServices;
+import com.rakestone.engine.order.EventPublisher;
+import com.rakestone.engine.order.OrderLifecycle;
+import com.rakestone.engine.state.OrderTable;
+import com.rakestone.engine.state.RequestTable;
+import com.rakestone.engine.state.SentRequestTable;
+import com.rakestone.engine.state.SequencedSessionTable;
+import com.rakestone.engine.state.State;
+import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.Reason;
+
+/**
+ * Resolves the requests of sequenced sessions that have a slot and may never be answered. A deposed primary can still
+ * deliver such a request, so its order is canceled under a later slot, and only the venue's answer ends it.
+ */
+final class LostRequests {
+    private final EngineServices services;
+    private final State state;
+    private final OrderTable orders;
+    private final SentRequestTable sentRequests;
+    private final OrderLifecycle lifecycle;
+    private final UnsentRequests unsentRequests;
+    private final Slots slots;
+
+    LostRequests(EngineServices services, Slots slots) {
+        this.services = services;
+        this.slots = slots;
+        state = services.state();
+        orders = state.orders;
+        sentRequests = state.sentRequests;
+        lifecycle = services.lifecycle();
+        unsentRequests = new UnsentRequests(services);
+    }
+
+    /** The primary has written a gap fill in the slot of a request. */
+    void applyGapFill(int sessionId, long requestNumber) {
+        int sentRequest = sentRequests.findByNumber(sessionId, requestNumber);
+        if (sentRequest == NO_ROW || sentRequests.getKind(sentRequest) == RequestTable.CANCEL) {
+            return;
+        }
+        Reason reason = sentRequests.getKind(sentRequest) == RequestTable.NEW
+                ? unsentRequests.findEndReason(sentRequests.getRequest(sentRequest), services.context().wallClockNs)
+                : Reason.NONE;
+        cancelOrder(sentRequest, reason == Reason.NONE ? Reason.UNANSWERED_REQUEST : reason);
+    }
+
+    /** {@code sentRequest} is a new order or a replace. */
+    void cancelOrder(int sentRequest) {
+        cancelOrder(sentRequest, Reason.UNANSWERED_REQUEST);
+    }
+
+    private void cancelOrder(int sentRequest, Reason reason) {
+        sentRequests.setFlag(sentRequest, SentRequestTable.IS_PRESUMED_LOST, true);
+        lifecycle.tryCancelOrder(sentRequests.getOrder(sentRequest), reason);
+    }
+
+    /** Acts on each request that is still unanswered, although its slot is at most {@code lastSlot}. */
+    void expireRequests(int sessionId, long lastSlot) {
+        long lastNumber = state.sequencedSessions.get(sessionId, SequencedSessionTable.LAST_ASSIGNED_NUMBER);
+        for (long number = state.requests.findNextNumber(sessionId, 0);
+                number != VenueQueue.NO_REQUEST && number <= lastNumber;
+                number = state.requests.findNextNumber(sessionId, number)) {
+            int sentRequest = sentRequests.findByNumber(sessionId, number);
+            if (sentRequest != NO_ROW && sentRequests.get(sentRequest, SentRequestTable.LAST_SLOT) <= lastSlot) {
+                expireRequest(sessionId, sentRequest);
+            }
+        }
+    }
+
+    /** The venue answers in order, so the answer to a cancel that ends an order is the last one for that order. */
+    void rejectReplaces(int order) {
+        int sentRequest = sentRequests.findLatestReplace(order);
+        while (sentRequest != NO_ROW) {
+            int previous = sentRequests.findReplace(order, sentRequests.get(sentRequest, SentRequestTable.PREVIOUS_ID));
+            rejectRequest(sentRequest);
+            sentRequest = previous;
+        }
+    }
+
+    /** Removes a request without an event. */
+    void retireRequest(int sentRequest) {
+        int request = sentRequests.getRequest(sentRequest);
+        sentRequests.removeRequest(sentRequest);
+        lifecycle.retireRequest(request);
+    }
+
+    private void expireRequest(int sessionId, int sentRequest) {
+        if (!orders.isSet(sentRequests.getOrder(sentRequest), OrderTable.IS_OPEN)) {
+            rejectRequest(sentRequest);
+        } else if (sentRequests.getKind(sentRequest) == RequestTable.CANCEL) {
+            slots.repeatCancel(sessionId, sentRequest);
+        } else {
+            cancelOrder(sentRequest);
+        }
+    }
+
+    /** The order of the request has finished. */
+    private void rejectRequest(int sentRequest) {
+        int order = sentRequests.getOrder(sentRequest);
+        int kind = sentRequests.getKind(sentRequest);
+        long requestId = state.getRequestId(sentRequests.getRequest(sentRequest));
+        if (kind != RequestTable.NEW && requestId != 0 && !orders.isSet(order, OrderTable.IS_ENDED_UNSENT)) {
+            EventPublisher events = services.events();
+            events.publishEvent(
+                    orders.getInt(order, OrderTable.STRATEGY_ID),
+                    events.prepareEvent(
+                            kind == RequestTable.CANCEL ? EventType.CANCEL_REJECTED : EventType.REPLACE_REJECTED,
+                            requestId,
+                            Reason.UNANSWERED_REQUEST));
+        }
+        retireRequest(sentRequest);
+    }
+}

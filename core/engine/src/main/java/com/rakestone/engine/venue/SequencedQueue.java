@@ -1,0 +1,106 @@
+package com.rakestone.engine.venue;
+
+import static com.rakestone.engine.table.SlotTable.NO_ROW;
+
+import com.rakestone.engine.api.OutboundQueue;
+import com.rakestone.engine.order.EngineServices;
+import com.rakestone.engine.state.OutboundSlotTable;
+import com.rakestone.engine.state.RequestTable;
+import com.rakestone.engine.state.SequencedSessionTable;
+import com.rakestone.engine.state.State;
+import com.rakestone.protocol.OutboundMessage;
+import com.rakestone.protocol.RequestRecord;
+
+/** Reads one sequenced session's connection and slots from the tables. */
+public final class SequencedQueue implements OutboundQueue {
+    private final State state;
+    private final SequencedSessionTable layers;
+    private final OutboundSlotTable slots;
+    private final SessionQueue requests;
+    private final int sessionId;
+
+    public SequencedQueue(EngineServices services, int sessionId) {
+        this.sessionId = sessionId;
+        state = services.state();
+        layers = state.sequencedSessions;
+        slots = state.outboundSlots;
+        requests = new SessionQueue(services, sessionId);
+    }
+
+    @Override
+    public boolean mayConnect() {
+        return state.sessions.isSequenced(sessionId)
+                ? !layers.isSet(sessionId, SequencedSessionTable.HAS_NUMBERING_BREAK)
+                : state.sessions.mayBecomeSequenced(sessionId);
+    }
+
+    @Override
+    public boolean isLatestConnection(long epoch, long logonNumber) {
+        return state.sessions.isSequenced(sessionId)
+                && layers.get(sessionId, SequencedSessionTable.CONNECTION_EPOCH) == epoch
+                && layers.get(sessionId, SequencedSessionTable.LOGON_NUMBER) == logonNumber;
+    }
+
+    @Override
+    public Phase getPhase() {
+        return layers.getPhase(sessionId);
+    }
+
+    @Override
+    public long getLogonSlot() {
+        return layers.get(sessionId, SequencedSessionTable.LOGON_SLOT);
+    }
+
+    @Override
+    public long getNextSlot() {
+        return layers.get(sessionId, SequencedSessionTable.NEXT_SLOT);
+    }
+
+    @Override
+    public long getConfirmedSlot() {
+        return layers.get(sessionId, SequencedSessionTable.CONFIRMED_SLOT);
+    }
+
+    @Override
+    public long getResendCount() {
+        return layers.get(sessionId, SequencedSessionTable.RESEND_COUNT);
+    }
+
+    @Override
+    public long getResendBeginSlot() {
+        return layers.get(sessionId, SequencedSessionTable.RESEND_BEGIN_SLOT);
+    }
+
+    @Override
+    public long getResendEndSlot() {
+        return layers.get(sessionId, SequencedSessionTable.RESEND_END_SLOT);
+    }
+
+    @Override
+    public void copySlot(long slot, boolean isResent, OutboundMessage target) {
+        int row = slots.findRow(sessionId, slot);
+        long number = slots.get(row, OutboundSlotTable.REQUEST_NUMBER);
+        int request = number == 0 ? NO_ROW : state.requests.findRow(sessionId, number);
+        boolean isSkipped = request == NO_ROW && (isResent || number != 0);
+        target.reset(
+                isSkipped ? OutboundMessage.Type.GAP_FILL : slots.getType(row),
+                slot,
+                slots.get(row, OutboundSlotTable.ARGUMENT),
+                slots.get(row, OutboundSlotTable.WALL_CLOCK_NS),
+                isResent);
+        if (request == NO_ROW) {
+            return;
+        }
+        requests.copyRequest(number, target.getWords(), target.getOffset());
+        if (slots.isSet(row, OutboundSlotTable.IS_RETRY)) {
+            RequestRecord.clearClientOrderId(target.getWords(), target.getOffset());
+        }
+        if (isResent && target.getType() != OutboundMessage.Type.CANCEL && isCanceled(request)) {
+            RequestRecord.markWithheld(target.getWords(), target.getOffset());
+        }
+    }
+
+    private boolean isCanceled(int request) {
+        return !state.orders.isCancelable(state.requests.getInt(request, RequestTable.ORDER));
+    }
+}

@@ -1,0 +1,110 @@
+package com.rakestone.engine.venue;
+
+import com.rakestone.engine.order.EngineServices;
+import com.rakestone.engine.state.SequencedSessionTable;
+import com.rakestone.engine.state.SessionTable;
+import com.rakestone.engine.state.State;
+import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.InboundMessageCodec;
+import com.rakestone.protocol.sbe.SequenceResetPolicy;
+import com.rakestone.protocol.sbe.SessionControlEntryDecoder;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.IntArrayList;
+
+/**
+ * Applies the entries of sequenced sessions, whose venues consume numbered messages once and in order, as in FIX. The
+ * numbers come from the journal, so every primary gives a message the same one. See journal/fix-sessions.md.
+ */
+public final class SequencedSessions {
+    private final InboundMessageCodec codec = new InboundMessageCodec();
+    private final InboundMessage message = new InboundMessage();
+    private final State state;
+    private final SessionTable sessions;
+    private final SequencedSessionTable layers;
+    private final SessionHandler sessionHandler;
+    private final Slots slots;
+    private final LostRequests lostRequests;
+    private final Connections connections;
+    private final InboundSequence inbound;
+    private final SequencedTimers timers;
+
+    public SequencedSessions(
+            EngineServices services, SessionHandler sessionHandler, ReportEntries reports, JournalRestore restore) {
+        this.sessionHandler = sessionHandler;
+        state = services.state();
+        sessions = state.sessions;
+        layers = state.sequencedSessions;
+        slots = new Slots(services);
+        lostRequests = new LostRequests(services, slots);
+        connections = new Connections(services, sessionHandler, restore);
+        inbound = new InboundSequence(services, message, reports, restore, connections);
+        timers = new SequencedTimers(services, sessionHandler, restore, connections);
+    }
+
+    public void applyControl(SessionControlEntryDecoder entry) {
+        int sessionId = entry.sessionId();
+        if (!sessionHandler.checkConnectionEntry(sessionId) || !tryMakeSequenced(entry)) {
+            return;
+        }
+        layers.set(sessionId, SequencedSessionTable.RESET_POLICY, entry.resetPolicyRaw());
+        layers.set(sessionId, SequencedSessionTable.HEARTBEAT_INTERVAL_MS, Math.max(0, entry.heartbeatIntervalMs()));
+        layers.set(sessionId, SequencedSessionTable.REPORT_TIMEOUT_MS, Math.max(0, entry.reportTimeoutMs()));
+        sessions.set(sessionId, SessionTable.MAX_REQUESTS_PER_SECOND, Math.max(0, entry.maxRequestsPerSecond()));
+        switch (entry.type()) {
+            case CONNECT -> connections.startConnection(sessionId, entry.logonNumber());
+            case TIMER -> timers.applyTimer(sessionId);
+            default -> connections.endConnection(sessionId);
+        }
+        slots.assignRequestSlots(sessionId);
+    }
+
+    /** The entry's body must be valid. */
+    public void applyMessage(DirectBuffer buffer, int bodyOffset) {
+        int sessionId = codec.decodeBody(buffer, bodyOffset, message);
+        if (sessionHandler.checkConnectionEntry(sessionId) && sessions.isSequenced(sessionId)) {
+            inbound.applyMessage(sessionId);
+            slots.assignRequestSlots(sessionId);
+        }
+    }
+
+    public void applyGapFill(int sessionId, long requestNumber) {
+        lostRequests.applyGapFill(sessionId, requestNumber);
+    }
+
+    /** The previous primary's connections get no further output. */
+    public void applyEpochStart() {
+        for (int sessionId = 1; sessionId < layers.getRowLimit(); sessionId++) {
+            if (sessions.isSet(sessionId, SessionTable.IS_SEQUENCED)) {
+                connections.endConnection(sessionId);
+            }
+        }
+    }
+
+    /** Ends each entry that has queued a request for a sequenced session, so that sending needs no further entry. */
+    public void assignNewRequestSlots() {
+        IntArrayList sessionIds = state.requests.getEnqueuedSequencedSessions();
+        while (!sessionIds.isEmpty()) {
+            slots.assignRequestSlots(sessionIds.popInt());
+        }
+    }
+
+    private boolean tryMakeSequenced(SessionControlEntryDecoder entry) {
+        int sessionId = entry.sessionId();
+        if (sessions.isSequenced(sessionId)) {
+            return true;
+        }
+        if (!sessions.mayBecomeSequenced(sessionId)) {
+            sessionHandler.raiseProtocolChange(sessionId);
+            return false;
+        }
+        sessions.setFlag(sessionId, SessionTable.IS_SEQUENCED, true);
+        layers.ensureRow(sessionId);
+        layers.set(sessionId, SequencedSessionTable.NEXT_SLOT, 1);
+        slots.restartNumbering(sessionId);
+        layers.setFlag(
+                sessionId,
+                SequencedSessionTable.IS_RESET_PENDING,
+                entry.resetPolicy() == SequenceResetPolicy.LOGON_FLAG);
+        return true;
+    }
+}

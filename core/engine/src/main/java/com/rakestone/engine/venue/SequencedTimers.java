@@ -1,0 +1,141 @@
+package com.rakestone.engine.venue;
+
+import static com.rakestone.engine.state.SequencedSessionTable.GAP_END_NUMBER;
+import static com.rakestone.engine.state.SessionTable.IS_CLOSING;
+import static com.rakestone.engine.state.SessionTable.IS_RESYNC_REQUESTED;
+import static com.rakestone.engine.state.SessionTable.UNANSWERED_COUNT;
+
+import com.rakestone.engine.api.OutboundQueue.Phase;
+import com.rakestone.engine.order.EngineServices;
+import com.rakestone.engine.state.SequencedSessionTable;
+import com.rakestone.engine.state.SessionTable;
+import com.rakestone.engine.state.State;
+import com.rakestone.engine.table.Column;
+import com.rakestone.protocol.OutboundMessage;
+import com.rakestone.protocol.sbe.Reason;
+import java.util.concurrent.TimeUnit;
+
+/** The work of a sequenced session's timer entry: heartbeats, retries, timeouts, and the end of a day or of a break. */
+final class SequencedTimers {
+    private static final long RETRY_INTERVAL_MS = 1000;
+
+    /** A Heartbeat is due this much early, because the next timer entry would be too late for it. */
+    private static final long HEARTBEAT_MARGIN_MS = 250;
+
+    private static final int MAX_UNCONFIRMED_HEARTBEATS = 16;
+
+    private final EngineServices services;
+    private final State state;
+    private final SessionTable sessions;
+    private final SequencedSessionTable layers;
+    private final SessionHandler sessionHandler;
+    private final JournalRestore restore;
+    private final Connections connections;
+    private final Slots slots;
+    private final LostRequests lostRequests;
+    private final SessionOrders sessionOrders;
+    private final SessionResets resets;
+
+    SequencedTimers(
+            EngineServices services, SessionHandler sessionHandler, JournalRestore restore, Connections connections) {
+        this.services = services;
+        this.sessionHandler = sessionHandler;
+        this.restore = restore;
+        this.connections = connections;
+        state = services.state();
+        sessions = state.sessions;
+        layers = state.sequencedSessions;
+        slots = new Slots(services);
+        lostRequests = new LostRequests(services, slots);
+        sessionOrders = new SessionOrders(services);
+        resets = new SessionResets(services);
+    }
+
+    void applyTimer(int sessionId) {
+        slots.dropStaleRequests(sessionId);
+        if (layers.isLoggedOn(sessionId) && slots.isDailyResetDue(sessionId)) {
+            connections.logOut(sessionId);
+        }
+        if (layers.isLoggedOn(sessionId)) {
+            sendSessionMessages(sessionId);
+        }
+        if (layers.getPhase(sessionId) == Phase.OPEN) {
+            // A SessionDownEntry can follow the entry that opened the session.
+            sessionHandler.markSessionUp(sessionId);
+            expireRequests(sessionId);
+            releaseDetachedSession(sessionId);
+        }
+        if (sessions.isSet(sessionId, IS_CLOSING) || sessions.isSet(sessionId, IS_RESYNC_REQUESTED)) {
+            endOrders(sessionId);
+        }
+    }
+
+    private void sendSessionMessages(int sessionId) {
+        if (hasElapsed(sessionId, SequencedSessionTable.RETRY_TIME_NS, RETRY_INTERVAL_MS)) {
+            if (layers.isSet(sessionId, GAP_END_NUMBER)
+                    && layers.get(sessionId, SequencedSessionTable.NEXT_INBOUND_NUMBER)
+                            == layers.get(sessionId, SequencedSessionTable.RETRY_INBOUND_NUMBER)) {
+                connections.requestResend(sessionId);
+            }
+            if (layers.getPhase(sessionId) == Phase.RECOVERING
+                    || sessions.isSet(sessionId, UNANSWERED_COUNT)
+                    || slots.getUnconfirmedCount(sessionId) >= MAX_UNCONFIRMED_HEARTBEATS) {
+                slots.sendTestRequest(sessionId);
+            }
+            connections.startRetryInterval(sessionId);
+        }
+        long intervalMs = layers.get(sessionId, SequencedSessionTable.HEARTBEAT_INTERVAL_MS) - HEARTBEAT_MARGIN_MS;
+        if (hasElapsed(sessionId, SequencedSessionTable.LAST_SLOT_TIME_NS, intervalMs)) {
+            slots.assignSlot(sessionId, OutboundMessage.Type.HEARTBEAT, 0);
+        }
+    }
+
+    /** A request expires between one and two timeouts after its confirmation. An open gap may hide its answer. */
+    private void expireRequests(int sessionId) {
+        long timeoutMs = layers.get(sessionId, SequencedSessionTable.REPORT_TIMEOUT_MS);
+        if (hasElapsed(sessionId, SequencedSessionTable.CHECKPOINT_TIME_NS, timeoutMs)
+                && !layers.isSet(sessionId, GAP_END_NUMBER)) {
+            lostRequests.expireRequests(sessionId, layers.get(sessionId, SequencedSessionTable.CHECKPOINT_SLOT));
+            connections.startReportTimeout(sessionId);
+        }
+    }
+
+    /** A detached session's orders are deleted and cannot be canceled, so their exposure waits for a later day. */
+    private void releaseDetachedSession(int sessionId) {
+        if (sessions.isSet(sessionId, SessionTable.IS_DETACHED)
+                && layers.get(sessionId, SequencedSessionTable.LAST_REQUEST_DAY) != state.group.getTradingDay()
+                && !sessions.isSet(sessionId, IS_RESYNC_REQUESTED)) {
+            resets.resetSession(sessionId, 0);
+        }
+    }
+
+    /** The venue has no message for the end of a day, so each order is canceled, in rounds that do not overlap. */
+    private void endOrders(int sessionId) {
+        boolean isResync = sessions.isSet(sessionId, IS_RESYNC_REQUESTED);
+        long endOfDayCount = sessions.get(sessionId, IS_CLOSING);
+        boolean isOpen = layers.getPhase(sessionId) == Phase.OPEN;
+        if (sessions.get(sessionId, UNANSWERED_COUNT) > endOfDayCount || (isResync && !isOpen)) {
+            return;
+        }
+        Reason reason = isResync ? Reason.VENUE_BREAK : Reason.DAY_EXPIRED;
+        if (sessionOrders.finishOrders(
+                        sessionId,
+                        Integer.MAX_VALUE,
+                        order -> services.lifecycle().tryCancelOrder(order, reason))
+                > 0) {
+            return;
+        }
+        if (isResync) {
+            resets.resetSession(sessionId, 0);
+            restore.finishIfReplayed();
+        } else {
+            sessionOrders.retireRequests(sessionId, Long.MAX_VALUE, Integer.MAX_VALUE);
+            sessionOrders.finishClosing(sessionId);
+        }
+    }
+
+    private boolean hasElapsed(int sessionId, Column startTimeNs, long durationMs) {
+        return services.context().journalTimeNs - layers.get(sessionId, startTimeNs)
+                >= TimeUnit.MILLISECONDS.toNanos(durationMs);
+    }
+}

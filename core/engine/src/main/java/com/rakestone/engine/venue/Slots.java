@@ -1,0 +1,181 @@
+package com.rakestone.engine.venue;
+
+import static com.rakestone.engine.state.SequencedSessionTable.CONFIRMED_SLOT;
+import static com.rakestone.engine.state.SequencedSessionTable.LAST_ASSIGNED_NUMBER;
+import static com.rakestone.engine.state.SequencedSessionTable.LAST_REQUEST_DAY;
+import static com.rakestone.engine.state.SequencedSessionTable.NEXT_SLOT;
+import static com.rakestone.engine.table.SlotTable.NO_ROW;
+
+import com.rakestone.engine.api.OutboundQueue.Phase;
+import com.rakestone.engine.api.VenueQueue;
+import com.rakestone.engine.order.EngineServices;
+import com.rakestone.engine.state.EntryContext;
+import com.rakestone.engine.state.GroupTable;
+import com.rakestone.engine.state.OutboundSlotTable;
+import com.rakestone.engine.state.RequestTable;
+import com.rakestone.engine.state.SentRequestTable;
+import com.rakestone.engine.state.SequencedSessionTable;
+import com.rakestone.engine.state.SessionTable;
+import com.rakestone.engine.state.State;
+import com.rakestone.protocol.OutboundMessage;
+import com.rakestone.protocol.sbe.SequenceResetPolicy;
+
+/** Assigns, confirms and restarts the outbound numbers of the sequenced sessions. An order or replace gets one slot, ever. */
+final class Slots {
+    /** Bounds a resend, and the orders that only the venue can end. */
+    static final int MAX_UNCONFIRMED_COUNT = 8192;
+
+    /** Leaves room for the session messages that an idle session has not confirmed yet. */
+    private static final int MIN_THROTTLED_WINDOW = 32;
+
+    /** Behind a throttle, a quarter of a second's requests have slots. */
+    private static final int THROTTLED_WINDOWS_PER_SECOND = 4;
+
+    private final State state;
+    private final EntryContext context;
+    private final SequencedSessionTable layers;
+    private final OutboundSlotTable rows;
+    private final SentRequestTable sentRequests;
+    private final UnsentRequests unsentRequests;
+
+    Slots(EngineServices services) {
+        state = services.state();
+        context = services.context();
+        layers = state.sequencedSessions;
+        rows = state.outboundSlots;
+        sentRequests = state.sentRequests;
+        unsentRequests = new UnsentRequests(services);
+    }
+
+    /** Returns the slot's row. */
+    int assignSlot(int sessionId, OutboundMessage.Type type, long argument) {
+        layers.set(sessionId, SequencedSessionTable.LAST_SLOT_TIME_NS, context.journalTimeNs);
+        return rows.addSlot(sessionId, layers.add(sessionId, NEXT_SLOT, 1) - 1, type, argument, context.wallClockNs);
+    }
+
+    /** The TestReqID is the slot itself, so the Heartbeat tells how far the venue has read. */
+    void sendTestRequest(int sessionId) {
+        assignSlot(sessionId, OutboundMessage.Type.TEST_REQUEST, layers.get(sessionId, NEXT_SLOT));
+    }
+
+    /** Gives slots to the waiting requests, in order, while the session is open and the window has room. */
+    void assignRequestSlots(int sessionId) {
+        if (layers.getPhase(sessionId) != Phase.OPEN || isDailyResetDue(sessionId)) {
+            return;
+        }
+        long endSlot = layers.get(sessionId, CONFIRMED_SLOT) + computeWindow(sessionId);
+        for (long number = state.requests.findNextNumber(sessionId, layers.get(sessionId, LAST_ASSIGNED_NUMBER));
+                number != VenueQueue.NO_REQUEST && layers.get(sessionId, NEXT_SLOT) <= endSlot;
+                number = state.requests.findNextNumber(sessionId, number)) {
+            layers.set(sessionId, LAST_ASSIGNED_NUMBER, number);
+            assignRequestSlot(sessionId, number);
+        }
+    }
+
+    /** Gives a sent cancel a further slot, which names the order's latest ID. */
+    void repeatCancel(int sessionId, int sentRequest) {
+        rows.setFlag(
+                sendRequest(sessionId, sentRequest, OutboundMessage.Type.CANCEL), OutboundSlotTable.IS_RETRY, true);
+    }
+
+    /** Ends the requests that have no slot and must not be sent any more. */
+    void dropStaleRequests(int sessionId) {
+        if (isSlotHistoryComplete(sessionId)) {
+            unsentRequests.dropStaleRequests(
+                    sessionId, layers.get(sessionId, LAST_ASSIGNED_NUMBER), context.wallClockNs);
+        }
+    }
+
+    /** Records that the venue has consumed every number up to {@code slot}. */
+    void confirmSlot(int sessionId, long slot) {
+        while (layers.get(sessionId, CONFIRMED_SLOT) < slot) {
+            rows.removeSlot(sessionId, layers.add(sessionId, CONFIRMED_SLOT, 1));
+        }
+    }
+
+    long getUnconfirmedCount(int sessionId) {
+        return layers.get(sessionId, NEXT_SLOT) - layers.get(sessionId, CONFIRMED_SLOT) - 1;
+    }
+
+    /** Returns whether the day needs a Logon with ResetSeqNumFlag. None may follow the day's first request. */
+    boolean isDailyResetDue(int sessionId) {
+        return layers.hasResetPolicy(sessionId, SequenceResetPolicy.LOGON_FLAG)
+                && layers.get(sessionId, SequencedSessionTable.NUMBERING_DAY) != state.group.getTradingDay()
+                && layers.get(sessionId, LAST_REQUEST_DAY) != state.group.getTradingDay();
+    }
+
+    /** Returns whether a restart of the numbers can affect no order. */
+    boolean isBetweenTradingDays(int sessionId) {
+        return layers.get(sessionId, LAST_REQUEST_DAY) != state.group.getTradingDay()
+                || (!state.group.isSet(GroupTable.IS_DAY_OPEN)
+                        && !state.sessions.isSet(sessionId, SessionTable.IS_CLOSING));
+    }
+
+    void restartNumbering(int sessionId) {
+        continueAt(sessionId, 1);
+        layers.set(sessionId, SequencedSessionTable.NEXT_INBOUND_NUMBER, 1);
+        layers.set(sessionId, SequencedSessionTable.NUMBERING_DAY, state.group.getTradingDay());
+    }
+
+    /** Forgets every slot, so that none is resent. Their requests stay unanswered. */
+    void continueAt(int sessionId, long nextSlot) {
+        confirmSlot(sessionId, layers.get(sessionId, NEXT_SLOT) - 1);
+        layers.set(sessionId, NEXT_SLOT, nextSlot);
+        layers.set(sessionId, CONFIRMED_SLOT, nextSlot - 1);
+        layers.set(sessionId, SequencedSessionTable.RESEND_END_SLOT, 0);
+        for (long number = state.requests.findNextNumber(sessionId, 0);
+                number != VenueQueue.NO_REQUEST;
+                number = state.requests.findNextNumber(sessionId, number)) {
+            int sentRequest = sentRequests.findByNumber(sessionId, number);
+            if (sentRequest != NO_ROW) {
+                sentRequests.set(sentRequest, SentRequestTable.FIRST_SLOT, 0);
+                sentRequests.set(sentRequest, SentRequestTable.LAST_SLOT, 0);
+            }
+        }
+    }
+
+    private void assignRequestSlot(int sessionId, long number) {
+        int kind = state.requests.getInt(state.requests.findRow(sessionId, number), RequestTable.KIND);
+        if (kind == RequestTable.END_OF_DAY
+                || (isSlotHistoryComplete(sessionId) && unsentRequests.tryDropRequest(sessionId, number))) {
+            return;
+        }
+        int sentRequest = sentRequests.addRequest(sessionId, number);
+        layers.set(sessionId, LAST_REQUEST_DAY, state.group.getTradingDay());
+        sentRequests.set(sentRequest, SentRequestTable.FIRST_SLOT, layers.get(sessionId, NEXT_SLOT));
+        sendRequest(
+                sessionId,
+                sentRequest,
+                kind == RequestTable.NEW
+                        ? OutboundMessage.Type.NEW_ORDER
+                        : kind == RequestTable.CANCEL ? OutboundMessage.Type.CANCEL : OutboundMessage.Type.REPLACE);
+    }
+
+    private int sendRequest(int sessionId, int sentRequest, OutboundMessage.Type type) {
+        long previousId = sentRequests.get(sentRequest, SentRequestTable.PREVIOUS_ID);
+        if (type == OutboundMessage.Type.CANCEL) {
+            int order = sentRequests.getOrder(sentRequest);
+            previousId = sentRequests.findLatestId(order);
+            sentRequests.setFlag(
+                    sentRequest, SentRequestTable.FOLLOWS_REPLACE, previousId != state.orders.getCurrentId(order));
+        }
+        sentRequests.set(sentRequest, SentRequestTable.LAST_SLOT, layers.get(sessionId, NEXT_SLOT));
+        int row = assignSlot(sessionId, type, previousId);
+        rows.set(row, OutboundSlotTable.REQUEST_NUMBER, sentRequests.get(sentRequest, SentRequestTable.REQUEST_NUMBER));
+        return row;
+    }
+
+    /** After a cold start or a break, a lost part of the journal may have given a waiting request a slot. */
+    private boolean isSlotHistoryComplete(int sessionId) {
+        return !state.sessions.isSet(sessionId, SessionTable.HAS_BREAK)
+                && !state.sessions.isSet(sessionId, SessionTable.FIRST_UNKNOWN_NUMBER);
+    }
+
+    private long computeWindow(int sessionId) {
+        long requestsPerSecond = state.sessions.get(sessionId, SessionTable.MAX_REQUESTS_PER_SECOND);
+        return requestsPerSecond == 0
+                ? MAX_UNCONFIRMED_COUNT
+                : Math.min(
+                        MAX_UNCONFIRMED_COUNT, MIN_THROTTLED_WINDOW + requestsPerSecond / THROTTLED_WINDOWS_PER_SECOND);
+    }
+}

@@ -1,0 +1,403 @@
+package com.rakestone.engine;
+
+import static com.rakestone.engine.EventAssertions.assertDenied;
+import static com.rakestone.engine.EventAssertions.assertEvents;
+import static com.rakestone.engine.TestOrder.buy;
+import static com.rakestone.protocol.sbe.InboundType.ACCEPTED;
+import static com.rakestone.protocol.sbe.InboundType.CANCELED;
+import static com.rakestone.protocol.sbe.InboundType.CANCEL_REJECTED;
+import static com.rakestone.protocol.sbe.InboundType.GAP_FILL;
+import static com.rakestone.protocol.sbe.InboundType.HEARTBEAT;
+import static com.rakestone.protocol.sbe.InboundType.LOGON;
+import static com.rakestone.protocol.sbe.InboundType.LOGOUT;
+import static com.rakestone.protocol.sbe.InboundType.RESEND_REQUEST;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.rakestone.engine.api.Alarm;
+import com.rakestone.engine.api.Capacities;
+import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.EngineSummary;
+import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.engine.api.OutboundQueue.Phase;
+import com.rakestone.engine.api.UnsupportedJournalException;
+import com.rakestone.protocol.Versions;
+import com.rakestone.protocol.sbe.ColdStartEntryEncoder;
+import com.rakestone.protocol.sbe.InboundType;
+import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.protocol.sbe.SequenceResetPolicy;
+import com.rakestone.protocol.sbe.SessionControlType;
+import com.rakestone.protocol.sbe.SessionDownEntryEncoder;
+import com.rakestone.protocol.sbe.SessionReconciledEntryEncoder;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The session layer: numbers, gaps, timers, days and breaks. After a first logon, the next slot and number are 3. */
+class SequencedSessionTest {
+    private static final int SECOND_DAY = 20270111;
+
+    private final EngineFixture fixture = new EngineFixture();
+    private final SequencedLink link = new SequencedLink(fixture);
+
+    @Test
+    void ordersGetSlotsOnlyAfterTheVenueConfirmsTheLogon() {
+        link.connect();
+        fixture.submitOrder(buy(1, 10, 20));
+        link.fireTimer(5000);
+        assertThat(link.takeMessages()).containsExactly("1 LOGON");
+
+        link.receive(LOGON, 0);
+        assertThat(link.takeMessages()).containsExactly("2 TEST_REQUEST");
+    }
+
+    @Test
+    void orderGetsItsSlotInTheEntryThatAdmitsIt() {
+        link.logOn();
+        fixture.submitOrder(buy(1, 10, 20));
+        assertThat(link.takeMessages()).containsExactly("3 NEW_ORDER 1");
+    }
+
+    @Test
+    void nextPrimaryResendsUnderTheSameNumbers() {
+        link.logOn();
+        fixture.submitOrder(buy(1, 10, 20));
+        fixture.failOver();
+        fixture.submitOrder(buy(2, 10, 20));
+        assertThat(link.takeMessages()).isEmpty();
+
+        link.connect();
+        link.receive(LOGON, 0);
+        link.receive(RESEND_REQUEST, 3);
+        assertThat(link.takeMessages())
+                .containsExactly(
+                        "4 LOGON",
+                        "5 TEST_REQUEST",
+                        "3 NEW_ORDER 1 resent",
+                        "4 GAP_FILL",
+                        "5 GAP_FILL",
+                        "6 TEST_REQUEST");
+        link.confirmSlots();
+        assertThat(link.takeMessages()).containsExactly("7 NEW_ORDER 2");
+    }
+
+    @Test
+    void reportsAfterAGapWaitForTheResendAndCountOnce() {
+        link.logOn();
+        fixture.submitOrder(buy(1, 10, 20));
+        fixture.submitOrder(buy(2, 10, 20));
+        link.takeMessages();
+        link.nextInboundNumber = 5;
+        assertEvents(link.receive(ACCEPTED, 2));
+        assertEvents(link.receive(CANCELED, 2));
+        assertThat(link.takeMessages()).containsExactly("5 RESEND_REQUEST 3");
+
+        assertEvents(link.receiveResent(3, ACCEPTED, 1), "ACCEPTED 1");
+        assertEvents(link.receiveResent(3, CANCELED, 1));
+        link.receiveResent(3, GAP_FILL, 5);
+        assertEvents(link.receiveResent(5, ACCEPTED, 2), "ACCEPTED 2");
+        assertThat(link.takeMessages()).containsExactly("6 TEST_REQUEST");
+    }
+
+    @Test
+    void gapsInBothDirectionsCloseAndAStalledRequestIsRepeated() {
+        link.logOn();
+        fixture.submitOrder(buy(1, 10, 20));
+        link.connect();
+        link.nextInboundNumber = 4;
+        link.receive(LOGON, 0);
+        link.receive(RESEND_REQUEST, 3);
+        assertThat(link.takeMessages())
+                .containsExactly(
+                        "4 LOGON",
+                        "5 RESEND_REQUEST 3",
+                        "3 NEW_ORDER 1 resent",
+                        "4 GAP_FILL",
+                        "5 GAP_FILL",
+                        "6 TEST_REQUEST");
+
+        link.fireTimer(1000);
+        assertThat(link.takeMessages()).containsExactly("7 RESEND_REQUEST 3", "8 TEST_REQUEST");
+        link.receiveResent(3, GAP_FILL, 6);
+        assertThat(link.queue.getPhase()).isEqualTo(Phase.RECOVERING);
+        link.confirmSlots();
+        assertThat(link.queue.getPhase()).isEqualTo(Phase.OPEN);
+    }
+
+    @Test
+    void idleSessionSendsHeartbeatsAndAnswersTestRequests() {
+        link.logOn();
+        link.fireTimer(600);
+        assertThat(link.takeMessages()).isEmpty();
+        link.fireTimer(200);
+        link.receive(InboundType.TEST_REQUEST, 0);
+        assertThat(link.takeMessages()).containsExactly("3 HEARTBEAT", "4 HEARTBEAT 3");
+    }
+
+    @Test
+    void heartbeatConfirmsOnlyATestRequestOfThisConnection() {
+        link.connect();
+        link.receive(LOGON, 0);
+        link.connect();
+        link.receive(LOGON, 0);
+        IntStream.of(0, 2, 3, 99).forEach(slot -> link.receive(HEARTBEAT, slot));
+        assertThat(link.queue.getConfirmedSlot()).isZero();
+    }
+
+    @Test
+    void logoutIsAnsweredAndEndsTheConnection() {
+        link.logOn();
+        link.receive(LOGOUT, 0);
+        fixture.submitOrder(buy(1, 10, 20));
+        assertThat(link.takeMessages()).containsExactly("3 LOGOUT");
+        link.logOn();
+        assertThat(link.queue.getNextSlot()).isEqualTo(7);
+    }
+
+    @Test
+    void throttledSessionNumbersABoundedWindowAndEndsTheRestLocally() {
+        link.maxRequestsPerSecond = 400;
+        link.logOn();
+        IntStream.rangeClosed(1, 140).forEach(id -> fixture.submitOrder(buy(id, 1, 20)));
+        assertThat(link.takeMessages()).hasSize(132);
+
+        fixture.cancelOrder(200, 133);
+        assertEvents(link.receive(ACCEPTED, 1), "ACCEPTED 1", "CANCELED 133 CANCEL_REQUESTED");
+        assertThat(link.takeMessages()).containsExactly("135 NEW_ORDER 134");
+    }
+
+    @Test
+    void orderWithoutASlotEndsWhileTheVenueIsUnreachable() {
+        link.fireTimer(0);
+        fixture.submitOrder(buy(1, 10, 20));
+        fixture.applyCommand(new Command.Kill(HaltTarget.FIRM));
+        assertEvents(link.fireTimer(200), "CANCELED 1 KILL_SWITCH");
+    }
+
+    @Test
+    void sessionComesUpWhenItOpens() {
+        fixture.applyEntry(new SessionDownEntryEncoder().wrap(fixture.body, 0).sessionId(1));
+        link.connect();
+        link.receive(LOGON, 0);
+        assertDenied(fixture.submitOrder(buy(1, 10, 20)), Reason.SESSION_DOWN);
+        assertEvents(link.receive(HEARTBEAT, 2), "SESSION_UP 0", "SESSION_UP 0");
+    }
+
+    /** Counterexample C of journal/fix-sessions.md. */
+    @Test
+    void venueThatADelayedResetHasRewoundGetsNoResend() {
+        link.logOn();
+        fixture.submitOrder(buy(1, 10, 20));
+        link.takeMessages();
+        link.receive(RESEND_REQUEST, 2);
+
+        assertThat(link.takeMessages()).isEmpty();
+        assertThat(fixture.output.alarms)
+                .extracting(Alarm::detail)
+                .singleElement()
+                .asString()
+                .contains("requests 2 again");
+        assertThat(link.queue.mayConnect()).isFalse();
+        link.connect();
+        assertThat(link.takeMessages()).isEmpty();
+    }
+
+    @Test
+    void resyncRestartsBrokenNumbersAndCancelsEveryOrder() {
+        link.logOn();
+        fixture.submitOrder(buy(1, 10, 20));
+        fixture.submitOrder(buy(2, 10, 20));
+        link.receive(ACCEPTED, 1);
+        link.connect();
+        link.nextInboundNumber = 1;
+        link.receive(LOGON, 0);
+        assertDenied(fixture.submitOrder(buy(3, 10, 20)), Reason.VENUE_BREAK);
+
+        fixture.applyCommand(new Command.ResyncSessions(1));
+        link.connect();
+        assertThat(link.takeMessages()).containsExactly("1 LOGON 1");
+        link.nextInboundNumber = 1;
+        link.receive(LOGON, 0);
+        link.confirmSlots();
+        link.fireTimer(SequencedLink.REPORT_TIMEOUT_MS);
+        assertEvents(link.receive(CANCEL_REJECTED, 2, Reason.UNKNOWN_ORDER), "CANCELED 2 VENUE_BREAK");
+        link.fireTimer(200);
+        assertEvents(link.receive(CANCELED, 1), "CANCELED 1 VENUE_BREAK");
+        assertEvents(link.fireTimer(200), "SESSION_UP 0", "SESSION_UP 0");
+        assertThat(link.takeMessages()).noneMatch(message -> message.contains("NEW_ORDER"));
+        assertThat(fixture.getActiveAlarms()).isEmpty();
+    }
+
+    @Test
+    void dayCloseCancelsTheOpenOrdersAtTheVenue() {
+        link.logOn();
+        for (int id = 1; id <= 2; id++) {
+            fixture.submitOrder(buy(id, 10, 20));
+            link.receive(ACCEPTED, id);
+        }
+        link.takeMessages();
+        closeDay();
+        assertThat(link.takeMessages()).containsExactly("5 CANCEL 0 of 1", "6 CANCEL 0 of 2");
+        assertEvents(link.receive(CANCELED, 1), "CANCELED 1 DAY_EXPIRED");
+        assertEvents(link.fireTimer(200));
+        assertEvents(link.receive(CANCEL_REJECTED, 2, Reason.TOO_LATE), "CANCELED 2 DAY_EXPIRED");
+        assertEvents(link.fireTimer(200), "DAY_CLOSED 0", "DAY_CLOSED 0");
+        assertThat(fixture.engine.getSummary().dayState()).isEqualTo(EngineSummary.DayState.CLOSED);
+    }
+
+    @Test
+    void resetFlagIsSentOnlyBeforeTheFirstOrderOfADay() {
+        link.resetPolicy = SequenceResetPolicy.LOGON_FLAG;
+        link.connect();
+        link.connect();
+        assertThat(link.takeMessages()).containsExactly("1 LOGON 1");
+        tradeOneOrder();
+        link.connect();
+        assertThat(link.takeMessages()).containsExactly("4 LOGON");
+        link.logOn();
+
+        openNextDay();
+        fixture.submitOrder(buy(1, 10, 20));
+        link.fireTimer(0);
+        assertThat(link.takeMessages()).containsExactly("7 LOGOUT");
+        link.connect();
+        link.nextInboundNumber = 1;
+        link.receive(LOGON, 0);
+        assertThat(link.takeMessages()).containsExactly("1 LOGON 1", "2 TEST_REQUEST");
+        link.confirmSlots();
+        assertThat(link.takeMessages()).containsExactly("3 NEW_ORDER 1");
+    }
+
+    @Test
+    void scheduledResetIsAcceptedBetweenDays() {
+        link.resetPolicy = SequenceResetPolicy.VENUE_SCHEDULE;
+        tradeOneOrder();
+        openNextDay();
+        link.connect();
+        link.nextInboundNumber = 1;
+        link.receive(LOGON, 0);
+        link.connect();
+        assertThat(link.takeMessages()).containsExactly("1 LOGON");
+        assertThat(fixture.getActiveAlarms()).isEmpty();
+    }
+
+    @Test
+    void scheduledResetDuringADayIsABreak() {
+        link.resetPolicy = SequenceResetPolicy.VENUE_SCHEDULE;
+        tradeOneOrder();
+        link.connect();
+        link.nextInboundNumber = 1;
+        link.receive(LOGON, 0);
+        assertThat(fixture.getActiveAlarms()).containsExactly(Alarm.Kind.VENUE_BREAK);
+    }
+
+    @Test
+    void detachedSessionKeepsItsExposureUntilALaterDay() {
+        link.logOn();
+        fixture.submitOrder(buy(1, 10, 20));
+        link.applyControl(SessionControlType.DISCONNECT);
+        closeDay();
+        fixture.applyCommand(new Command.DetachSessions(1));
+        link.logOn();
+        link.fireTimer(200);
+        assertThat(fixture.getExposure().workingNotional()).isEqualTo(200);
+
+        fixture.applyCommand(new Command.OpenDay(SECOND_DAY));
+        link.fireTimer(200);
+        link.fireTimer(200);
+        assertThat(fixture.getExposure().workingNotional()).isZero();
+        assertThat(fixture.getActiveAlarms()).isEmpty();
+    }
+
+    @Test
+    void venueThatIsAheadOfAnOldJournalStartsARestore() {
+        link.logOn();
+        fixture.startEpoch();
+        fixture.applyEntry(new ColdStartEntryEncoder().wrap(fixture.body, 0));
+        link.connect();
+        link.nextInboundNumber = 90;
+        link.receive(LOGOUT, 50);
+        assertThat(fixture.engine.getJournalGeneration()).isPositive();
+
+        link.connect();
+        link.receive(LOGON, 0);
+        assertThat(link.takeMessages()).containsExactly("50 LOGON", "51 RESEND_REQUEST 3");
+    }
+
+    @Test
+    void venueThatIsAheadOfACompleteJournalIsABreak() {
+        link.logOn();
+        link.connect();
+        link.receive(LOGOUT, 50);
+        assertThat(link.queue.mayConnect()).isFalse();
+    }
+
+    @Test
+    void garbledInputRaisesAnAlarmAndUndecodableReportsABreak() {
+        link.logOn();
+        link.receive(InboundType.GARBLED, 0, message -> message.text = "CheckSum\n12");
+        link.nextInboundNumber--;
+        link.receive(InboundType.UNEXPECTED, 0, message -> message.text = "LastPx is x");
+        assertThat(fixture.output.alarms)
+                .extracting(alarm -> alarm.kind() + alarm.detail().replaceFirst("journal index \\d+", ""))
+                .containsExactly(
+                        "MALFORMED_ENTRY: session 1 (VENUE1) received garbled input: CheckSum?12",
+                        "VENUE_BREAK: session 1 (VENUE1): CONTRADICTORY_REPORT at number 3: LastPx is x");
+    }
+
+    @Test
+    void sequenceResetThatSkipsMessagesIsABreak() {
+        link.logOn();
+        link.receive(InboundType.SEQUENCE_RESET, 9);
+        assertThat(fixture.getActiveAlarms()).containsExactly(Alarm.Kind.VENUE_BREAK);
+    }
+
+    @Test
+    void sessionKeepsItsProtocol() {
+        reconcileSession();
+        link.connect();
+        assertThat(link.takeMessages()).isEmpty();
+        assertThat(fixture.getActiveAlarms()).containsExactly(Alarm.Kind.MALFORMED_ENTRY);
+    }
+
+    @Test
+    void sequencedSessionRefusesAnEpochLogon() {
+        link.logOn();
+        reconcileSession();
+        assertThat(fixture.output.reconciledLogonNumbers).isEmpty();
+    }
+
+    @Test
+    void version2LacksTheEntries() {
+        EngineFixture oldGroup = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), Versions.V2);
+        assertThatThrownBy(new SequencedLink(oldGroup)::connect).isInstanceOf(UnsupportedJournalException.class);
+    }
+
+    private void reconcileSession() {
+        fixture.applyEntry(new SessionReconciledEntryEncoder()
+                .wrap(fixture.body, 0)
+                .epoch(fixture.epoch)
+                .logonNumber(1)
+                .lastRequestNumber(0)
+                .maxRequestsPerSecond(0)
+                .sessionId(1));
+    }
+
+    private void tradeOneOrder() {
+        link.logOn();
+        fixture.submitOrder(buy(1, 10, 20));
+        link.receive(InboundType.REJECTED, 1);
+    }
+
+    private void closeDay() {
+        fixture.applyCommand(new Command.CloseDay());
+        IntStream.rangeClosed(2, 4).forEach(venueId -> fixture.getVenue(venueId).confirmRequests());
+        link.fireTimer(0);
+    }
+
+    private void openNextDay() {
+        closeDay();
+        fixture.applyCommand(new Command.OpenDay(SECOND_DAY));
+        fixture.logOnStrategies();
+        link.tradingDay = SECOND_DAY;
+    }
+}
