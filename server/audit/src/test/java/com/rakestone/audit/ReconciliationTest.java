@@ -132,7 +132,7 @@ class ReconciliationTest {
     void rowWrittenAfterTheLedgerWasOpenedIsNotBreak() {
         long settledLength = venue.writeLedger(directory.resolve("earlier")).length();
         venue.addUnreportedFill(1, 1);
-        LedgerFile ledger = new LedgerFile("ALPHA", venue.writeLedger(directory).path(), settledLength);
+        LedgerFile ledger = new LedgerFile("ALPHA", venue.writeLedger(directory).path(), settledLength, false);
         assertThat(reconcileLedger(ledger, TradingDays.ALL).getBreaks()).isEmpty();
     }
 
@@ -141,6 +141,7 @@ class ReconciliationTest {
     void venueWithoutLedgerIsBreakIfSelected(boolean isSelected) {
         Reconciliation result = Reconciliation.run(
                 journal.writeJournal(),
+                List.of(),
                 List.of(),
                 JournalScript.createOptions(TradingDays.ALL, null),
                 name -> isSelected,
@@ -196,6 +197,7 @@ class ReconciliationTest {
         return Reconciliation.run(
                 journal.writeJournal(),
                 List.of(ledger),
+                List.of(),
                 JournalScript.createOptions(tradingDay, null),
                 name -> true,
                 true);

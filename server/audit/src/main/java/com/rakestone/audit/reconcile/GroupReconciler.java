@@ -6,11 +6,14 @@ import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.CommandResult;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.protocol.VenueReport;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import org.agrona.CloseHelper;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.MutableLong;
 
 /** Passes each journaled report to the reconciler of its session. */
 final class GroupReconciler implements ReplayListener, AutoCloseable {
@@ -19,7 +22,11 @@ final class GroupReconciler implements ReplayListener, AutoCloseable {
     private final Reconciliation result;
     private final Int2ObjectHashMap<SessionReconciler> sessions = new Int2ObjectHashMap<>();
 
+    private final Map<Integer, FixSession> fixSessions = new TreeMap<>();
+
     private boolean mayHaveNewSessions = true;
+
+    private record FixSession(String venue, StatementReconciler statement, MutableLong executionCount) {}
 
     GroupReconciler(Replay replay, List<LedgerFile> ledgers, Reconciliation result) {
         this.replay = replay;
@@ -44,6 +51,11 @@ final class GroupReconciler implements ReplayListener, AutoCloseable {
         if (session != null) {
             session.compareReport(report);
         }
+        FixSession fixSession = report.isExecution ? fixSessions.get(report.sessionId) : null;
+        if (fixSession != null) {
+            fixSession.executionCount().increment();
+            fixSession.statement().compareExecution(report, replay);
+        }
     }
 
     @Override
@@ -62,6 +74,20 @@ final class GroupReconciler implements ReplayListener, AutoCloseable {
     void finishSessions() {
         openNewSessions();
         new TreeMap<>(sessions).values().forEach(SessionReconciler::finishSession);
+        fixSessions.forEach((sessionId, session) -> {
+            long executionCount = session.executionCount().get();
+            int unansweredCount = replay.getEngine().getVenueQueue(sessionId).getUnansweredCount();
+            result.addSession(
+                    new SessionSummary(
+                            replay.getGroupId(),
+                            sessionId,
+                            session.venue(),
+                            0,
+                            executionCount,
+                            executionCount,
+                            unansweredCount),
+                    new BitSet());
+        });
     }
 
     @Override
@@ -73,6 +99,12 @@ final class GroupReconciler implements ReplayListener, AutoCloseable {
         mayHaveNewSessions = false;
         for (Topology.Session session : replay.getReferenceData().sessions()) {
             result.addJournalVenue(session.venue());
+            StatementReconciler statement = result.findStatement(session.venue());
+            if (statement != null) {
+                fixSessions.putIfAbsent(
+                        session.sessionId(), new FixSession(session.venue(), statement, new MutableLong()));
+                continue;
+            }
             for (LedgerFile ledger : ledgers) {
                 if (ledger.venue().equals(session.venue()) && !sessions.containsKey(session.sessionId())) {
                     sessions.put(

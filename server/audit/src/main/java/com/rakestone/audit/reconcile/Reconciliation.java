@@ -3,6 +3,7 @@ package com.rakestone.audit.reconcile;
 import com.rakestone.audit.replay.GroupJournal;
 import com.rakestone.audit.replay.Replay;
 import com.rakestone.audit.replay.ReplayOptions;
+import com.rakestone.protocol.TradingDays;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -11,6 +12,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The result of comparing journals with ledgers. It counts every break and keeps the first {@link #MAX_LISTED_BREAKS}. */
 public final class Reconciliation {
@@ -20,12 +23,13 @@ public final class Reconciliation {
     private final List<SessionSummary> sessions = new ArrayList<>();
     private final Map<String, BitSet> ledgerSessionIds = new TreeMap<>();
     private final Set<String> uncomparedVenues = new TreeSet<>();
+    private final Map<String, StatementReconciler> statementsByVenue = new TreeMap<>();
     private long breakCount;
 
     private Reconciliation() {}
 
     /**
-     * Compares the sessions of {@code journals} with {@code ledgers}.
+     * Compares the sessions of {@code journals} with {@code ledgers} and {@code statements}, which have different venues.
      *
      * @param isVenueSelected whether it is a break if a venue of the journals has no ledger
      * @param hasAllGroups whether a session that is in none of {@code journals} is a break
@@ -33,10 +37,16 @@ public final class Reconciliation {
     public static Reconciliation run(
             List<GroupJournal> journals,
             List<LedgerFile> ledgers,
+            List<ExecutionStatement> statements,
             ReplayOptions options,
             Predicate<String> isVenueSelected,
             boolean hasAllGroups) {
         Reconciliation result = new Reconciliation();
+        Stream.concat(
+                        statements.stream(),
+                        ledgers.stream().filter(LedgerFile::isFix).map(ExecutionStatement::readLedger))
+                .forEach(statement ->
+                        result.statementsByVenue.put(statement.venue, new StatementReconciler(statement, result)));
         for (GroupJournal journal : journals) {
             try (Replay replay = new Replay(journal, options);
                     GroupReconciler reconciler = new GroupReconciler(replay, ledgers, result)) {
@@ -44,17 +54,26 @@ public final class Reconciliation {
                 reconciler.finishSessions();
             }
         }
+        result.statementsByVenue
+                .values()
+                .forEach(statement -> statement.reportUnmatchedExecutions(
+                        day -> options.tradingDay() == TradingDays.ALL || options.tradingDay() == day,
+                        sessionId -> hasAllGroups
+                                || result.sessions.stream().anyMatch(session -> session.sessionId() == sessionId)));
+        result.uncomparedVenues.removeAll(result.statementsByVenue.keySet());
         ledgers.forEach(ledger -> result.uncomparedVenues.remove(ledger.venue()));
         result.uncomparedVenues.stream()
                 .filter(isVenueSelected)
-                .forEach(venue -> result.addBreak(new Break(
-                        Break.Kind.LEDGER_MISSING,
-                        0,
-                        0,
-                        venue,
-                        0,
-                        0,
-                        "the journal has a session at this venue, but its ledger was not given")));
+                .forEach(
+                        venue -> result.addBreak(
+                                new Break(
+                                        Break.Kind.LEDGER_MISSING,
+                                        0,
+                                        0,
+                                        venue,
+                                        0,
+                                        0,
+                                        "the journal has a session at this venue, but its ledger, FIX log or executions were not given")));
         if (hasAllGroups) {
             result.ledgerSessionIds.forEach(result::reportUnknownSessions);
         }
@@ -76,6 +95,11 @@ public final class Reconciliation {
     /** Returns the venues of the journals that had no ledger, selected or not. */
     public List<String> getUncomparedVenues() {
         return List.copyOf(uncomparedVenues);
+    }
+
+    @Nullable
+    StatementReconciler findStatement(String venue) {
+        return statementsByVenue.get(venue);
     }
 
     void addJournalVenue(String venue) {

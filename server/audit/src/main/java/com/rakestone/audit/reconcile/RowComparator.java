@@ -11,13 +11,11 @@ import com.rakestone.protocol.sbe.Side;
 import com.rakestone.venue.ledger.LedgerNames;
 import com.rakestone.venue.ledger.LedgerRow;
 import com.rakestone.venue.ledger.LedgerRowType;
-import java.util.ArrayList;
-import java.util.List;
 
 /** Compares a ledger row with the journal's version of it. Each method returns the differences; empty if there is none. */
 final class RowComparator {
     private final LedgerNames names;
-    private final List<String> differences = new ArrayList<>();
+    private final Differences differences = new Differences();
     private final long[] request = RequestRecord.allocateRecords(1);
     private final byte[] instructions = new byte[OrderInstructions.LENGTH];
 
@@ -28,7 +26,7 @@ final class RowComparator {
     String compareRequest(VenueQueue queue, ReferenceSnapshot referenceData, LedgerRow row) {
         queue.copyRequest(row.getRequestNumber(), request, 0);
         int kind = RequestRecord.getKind(request, 0);
-        compareValue("type", getRowType(kind), row.getType());
+        differences.compareValue("type", getRowType(kind), row.getType());
         compareOrderKey(
                 RequestRecord.getTradingDay(request, 0),
                 RequestRecord.getStrategyId(request, 0),
@@ -42,39 +40,44 @@ final class RowComparator {
                     OrderTerms.getSide(attributes),
                     row);
             boolean hasInstructions = RequestRecord.copyInstructions(request, 0, instructions, 0) != 0;
-            compareValue(
+            differences.compareValue(
                     "instructions",
                     hasInstructions ? OrderInstructions.copyOf(instructions, 0) : OrderInstructions.NONE,
                     row.getInstructions());
         } else {
-            compareNumber("client_order_id", RequestRecord.getClientOrderId(request, 0), row.getClientOrderId());
+            differences.compareNumber(
+                    "client_order_id", RequestRecord.getClientOrderId(request, 0), row.getClientOrderId());
         }
         if (kind == RequestRecord.NEW || kind == RequestRecord.REPLACE) {
-            compareAmounts(RequestRecord.getQuantity(request, 0), RequestRecord.getPrice(request, 0), row);
+            differences.compareAmounts(
+                    RequestRecord.getQuantity(request, 0),
+                    RequestRecord.getPrice(request, 0),
+                    row.getQuantity(),
+                    row.getPrice());
         }
-        return takeDifferences();
+        return differences.takeDescription();
     }
 
     String compareOrderReport(VenueReport report, LedgerRow row) {
-        compareValue("type", report.getType(), row.getType().getEventType());
-        compareValue("reason", report.getReason(), row.getReason());
-        compareNumber("request_number", report.requestNumber, row.getRequestNumber());
+        differences.compareValue("type", report.getType(), row.getType().getEventType());
+        differences.compareValue("reason", report.getReason(), row.getReason());
+        differences.compareNumber("request_number", report.requestNumber, row.getRequestNumber());
         compareOrderKey(report.tradingDay, report.strategyId, report.orderId, row);
-        return takeDifferences();
+        return differences.takeDescription();
     }
 
     String compareExecution(VenueReport report, ReferenceSnapshot referenceData, LedgerRow row) {
-        compareValue("type", report.getType(), row.getType().getEventType());
-        compareNumber("execution_id", report.executionId, row.getExecutionId());
-        compareNumber("client_order_id", report.clientOrderId, row.getClientOrderId());
+        differences.compareValue("type", report.getType(), row.getType().getEventType());
+        differences.compareNumber("execution_id", report.executionId, row.getExecutionId());
+        differences.compareNumber("client_order_id", report.clientOrderId, row.getClientOrderId());
         compareOrderKey(report.tradingDay, report.strategyId, report.orderId, row);
         compareInstrument(
                 report.getAccount(referenceData.accounts()),
                 report.getSymbol(referenceData.symbols()),
                 report.getSide(),
                 row);
-        compareAmounts(report.quantity, report.price, row);
-        return takeDifferences();
+        differences.compareAmounts(report.quantity, report.price, row.getQuantity(), row.getPrice());
+        return differences.takeDescription();
     }
 
     private static LedgerRowType getRowType(int kind) {
@@ -87,9 +90,9 @@ final class RowComparator {
     }
 
     private void compareOrderKey(int tradingDay, int strategyId, long orderId, LedgerRow row) {
-        compareNumber("trading_day", tradingDay, row.getTradingDay());
-        compareNumber("strategy", strategyId, row.getStrategyId());
-        compareNumber("order_id", orderId, row.getOrderId());
+        differences.compareNumber("trading_day", tradingDay, row.getTradingDay());
+        differences.compareNumber("strategy", strategyId, row.getStrategyId());
+        differences.compareNumber("order_id", orderId, row.getOrderId());
     }
 
     /** Returns the fields that an operator needs to correct a position for {@code row}. */
@@ -103,40 +106,8 @@ final class RowComparator {
     }
 
     private void compareInstrument(String account, String symbol, Side side, LedgerRow row) {
-        compareValue("account", account, names.accounts().getNameOrEmpty(row.getAccountId()));
-        compareValue("symbol", symbol, names.symbols().getNameOrEmpty(row.getSymbolId()));
-        compareValue("side", side, row.getSide());
-    }
-
-    private void compareAmounts(long quantity, long price, LedgerRow row) {
-        compareNumber("quantity", quantity, row.getQuantity());
-        if (price != row.getPrice()) {
-            addDifference("price", Prices.format(price), Prices.format(row.getPrice()));
-        }
-    }
-
-    private void compareNumber(String fieldName, long journalValue, long ledgerValue) {
-        if (journalValue != ledgerValue) {
-            addDifference(fieldName, journalValue, ledgerValue);
-        }
-    }
-
-    private void compareValue(String fieldName, Object journalValue, Object ledgerValue) {
-        if (!journalValue.equals(ledgerValue)) {
-            addDifference(fieldName, journalValue, ledgerValue);
-        }
-    }
-
-    private void addDifference(String fieldName, Object journalValue, Object ledgerValue) {
-        differences.add(fieldName + " is " + journalValue + " in the journal and " + ledgerValue + " at the venue");
-    }
-
-    private String takeDifferences() {
-        if (differences.isEmpty()) {
-            return "";
-        }
-        String text = String.join("; ", differences);
-        differences.clear();
-        return text;
+        differences.compareValue("account", account, names.accounts().getNameOrEmpty(row.getAccountId()));
+        differences.compareValue("symbol", symbol, names.symbols().getNameOrEmpty(row.getSymbolId()));
+        differences.compareValue("side", side, row.getSide());
     }
 }

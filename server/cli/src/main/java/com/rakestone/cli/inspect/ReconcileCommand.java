@@ -1,6 +1,7 @@
 package com.rakestone.cli.inspect;
 
 import com.rakestone.audit.reconcile.Break;
+import com.rakestone.audit.reconcile.ExecutionStatement;
 import com.rakestone.audit.reconcile.LedgerFile;
 import com.rakestone.audit.reconcile.Reconciliation;
 import com.rakestone.audit.reconcile.SessionSummary;
@@ -11,21 +12,26 @@ import com.rakestone.cli.Report;
 import com.rakestone.cli.Table;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.InvalidInputException;
+import com.rakestone.config.SessionConfiguration;
 import com.rakestone.venue.ledger.LedgerReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code rakestone reconcile}. */
 @Command(
         name = "reconcile",
-        description = "Compare the journal with each venue's ledger. Exits with 1 if there is a break.")
+        description =
+                "Compare the journal with each venue's ledger, FIX log or executions. Exits with 1 if there is a break.")
 public final class ReconcileCommand extends ReplayCommand {
     @Option(
             names = "--ledger",
@@ -46,18 +52,25 @@ public final class ReconcileCommand extends ReplayCommand {
             description = "How long a report may take to reach the journal while trading (default: 1).")
     Duration settleTime = Duration.ofSeconds(1);
 
+    @Mixin
+    final StatementOptions statementOptions = new StatementOptions();
+
     @Override
     int runReplay(ReplayOptions options, Report report) {
-        List<Path> requiredPaths = listLedgerPaths();
+        Map<String, ExecutionStatement> statements = statementOptions.readStatements(this::findVenueSymbols);
+        statements.keySet().removeIf(venue -> !isVenueSelected(venue));
+        List<Path> requiredPaths = listLedgerPaths(statements.keySet());
         List<LedgerFile> ledgers = Stream.concat(
                         requiredPaths.stream(),
                         streamOptionalLedgerPaths().filter(path -> !requiredPaths.contains(path)))
                 .map(LedgerFile::open)
-                .filter(ledger -> isVenueSelected(ledger.venue()))
+                .filter(ledger -> isVenueSelected(ledger.venue()) && !statements.containsKey(ledger.venue()))
                 .toList();
         for (String venue : venueNames) {
-            if (ledgers.stream().noneMatch(ledger -> ledger.venue().equals(venue))) {
-                throw new InvalidInputException("--venue " + venue + " has no ledger in --ledger or the configuration");
+            if (!statements.containsKey(venue)
+                    && ledgers.stream().noneMatch(ledger -> ledger.venue().equals(venue))) {
+                throw new InvalidInputException("--venue " + venue
+                        + " has no ledger in --ledger or the configuration, and no --fix-log or --executions");
             }
         }
         if (ledgers.stream().map(LedgerFile::venue).distinct().count() < ledgers.size()) {
@@ -67,15 +80,14 @@ public final class ReconcileCommand extends ReplayCommand {
         List<GroupJournal> journals = data.openJournals();
         boolean hasAllGroups = data.dataDirectory == null
                 && journals.size() == data.configuration.get().groups().size();
-        Reconciliation result = Reconciliation.run(journals, ledgers, options, this::isVenueSelected, hasAllGroups);
+        Reconciliation result = Reconciliation.run(
+                journals, ledgers, List.copyOf(statements.values()), options, this::isVenueSelected, hasAllGroups);
         for (LedgerFile ledger : ledgers) {
-            if (requiredPaths.contains(ledger.path())
-                    && result.getSessions().stream()
-                            .noneMatch(session -> session.venue().equals(ledger.venue()))) {
-                throw new InvalidInputException(
-                        ledger.path() + ": the journal has no session at venue " + ledger.venue());
+            if (requiredPaths.contains(ledger.path())) {
+                requireSession(result, ledger.venue(), ledger.path().toString());
             }
         }
+        statements.keySet().forEach(venue -> requireSession(result, venue, "--fix-log or --executions"));
         report.addValue("break_count", result.getBreakCount());
         report.addValue("venues_not_compared", result.getUncomparedVenues());
         report.addValue("all_groups_read", hasAllGroups);
@@ -88,16 +100,28 @@ public final class ReconcileCommand extends ReplayCommand {
         return venueNames.isEmpty() || venueNames.contains(venue);
     }
 
-    private List<Path> listLedgerPaths() {
+    private static void requireSession(Reconciliation result, String venue, String source) {
+        if (result.getSessions().stream().noneMatch(session -> session.venue().equals(venue))) {
+            throw new InvalidInputException(source + ": the journal has no session at venue " + venue);
+        }
+    }
+
+    /** The journal has no mapping of symbols, so a statement needs the configuration. */
+    private Map<String, String> findVenueSymbols(String venue) {
+        return data.configuration.get().getVenue(venue).getFix().getVenueSymbols();
+    }
+
+    private List<Path> listLedgerPaths(Set<String> venuesWithStatement) {
         if (!ledgerPaths.isEmpty()) {
             return ledgerPaths;
         }
         ClusterConfiguration configuration = data.configuration.get();
         return data.groupOption.selectGroups(configuration).stream()
                 .flatMap(group -> configuration.getSessionsOfGroup(group.id()).stream())
-                .filter(session -> isVenueSelected(session.venue()))
-                .map(session -> LedgerReader.getLedgerPath(
-                        configuration.getVenue(session.venue()).getDataDirectory()))
+                .map(SessionConfiguration::venue)
+                .filter(venue -> isVenueSelected(venue) && !venuesWithStatement.contains(venue))
+                .flatMap(venue -> configuration.getVenue(venue).dataDirectory().stream())
+                .map(LedgerReader::getLedgerPath)
                 .distinct()
                 .toList();
     }
@@ -106,7 +130,8 @@ public final class ReconcileCommand extends ReplayCommand {
     private Stream<Path> streamOptionalLedgerPaths() {
         return ledgerPaths.isEmpty()
                 ? data.configuration.get().venues().stream()
-                        .map(venue -> LedgerReader.getLedgerPath(venue.getDataDirectory()))
+                        .flatMap(venue -> venue.dataDirectory().stream())
+                        .map(LedgerReader::getLedgerPath)
                         .filter(Files::exists)
                 : Stream.empty();
     }

@@ -1,0 +1,53 @@
+package com.rakestone.audit.reconcile;
+
+import com.rakestone.audit.reconcile.VenueExecution.OrderKey;
+import com.rakestone.config.csv.CsvColumns;
+import com.rakestone.config.csv.CsvReader;
+import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.Side;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+
+/** Reads a venue's export of its executions, which may have further columns. */
+final class ExecutionCsv {
+    private static final CsvColumns COLUMNS = CsvColumns.of("execution_id", "symbol", "side", "quantity", "price")
+            .withOptional("type", "cl_ord_id", "account")
+            .withUnknownAllowed();
+    private static final List<EventType> TYPES = List.of(EventType.FILLED, EventType.BUSTED);
+    private static final List<Side> SIDES = List.of(Side.BUY, Side.SELL, Side.SELL_SHORT);
+    private static final Pattern ROUNDED_NUMBER = Pattern.compile("\\d([.,]\\d+)?E\\+\\d+");
+
+    private ExecutionCsv() {}
+
+    static void readExecutions(Path file, Consumer<VenueExecution> consumer) {
+        try (CsvReader reader = CsvReader.open(file, COLUMNS)) {
+            while (reader.readRow()) {
+                consumer.accept(new VenueExecution(
+                        file.getFileName() + " line " + reader.getLineNumber(),
+                        !reader.isEmpty("type") && reader.getEnum("type", TYPES) == EventType.BUSTED,
+                        readExecutionId(reader),
+                        0,
+                        OrderKey.parseClOrdId(reader.getText("cl_ord_id")),
+                        reader.getText("account"),
+                        reader.getName("symbol"),
+                        reader.getEnum("side", SIDES) == Side.BUY,
+                        reader.getLong("quantity", 1, Long.MAX_VALUE),
+                        reader.getPrice("price", 1)));
+            }
+        }
+    }
+
+    private static long readExecutionId(CsvReader reader) {
+        String text = reader.getText("execution_id");
+        if (text.isEmpty()) {
+            throw reader.createError("execution_id", "is empty");
+        }
+        if (ROUNDED_NUMBER.matcher(text).matches()) {
+            throw reader.createError("execution_id", "was rounded by a spreadsheet; use the venue's original file");
+        }
+        return InboundMessage.toExecutionId(text);
+    }
+}

@@ -1,0 +1,45 @@
+package com.rakestone.audit.reconcile;
+
+import com.rakestone.protocol.FixOrderId;
+import com.rakestone.protocol.Prices;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A fill or bust in a FIX venue's record. A field that the record omits is 0, empty or null, and is not compared.
+ *
+ * @param location where the record has it, such as {@code line 12}
+ * @param executionId of the fill, also in its bust
+ * @param symbol the venue's name
+ */
+record VenueExecution(
+        String location,
+        boolean isBust,
+        long executionId,
+        int sessionId,
+        @Nullable OrderKey order,
+        String account,
+        String symbol,
+        boolean isBuy,
+        long quantity,
+        long price) {
+    /** @param clientOrderId any ID of the order's chain */
+    record OrderKey(int tradingDay, int strategyId, long clientOrderId) {
+        /** Returns null for an ID that no gateway made, such as that of a manual trade. */
+        static @Nullable OrderKey parseClOrdId(String text) {
+            FixOrderId id = new FixOrderId();
+            return id.tryParse(text) && id.getStrategyId() != FixOrderId.GATEWAY_STRATEGY_ID
+                    ? new OrderKey(id.getTradingDay(), id.getStrategyId(), id.getClientOrderId())
+                    : null;
+        }
+    }
+
+    /** Returns the fields that an operator needs to correct a position. */
+    static String describeTerms(String account, String symbol, boolean isBuy, long quantity, long price) {
+        return "account " + account + ", symbol " + symbol + ", side " + formatSide(isBuy) + ", quantity " + quantity
+                + ", price " + Prices.format(price);
+    }
+
+    static String formatSide(boolean isBuy) {
+        return isBuy ? "BUY" : "SELL";
+    }
+}
