@@ -123,11 +123,8 @@ final class FaultNetwork implements AutoCloseable {
             Map<Address, ProxyLink> proxies) {
         for (VenueConfiguration venue : configuration.venues()) {
             if (faults.stream().anyMatch(fault -> affectsVenueLink(fault, gateway, venue.name()))) {
-                ProxyLink proxy = openProxy(
-                        venue.address(),
-                        new Withholding(
-                                venue.isFix() ? Framing.FIX : Framing.ofFrameTypes(FaultNetwork::isVenueRequest),
-                                createTermination(configuration, venue)));
+                boolean hasStall = faults.stream().anyMatch(fault -> isStall(fault, gateway));
+                ProxyLink proxy = openProxy(venue.address(), hasStall ? createWithholding(configuration, venue) : null);
                 proxies.put(venue.address(), proxy);
                 venueLinks.add(new VenueLink(gateway, venue.name(), proxy));
             }
@@ -144,6 +141,12 @@ final class FaultNetwork implements AutoCloseable {
                             : Address.ofLoopback(proxy.getAddress().getPort());
                 })
                 .write(file);
+    }
+
+    private static Withholding createWithholding(ClusterConfiguration configuration, VenueConfiguration venue) {
+        return new Withholding(
+                venue.isFix() ? Framing.FIX : Framing.ofFrameTypes(FaultNetwork::isVenueRequest),
+                createTermination(configuration, venue));
     }
 
     private static @Nullable TlsTermination createTermination(
@@ -169,10 +172,14 @@ final class FaultNetwork implements AutoCloseable {
     }
 
     private static boolean affectsVenueLink(Fault fault, GatewayNode source, String venue) {
-        return fault.target().includesGroup(source.getGroupId())
-                && (fault.action() == FaultAction.STALL_THEN_PAUSE
-                        || (fault.action() == FaultAction.ISOLATE_FROM_VENUE
-                                && fault.target().includesVenue(venue)));
+        return isStall(fault, source)
+                || (fault.action() == FaultAction.ISOLATE_FROM_VENUE
+                        && fault.target().includesGroup(source.getGroupId())
+                        && fault.target().includesVenue(venue));
+    }
+
+    private static boolean isStall(Fault fault, GatewayNode source) {
+        return fault.action() == FaultAction.STALL_THEN_PAUSE && fault.target().includesGroup(source.getGroupId());
     }
 
     private static boolean isVenueRequest(int frameType) {
