@@ -49,10 +49,10 @@ class LocalCluster:
 
 
 @contextmanager
-def start_cluster() -> Iterator[LocalCluster]:
+def start_cluster(*options: str) -> Iterator[LocalCluster]:
     with tempfile.TemporaryDirectory() as directory:
         cluster = LocalCluster(Path(directory))
-        cluster.start_nodes("--venues=ALPHA", "--strategies=10", "--set=gateway.spin=off")
+        cluster.start_nodes("--venues=ALPHA", "--strategies=10", "--set=gateway.spin=off", *options)
         try:
             yield cluster
         finally:

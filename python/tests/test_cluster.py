@@ -8,17 +8,15 @@ import socket
 import subprocess
 import sys
 import time
-import unittest
 from functools import partial
 from pathlib import Path
 from unittest.mock import patch
 
-from local_cluster import LocalCluster, start_cluster
+from cluster_fixture import ClusterTestCase
 from rakestone import (
     ClientConfiguration,
     ClientOptions,
     ClientTerminatedError,
-    Event,
     EventType,
     GatewayClient,
     Key,
@@ -34,18 +32,7 @@ from rakestone._handshake import Handshake
 from support import TIMEOUT_S, poll_until, submit_buy, wait_for_event
 
 
-class ClusterTest(unittest.TestCase):
-    cluster: LocalCluster
-
-    @classmethod
-    def setUpClass(cls) -> None:
-        cls.cluster = cls.enterClassContext(start_cluster())
-
-    def connect_client(self, strategy_id: int, options: ClientOptions | None = None) -> GatewayClient:
-        return self.enterContext(
-            GatewayClient.connect(self.cluster.configuration_path, strategy_id, options, TIMEOUT_S)
-        )
-
+class ClusterTest(ClusterTestCase):
     def run_example(self, name: str, *arguments: str | Path) -> str:
         script = Path(__file__).parents[1] / "examples" / name
         return subprocess.check_output([sys.executable, script, *arguments], text=True, timeout=TIMEOUT_S)
@@ -104,35 +91,6 @@ class ClusterTest(unittest.TestCase):
         self.addCleanup(self.cluster.start_nodes)
         self.addCleanup(os.kill, primary_pid, signal.SIGCONT)
         self.verify_failover(3, primary_pid, signal.SIGSTOP)
-
-    def verify_failover(self, strategy_id: int, primary_pid: int, fault_signal: signal.Signals) -> None:
-        """Signal the primary with orders in flight, then compare the client's events with the venue's ledger."""
-        client = self.connect_client(strategy_id)
-        order_ids: list[int] = []
-        events: list[Event] = []
-        for index in range(2000):
-            order_ids.append(submit_buy(client, price="95" if index % 10 else "100.05", quantity=1))
-            events += poll_until(client, lambda _: client.pending_count < 100) + client.poll()
-            if index == 1000:
-                os.kill(primary_pid, fault_signal)
-        cancel_all_id = client.cancel_all()
-        final_types = (EventType.FILLED, EventType.CANCELED, EventType.DENIED)
-        while sum(event.type in final_types for event in events) < len(order_ids):
-            events += poll_until(client, len)
-
-        self.assertEqual([event.sequence for event in events], list(range(1, len(events) + 1)))
-        self.assertEqual(
-            [(event.type, event.client_order_id) for event in events if event.is_answer],
-            [(EventType.ACKED, request_id) for request_id in (*order_ids, cancel_all_id)],
-        )
-        self.assertEqual(
-            [int(row["client_order_id"]) for row in self.cluster.read_ledger(strategy_id, "NEW")], order_ids
-        )
-        execution_ids = [event.execution_id for event in events if event.type is EventType.FILLED]
-        self.assertTrue(execution_ids)
-        self.assertEqual(
-            [int(row["execution_id"]) for row in self.cluster.read_ledger(strategy_id, "FILLED")], execution_ids
-        )
 
     def test_retry_returns_the_original_denial_and_other_fields_conflict(self) -> None:
         client = self.connect_client(4)

@@ -134,9 +134,10 @@ def _parse_tls_mode(text: str) -> TlsMode:
 def _is_loopback(host: str) -> bool:
     """Uses no name resolution, which could give the two ends of a connection different answers."""
     try:
-        return ipaddress.ip_address(host).is_loopback
+        address = ipaddress.ip_address(host)
     except ValueError:
         return host.lower() == "localhost"
+    return (getattr(address, "ipv4_mapped", None) or address).is_loopback
 
 
 def _parse_address(replica: _Table) -> tuple[str, int]:
