@@ -141,6 +141,14 @@ groups:
           summary: "The disk of replica {{ $labels.replica }} of group {{ $labels.group }} is nearly full, or will be within an hour."
           runbook: docs/operating/runbooks.md#rakestonediskfilling
 
+      # With certificates that live for less than 90 days, lower the threshold.
+      - alert: RakestoneCertificateExpiring
+        expr: min by (job, group, replica, kind) (rakestone_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The {{ $labels.kind }} certificate of replica {{ $labels.replica }} of group {{ $labels.group }} expires within 30 days."
+          runbook: docs/operating/runbooks.md#rakestonecertificateexpiring
+
       - alert: RakestoneSessionDown
         expr: |
           max by (job, group, session, venue) (rakestone_session_trading) == 0

@@ -442,6 +442,19 @@ tests:
         exp_samples:
           - { labels: '{alertname="RakestoneFirmPositionNearLimit"}', value: 1 }
 
+  - name: a certificate fires from 30 days before its expiry until it is renewed
+    interval: 5s
+    input_series:
+      # 30 days and 60 s after the start of the test, then 365 days.
+      - series: rakestone_certificate_expiry_timestamp_seconds{instance="a", group="1", replica="0", kind="server"}
+        values: 2592060x20 31536000x20
+    promql_expr_test:
+      - { eval_time: 55s, exp_samples: [], expr: *firing }
+      - eval_time: 90s
+        expr: *firing
+        exp_samples: [{ labels: '{alertname="RakestoneCertificateExpiring"}', value: 1 }]
+      - { eval_time: 2m, exp_samples: [], expr: *firing }
+
   - name: a job without targets fires
     interval: 5s
     input_series:

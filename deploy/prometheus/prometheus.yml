@@ -7,5 +7,8 @@ rule_files: [alerts.yml]
 
 scrape_configs:
   - job_name: rakestone
+    # Remove these two keys for plaintext: loopback addresses, or tls = "off".
+    scheme: https
+    tls_config: { ca_file: ca.crt } # A copy of the key directory's file, beside this one.
     static_configs:
       - targets: ["gateway-a:7003", "gateway-b:7003", "gateway-c:7003"]

@@ -4,6 +4,7 @@ import http.client
 import re
 import signal
 import socket
+import ssl
 import subprocess
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
@@ -11,6 +12,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from cluster_control import wipe_data_directory
+from rakestone import ClientConfiguration
 
 from . import disk
 from .plan import Gateway, Plan, RunError
@@ -40,10 +42,15 @@ class Link(NamedTuple):
     port: int
 
 
-def query_role(gateway: Gateway) -> str | None:
+def query_role(gateway: Gateway, configuration: ClientConfiguration) -> str | None:
     """Return the role in the gateway's metrics, or None if it does not answer."""
+    port = gateway.get_port("http")
+    connection = http.client.HTTPConnection(gateway.host, port, ROLE_TIMEOUT_S)
+    if configuration.tls.is_enabled_for(gateway.host):
+        context = ssl.create_default_context(cafile=configuration.ca_path)
+        connection = http.client.HTTPSConnection(gateway.host, port, timeout=ROLE_TIMEOUT_S, context=context)
     try:
-        with closing(http.client.HTTPConnection(gateway.host, gateway.get_port("http"), ROLE_TIMEOUT_S)) as connection:
+        with closing(connection):
             connection.request("GET", "/metrics")
             metrics = connection.getresponse().read().decode()
     except (OSError, http.client.HTTPException):
@@ -52,8 +59,9 @@ def query_role(gateway: Gateway) -> str | None:
     return match[1].upper() if match else None
 
 
-def find_primary(plan: Plan, group_id: int) -> Gateway | None:
-    return next((gateway for gateway in plan.get_replicas(group_id) if query_role(gateway) == "PRIMARY"), None)
+def find_primary(plan: Plan, group_id: int, configuration: ClientConfiguration) -> Gateway | None:
+    replicas = plan.get_replicas(group_id)
+    return next((gateway for gateway in replicas if query_role(gateway, configuration) == "PRIMARY"), None)
 
 
 def select_links(plan: Plan, action: str, primary: Gateway) -> list[Link]:

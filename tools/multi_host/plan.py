@@ -3,6 +3,7 @@
 import dataclasses
 import json
 import subprocess
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -12,6 +13,9 @@ LAUNCHER = Path(__file__).resolve().parents[2] / "bin/rakestone"
 PLAN_FILE = "plan.json"
 RECORD_FILE = "host.json"
 OUTAGES_FILE = "outages.json"
+RELEASED_CONFIGURATION_FILE = "cluster-released.toml"
+"""For the gateways before their upgrade, which refuse the key `tls`."""
+
 GATEWAY_PORT_NAMES = ("replication", "strategy", "admin", "http")
 
 
@@ -114,8 +118,14 @@ def read_plan(directory: Path) -> Plan:
     return Plan(**fields)
 
 
+def build_command(cluster_directory: Path, arguments: Sequence[str], launcher: str | None) -> list[str]:
+    """`launcher` is that of an earlier release, or None for this checkout's."""
+    configuration_file = RELEASED_CONFIGURATION_FILE if launcher else CONFIGURATION_FILE
+    return [launcher or str(LAUNCHER), *arguments, f"--config={cluster_directory / configuration_file}"]
+
+
 def run_rakestone(cluster_directory: Path, *arguments: str, launcher: str | None = None) -> None:
-    command = [launcher or str(LAUNCHER), *arguments, f"--config={cluster_directory / CONFIGURATION_FILE}"]
+    command = build_command(cluster_directory, arguments, launcher)
     result = subprocess.run(command, capture_output=True, text=True)
     if result.returncode != 0:
         raise RunError(f"rakestone {arguments[0]} exited with {result.returncode}: {result.stderr.strip()}")

@@ -15,6 +15,7 @@ from .faults import ACTIONS
 from .plan import (
     CONFIGURATION_FILE,
     GATEWAY_PORT_NAMES,
+    RELEASED_CONFIGURATION_FILE,
     Fault,
     Gateway,
     Load,
@@ -78,7 +79,11 @@ def execute_command(arguments: argparse.Namespace) -> int:
     directory = arguments.directory
     create_empty_directory(directory)
     try:
-        (directory / CONFIGURATION_FILE).write_text("\n".join(format_configuration(plan, arguments)))
+        configuration = "\n".join(format_configuration(plan, arguments))
+        if arguments.upgrade_from:
+            (directory / RELEASED_CONFIGURATION_FILE).write_text(configuration)
+            configuration = format_table("", tls="off") + configuration
+        (directory / CONFIGURATION_FILE).write_text(configuration)
         write_reference_data(directory, arguments)
         run_rakestone(directory, "format", *plan.gateways[0].options)  # Generates the keys.
     except RunError:

@@ -2,9 +2,10 @@
 
 import signal
 import subprocess
+from functools import partial
 from pathlib import Path
 
-from .plan import CONFIGURATION_FILE, LAUNCHER
+from .plan import build_command
 
 STOP_TIMEOUT_S = 10
 
@@ -14,7 +15,8 @@ class NodeProcess:
 
     def __init__(self, cluster_directory: Path, log_path: Path, arguments: list[str], launcher: str | None) -> None:
         self.log_path = log_path
-        self._command = [launcher or str(LAUNCHER), *arguments, f"--config={cluster_directory / CONFIGURATION_FILE}"]
+        self._build_command = partial(build_command, cluster_directory, arguments)
+        self._command = self._build_command(launcher)
         self.start_process()
 
     def start_process(self) -> None:
@@ -23,7 +25,7 @@ class NodeProcess:
 
     def change_release(self, launcher: str | None) -> None:
         self.stop_process()
-        self._command[0] = launcher or str(LAUNCHER)
+        self._command = self._build_command(launcher)
         self.start_process()
 
     def get_pid(self) -> int:

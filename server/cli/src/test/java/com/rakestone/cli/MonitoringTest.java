@@ -86,8 +86,8 @@ class MonitoringTest extends ClusterTestBase {
         String rules = TextFiles.read(Path.of("../../deploy/prometheus/alerts.yml"));
 
         assertThat(findMatches("rakestone_\\w+", metrics))
-                // PerVenueCommandsTest checks the metric that only its layout exports.
-                .containsAll(findMatches("rakestone_(?!shared_limit_use_ratio)\\w+", rules));
+                // PerVenueCommandsTest and CertificateRotationTest check the metrics that only their clusters export.
+                .containsAll(findMatches("rakestone_(?!shared_limit_use_ratio|certificate_expiry)\\w+", rules));
         assertThat(findMatches("(?<=# )Rakestone\\w+", TextFiles.read(Path.of("../../docs/operating/runbooks.md"))))
                 .containsExactlyInAnyOrderElementsOf(findMatches("(?<=alert: )\\w+", rules));
     }
@@ -286,7 +286,7 @@ class MonitoringTest extends ClusterTestBase {
     }
 
     private String getUrl(int replicaId) {
-        return cluster.getConfiguration().getGroup(1).getReplica(replicaId).getPageUrl();
+        return cluster.getConfiguration().getPageUrl(1, replicaId);
     }
 
     private static List<String> findMatches(String regex, String text) {

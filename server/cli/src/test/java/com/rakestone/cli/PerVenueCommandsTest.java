@@ -145,6 +145,6 @@ class PerVenueCommandsTest extends ClusterTestBase {
     }
 
     private String getUrl(int groupId) {
-        return cluster.getConfiguration().getGroup(groupId).getReplica(0).getPageUrl();
+        return cluster.getConfiguration().getPageUrl(groupId, 0);
     }
 }

@@ -9,6 +9,7 @@ import com.rakestone.transport.tls.TlsMode;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
+import java.util.Locale;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
@@ -67,6 +68,15 @@ public record ClusterConfiguration(
     /** Returns whether connections to {@code address} use TLS. */
     public boolean usesTls(Address address) {
         return tls.isEnabledFor(address.host());
+    }
+
+    /** Returns the address of a replica's live page, in the form that a browser sends as its origin. */
+    public String getPageUrl(int groupId, int replicaId) {
+        Address address = getGroup(groupId).getReplica(replicaId).httpAddress();
+        String authority = address.toString().toLowerCase(Locale.ROOT);
+        return usesTls(address)
+                ? "https://" + authority.replaceFirst(":443$", "")
+                : "http://" + authority.replaceFirst(":80$", "");
     }
 
     public TlsFiles getTlsFiles() {

@@ -2,7 +2,6 @@ package com.rakestone.config;
 
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 
@@ -22,11 +21,6 @@ public record ReplicaConfiguration(
 
     public List<Address> getAddresses() {
         return List.of(replicationAddress, strategyAddress, adminAddress, httpAddress);
-    }
-
-    /** Returns the address of the live page, in the form that a browser sends as its origin. */
-    public String getPageUrl() {
-        return "http://" + httpAddress.toString().toLowerCase(Locale.ROOT).replaceFirst(":80$", "");
     }
 
     ReplicaConfiguration mapAddresses(UnaryOperator<Address> mapper) {

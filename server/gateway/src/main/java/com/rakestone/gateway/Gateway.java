@@ -1,6 +1,7 @@
 package com.rakestone.gateway;
 
 import com.rakestone.config.InvalidInputException;
+import com.rakestone.config.NodeTls;
 import com.rakestone.config.ReplicaConfiguration;
 import com.rakestone.engine.Engine;
 import com.rakestone.gateway.admin.AdminAgent;
@@ -10,6 +11,7 @@ import com.rakestone.gateway.allocation.AllocationLinks;
 import com.rakestone.gateway.events.EventAgent;
 import com.rakestone.gateway.lookup.MemoryLookups;
 import com.rakestone.gateway.metrics.CommitLatencyRecorder;
+import com.rakestone.gateway.monitoring.CertificateMonitor;
 import com.rakestone.gateway.monitoring.MonitoringOptions;
 import com.rakestone.gateway.pipeline.Stage;
 import com.rakestone.gateway.pipeline.StageChannels;
@@ -110,7 +112,8 @@ public final class Gateway implements AutoCloseable {
                 venueStage,
                 storage,
                 options.replica().versions(),
-                options.state().heap());
+                options.state().heap(),
+                environment.hostAlarms());
         control = new PipelineControl(channels, replica, statusCollector, createRecoveryAgents());
         adminAgent = createAdminStage();
         createStrategyStages();
@@ -169,7 +172,7 @@ public final class Gateway implements AutoCloseable {
     }
 
     /** Returns what the HTTP endpoints read. Its functions may be called on any thread. */
-    MonitoringOptions createMonitoringOptions(Duration sampleTimeout) {
+    MonitoringOptions createMonitoringOptions(Duration sampleTimeout, NodeTls tls, CertificateMonitor certificates) {
         return new MonitoringOptions(
                 directory::getConfiguration,
                 identity.groupId(),
@@ -178,7 +181,9 @@ public final class Gateway implements AutoCloseable {
                 statusCollector::collectExposures,
                 adminAgent.getAuthorizer()::isViewKey,
                 identity.secret()::derivePseudonym,
-                sampleTimeout);
+                sampleTimeout,
+                tls,
+                certificates);
     }
 
     /** Closes sockets and files without syncing. The agents must have stopped. */

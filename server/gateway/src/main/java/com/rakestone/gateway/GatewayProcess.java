@@ -5,6 +5,7 @@ import com.rakestone.config.GatewaySettings;
 import com.rakestone.config.KeyDirectory;
 import com.rakestone.config.NodeTls;
 import com.rakestone.gateway.admin.InitialData;
+import com.rakestone.gateway.monitoring.CertificateMonitor;
 import com.rakestone.gateway.monitoring.MonitoringServer;
 import com.rakestone.gateway.session.VenueProtocol;
 import com.rakestone.replication.Replica;
@@ -68,12 +69,16 @@ public final class GatewayProcess implements AutoCloseable {
                 BoringSsl.PROVIDER,
                 LOG::warn);
         GatewayThreads threads = new GatewayThreads(identity, tls);
+        CertificateMonitor certificates = new CertificateMonitor(tls);
         Gateway gateway = null;
         MonitoringServer monitoring = null;
         try {
             gateway = Gateway.open(
-                    identity, GatewayOptions.create(identity), openEnvironment(identity, threads, venueProtocol));
-            monitoring = MonitoringServer.bindPort(gateway.createMonitoringOptions(LIVENESS_TIMEOUT));
+                    identity,
+                    GatewayOptions.create(identity),
+                    openEnvironment(identity, threads, venueProtocol, certificates));
+            monitoring =
+                    MonitoringServer.bindPort(gateway.createMonitoringOptions(LIVENESS_TIMEOUT, tls, certificates));
             GatewayProcess process = new GatewayProcess(gateway, threads, monitoring);
             threads.start(gateway.getAgents(), gateway.getChannels(), process::onStageFailure);
             // Last, so that loading its classes does not delay a restarted replica's recovery.
@@ -182,7 +187,10 @@ public final class GatewayProcess implements AutoCloseable {
     }
 
     private static GatewayEnvironment openEnvironment(
-            GatewayIdentity identity, GatewayThreads threads, VenueProtocol venueProtocol) {
+            GatewayIdentity identity,
+            GatewayThreads threads,
+            VenueProtocol venueProtocol,
+            CertificateMonitor certificates) {
         GatewaySettings settings = identity.configuration().gateway();
         Disk disk = FileSystemDisk.create(identity.getReplica().dataDirectory());
         Disk archiveDisk = settings.findArchiveDirectory(identity.groupId(), identity.replicaId())
@@ -197,6 +205,7 @@ public final class GatewayProcess implements AutoCloseable {
                 archiveDisk,
                 syncMarker,
                 venueProtocol,
-                () -> InitialData.read(identity.configuration(), wallClock));
+                () -> InitialData.read(identity.configuration(), wallClock),
+                certificates::getAlarms);
     }
 }

@@ -38,7 +38,8 @@ record StatusCollector(
         VenueStage venueStage,
         Storage storage,
         VersionRange supportedVersions,
-        HeapBudget heap) {
+        HeapBudget heap,
+        Supplier<List<String>> hostAlarms) {
 
     private record EngineStatus(EngineSummary summary, int activeVersion, Capacities capacities) {}
 
@@ -122,7 +123,7 @@ record StatusCollector(
     }
 
     private List<String> listAlarms(List<PeerStatus> peers, EngineStatus engineStatus) {
-        List<String> alarms = new ArrayList<>();
+        List<String> alarms = new ArrayList<>(hostAlarms.get());
         heap.findShortage(
                         engineStatus.capacities(),
                         engineStatus.summary().sessions().size())

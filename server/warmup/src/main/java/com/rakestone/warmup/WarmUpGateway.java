@@ -52,7 +52,7 @@ final class WarmUpGateway implements AutoCloseable {
                 disk,
                 SyncMarker.inMemory(identity.toReplicaIdentity()),
                 SimulatedAdapter.PROTOCOL,
-                WarmUpMarket::createInitialData);
+                WarmUpMarket::createInitialData, List::of);
         Storage.format(disk, identity.toReplicaIdentity(), createOptions().storage());
         openGateway();
     }

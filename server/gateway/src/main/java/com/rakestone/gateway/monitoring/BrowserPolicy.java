@@ -9,7 +9,7 @@ import org.eclipse.jetty.http.HttpFields;
 final class BrowserPolicy {
     /** The grammar of connect-src has no IPv6 literals, so it cannot list the replicas. */
     private static final String CONTENT_SECURITY_POLICY = "default-src 'none'; script-src 'self'; style-src 'self';"
-            + " img-src data:; connect-src http:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+            + " img-src data:; connect-src http: https:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
     private final Supplier<ClusterConfiguration> configuration;
 

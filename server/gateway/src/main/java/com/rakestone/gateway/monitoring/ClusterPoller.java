@@ -6,6 +6,7 @@ import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
 import com.rakestone.admin.AdminJson;
 import com.rakestone.admin.VersionedJson;
+import com.rakestone.transport.tls.TlsProvider;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -18,13 +19,15 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLParameters;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.ObjectReader;
 
 /** Builds the {@link PageView} from {@code /api/replica} of every replica of every group. Thread-safe. */
-record ClusterPoller(MonitoringOptions options, Executor formatter) {
+final class ClusterPoller {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterPoller.class);
 
     /**
@@ -37,15 +40,19 @@ record ClusterPoller(MonitoringOptions options, Executor formatter) {
 
     private static final Response NO_ANSWER = Response.ofText(HTTP_UNAVAILABLE, "");
 
-    /** Initialized at first use, since a gateway whose page nobody opens needs neither. */
+    /** Initialized at first use, since a gateway whose page nobody opens does not need it. */
     private static final class LazyInstances {
-        static final HttpClient CLIENT = HttpClient.newBuilder()
-                .version(HttpClient.Version.HTTP_1_1)
-                .proxy(HttpClient.Builder.NO_PROXY)
-                .build();
-
         /** During a rolling upgrade, a replica can report more or fewer fields. */
         static final ObjectReader VIEW_READER = VersionedJson.createTolerantReader(ReplicaView.class);
+    }
+
+    private final MonitoringOptions options;
+    private final Executor formatter;
+    private @Nullable HttpClient client;
+
+    ClusterPoller(MonitoringOptions options, Executor formatter) {
+        this.options = options;
+        this.formatter = formatter;
     }
 
     /**
@@ -77,9 +84,21 @@ record ClusterPoller(MonitoringOptions options, Executor formatter) {
         if (!authorization.isEmpty()) {
             request.header("Authorization", authorization);
         }
-        return LazyInstances.CLIENT
+        return getOrCreateClient()
                 .sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray())
                 .thenApply(response -> new Response(response.statusCode(), Response.JSON_TYPE, response.body()));
+    }
+
+    private synchronized HttpClient getOrCreateClient() {
+        if (client == null) {
+            client = HttpClient.newBuilder()
+                    .version(HttpClient.Version.HTTP_1_1)
+                    .proxy(HttpClient.Builder.NO_PROXY)
+                    .sslContext(options.tls().getAuthorities().createSslContext())
+                    .sslParameters(new SSLParameters(null, new String[] {TlsProvider.PROTOCOL}))
+                    .build();
+        }
+        return client;
     }
 
     private Response mergeResponses(Map<ClusterView.Replica, CompletableFuture<Response>> responses) {

@@ -16,7 +16,7 @@ record ClusterView(Layout layout, Durability durability, List<ClusterView.Replic
         for (GroupConfiguration group : configuration.groups()) {
             for (int replicaId = 0; replicaId < group.replicas().size(); replicaId++) {
                 replicas.add(new ClusterView.Replica(
-                        group.id(), replicaId, group.getReplica(replicaId).getPageUrl()));
+                        group.id(), replicaId, configuration.getPageUrl(group.id(), replicaId)));
             }
         }
         return new ClusterView(configuration.deriveLayout(), configuration.durability(), replicas);

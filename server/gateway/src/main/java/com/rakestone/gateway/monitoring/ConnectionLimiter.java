@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.eclipse.jetty.io.Connection;
+import org.eclipse.jetty.io.ssl.SslConnection;
 
 /**
  * Bounds the open connections and their unsent response bytes. Past a bound it closes the connection that has gone the
@@ -27,7 +28,10 @@ final class ConnectionLimiter implements Connection.Listener {
 
     @Override
     public void onOpened(Connection connection) {
-        closeConnections(addConnection(connection, 0));
+        // The HTTP connection inside a TLS connection opens with it, and is the one that counts.
+        if (!(connection instanceof SslConnection)) {
+            closeConnections(addConnection(connection, 0));
+        }
     }
 
     @Override

@@ -43,6 +43,7 @@ final class MetricsExporter {
         ReplicationMetrics.addMetrics(metrics, view.sample());
         TradingMetrics.addMetrics(metrics, view.getStatus(), options.groupId());
         probes.addMetrics(metrics);
+        options.certificates().addMetrics(metrics);
         LimitMetrics.addMetrics(metrics, view, options.pseudonymizer());
         MetricSnapshots snapshots =
                 new MetricSnapshots(Stream.concat(metrics.buildSnapshots(), jvmRegistry.scrape().stream())

@@ -1,6 +1,7 @@
 package com.rakestone.gateway.monitoring;
 
 import com.rakestone.config.ClusterConfiguration;
+import com.rakestone.config.NodeTls;
 import com.rakestone.config.ReplicaConfiguration;
 import com.rakestone.engine.api.ExposureReport;
 import com.rakestone.gateway.metrics.Sample;
@@ -27,14 +28,20 @@ public record MonitoringOptions(
         Supplier<CompletableFuture<ExposureReport>> exposureCollector,
         Predicate<String> isViewKey,
         UnaryOperator<String> pseudonymizer,
-        Duration sampleTimeout) {
+        Duration sampleTimeout,
+        NodeTls tls,
+        CertificateMonitor certificates) {
 
     ClusterConfiguration configuration() {
         return configurationSource.get();
     }
 
+    ReplicaConfiguration getReplica() {
+        return configuration().getGroup(groupId).getReplica(replicaId);
+    }
+
     InetSocketAddress resolveBindAddress() {
-        ReplicaConfiguration replica = configuration().getGroup(groupId).getReplica(replicaId);
+        ReplicaConfiguration replica = getReplica();
         InetSocketAddress address = replica.httpAddress().toBindAddress(replica.bindHost());
         return new InetSocketAddress(address.getHostString(), address.getPort());
     }

@@ -2,6 +2,7 @@ package com.rakestone.gateway.monitoring;
 
 import com.rakestone.gateway.metrics.ProbeCollector;
 import com.rakestone.protocol.timing.ProbeTimes;
+import com.rakestone.transport.tls.TlsProvider;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -10,11 +11,15 @@ import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.agrona.CloseHelper;
+import org.eclipse.jetty.server.ConnectionFactory;
+import org.eclipse.jetty.server.DetectorConnectionFactory;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.server.SslConnectionFactory;
 import org.eclipse.jetty.util.component.LifeCycle;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +72,7 @@ public final class MonitoringServer implements AutoCloseable {
         server.addConnector(createConnector(server, limiter));
         RequestRouter router = new RequestRouter(options, probes, threads, formatter);
         server.setHandler(new HttpHandler(router, new BrowserPolicy(options.configurationSource()), limiter));
+        options.certificates().start();
         LifeCycle.start(server);
         router.warmUpStages();
         probes.start();
@@ -74,7 +80,8 @@ public final class MonitoringServer implements AutoCloseable {
 
     @Override
     public void close() {
-        CloseHelper.closeAll(() -> LifeCycle.stop(server), channel, formatter::shutdownNow, probes);
+        CloseHelper.closeAll(
+                () -> LifeCycle.stop(server), channel, formatter::shutdownNow, probes, options.certificates());
     }
 
     private ServerConnector createConnector(Server owner, ConnectionLimiter limiter) {
@@ -82,7 +89,8 @@ public final class MonitoringServer implements AutoCloseable {
         configuration.setSendServerVersion(false);
         // The header cache would be the largest allocation of each connection.
         configuration.setHeaderCacheSize(0);
-        ServerConnector connector = new ServerConnector(owner, 0, 1, new HttpConnectionFactory(configuration));
+        ServerConnector connector =
+                new ServerConnector(owner, 0, 1, createFactories(new HttpConnectionFactory(configuration)));
         connector.setIdleTimeout(IDLE_TIMEOUT.toMillis());
         connector.setAcceptedSendBufferSize(SEND_BUFFER_BYTES);
         connector.addBean(limiter);
@@ -92,5 +100,21 @@ public final class MonitoringServer implements AutoCloseable {
             throw new UncheckedIOException("cannot serve http_address " + options.resolveBindAddress(), cause);
         }
         return connector;
+    }
+
+    /** Returns the protocols of a connection, the outermost first. */
+    private ConnectionFactory[] createFactories(HttpConnectionFactory http) {
+        boolean isTlsOptional = options.configuration().tlsOptional();
+        if (!isTlsOptional
+                && !options.configuration().usesTls(options.getReplica().httpAddress())) {
+            return new ConnectionFactory[] {http};
+        }
+        SslContextFactory.Server context = new SslContextFactory.Server();
+        context.setSslContext(options.tls().findCertificate().orElseThrow().createSslContext());
+        context.setIncludeProtocols(TlsProvider.PROTOCOL);
+        SslConnectionFactory tls = new SslConnectionFactory(context, http.getProtocol());
+        // It would refuse a Host header that the certificate lacks, such as that of a probe by IP address.
+        tls.setEnsureSecureRequestCustomizer(false);
+        return new ConnectionFactory[] {isTlsOptional ? new DetectorConnectionFactory(tls) : tls, http};
     }
 }

@@ -265,7 +265,7 @@ public final class GatewayNode extends Node {
                         cluster.getSymbols(),
                         cluster.getInitialLimits(),
                         ClusterOptions.FIRST_TRADING_DAY,
-                        cluster.getOptions().addedGroupIds));
+                        cluster.getOptions().addedGroupIds), List::of);
     }
 
     /** Every stage is polled in every step, so none needs a wakeup. */
