@@ -99,6 +99,7 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [Large commands in bounded steps](bulk-commands.md)
 - [Audit by replay](audit-replay.md)
 - [Revoking keys](key-revocation.md)
+- [Issuing and rotating certificates](certificates.md)
 - [TLS on every link](tls.md)
 - [Bounds of the admin port](admin-port-bounds.md)
 - [Closing, signals, forks and host names in the clients](client-lifecycle.md)

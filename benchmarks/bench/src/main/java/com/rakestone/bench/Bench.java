@@ -200,7 +200,8 @@ public final class Bench {
         cleanup.runUnlessClosed(cluster::startNodes);
         cluster.awaitTrading();
         output.accept("Live page: "
-                + cluster.getConfiguration().getPageUrl(cluster.getConfiguration().groups().get(0).id(), 0));
+                + cluster.getConfiguration()
+                        .getPageUrl(cluster.getConfiguration().groups().get(0).id(), 0));
         output.accept("Starting " + files.getTrace().strategies().size() + " strategies");
         LoadRun load = cleanup.acquire(this::startLoad);
         load.awaitReady();

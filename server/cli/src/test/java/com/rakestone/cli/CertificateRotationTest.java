@@ -42,19 +42,24 @@ class CertificateRotationTest extends ClusterTestBase {
 
             X509Certificate newCertificate = readCertificate(primaryId);
             assertThat(newCertificate.getIssuerX500Principal()).isNotEqualTo(oldCertificate.getIssuerX500Principal());
-            assertThat(sendHttpsGet(primaryId, "/readyz").sslSession().orElseThrow().getPeerCertificates())
+            assertThat(sendHttpsGet(primaryId, "/readyz")
+                            .sslSession()
+                            .orElseThrow()
+                            .getPeerCertificates())
                     .containsExactly(newCertificate);
             await().atMost(TIMEOUT)
                     .untilAsserted(() -> assertThat(
                                     sendHttpsGet(primaryId, "/metrics").body().lines())
-                            .filteredOn(line -> line.matches("rakestone_certificate_expiry_timestamp_seconds\\S+kind=\"server\".*"))
+                            .filteredOn(line ->
+                                    line.matches("rakestone_certificate_expiry_timestamp_seconds\\S+kind=\"server\".*"))
                             .map(line -> Double.valueOf(line.split(" ", -1)[1]).longValue())
                             .containsExactly(
                                     newCertificate.getNotAfter().toInstant().getEpochSecond()));
 
             // The restarted replica trusts only the new CA, and the running strategy must trust it to return there.
             cluster.getGateway(1, primaryId).findProcess().orElseThrow().destroyForcibly();
-            await().atMost(TIMEOUT).until(() -> !cluster.getGateway(1, primaryId).isRunning());
+            await().atMost(TIMEOUT)
+                    .until(() -> !cluster.getGateway(1, primaryId).isRunning());
             awaitMoreOrders(strategy);
             startNodes();
             run("transfer-primary --to", primaryId).expectDone();

@@ -8,8 +8,8 @@ import com.rakestone.transport.tls.TlsClient;
 import com.rakestone.transport.tls.TlsMode;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.function.Function;
 import java.util.Locale;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 

@@ -52,7 +52,8 @@ final class WarmUpGateway implements AutoCloseable {
                 disk,
                 SyncMarker.inMemory(identity.toReplicaIdentity()),
                 SimulatedAdapter.PROTOCOL,
-                WarmUpMarket::createInitialData, List::of);
+                WarmUpMarket::createInitialData,
+                List::of);
         Storage.format(disk, identity.toReplicaIdentity(), createOptions().storage());
         openGateway();
     }

@@ -52,7 +52,9 @@ final class ClusterStartCommand extends ReportingCommand {
         report.addValue("reasons", status.reasons());
         report.addValue("config", cluster.getConfigurationFile().toString());
         report.addValue(
-                "page", cluster.getConfiguration().getPageUrl(cluster.getConfiguration().groups().get(0).id(), 0));
+                "page",
+                cluster.getConfiguration()
+                        .getPageUrl(cluster.getConfiguration().groups().get(0).id(), 0));
         Table nodes = report.addTable("nodes", "node", "pid", "log");
         cluster.getNodes()
                 .forEach(node -> nodes.addRow(

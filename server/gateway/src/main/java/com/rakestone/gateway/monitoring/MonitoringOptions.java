@@ -19,6 +19,7 @@ import java.util.function.UnaryOperator;
  * @param isViewKey whether a text is an unrevoked view key; called on HTTP threads
  * @param pseudonymizer replaces an account name in a metric label
  * @param sampleTimeout how long the stages may take to answer before the replica counts as not live
+ * @param certificates the server starts and closes it
  */
 public record MonitoringOptions(
         Supplier<ClusterConfiguration> configurationSource,

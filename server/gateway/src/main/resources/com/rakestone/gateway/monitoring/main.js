@@ -66,7 +66,7 @@ function submitKeyForm(event) {
   if (VIEW_KEY_PATTERN.test(key)) {
     setViewKey(key, "");
   } else {
-    // A key that can change anything must not be sent over HTTP.
+    // A key that can change anything must not be sent by a browser, perhaps without TLS.
     setViewKey("", "Expected the contents of a view key file.");
   }
 }

@@ -265,7 +265,8 @@ public final class GatewayNode extends Node {
                         cluster.getSymbols(),
                         cluster.getInitialLimits(),
                         ClusterOptions.FIRST_TRADING_DAY,
-                        cluster.getOptions().addedGroupIds), List::of);
+                        cluster.getOptions().addedGroupIds),
+                List::of);
     }
 
     /** Every stage is polled in every step, so none needs a wakeup. */
