@@ -155,7 +155,16 @@ class SequencedReportTest {
         assertThat(link.takeMessages()).containsExactly("4 GAP_FILL", "5 CANCEL 0 of 1");
         assertThat(getWorkingNotional()).isEqualTo(600);
         assertEvents(
-                link.receive(CANCELED, 1), "CANCELED 1 UNANSWERED_REQUEST", "REPLACE_REJECTED 2 UNANSWERED_REQUEST");
+                link.receive(CANCELED, 1), "REPLACE_REJECTED 2 UNANSWERED_REQUEST", "CANCELED 1 UNANSWERED_REQUEST");
+        assertNothingRemains();
+    }
+
+    @Test
+    void lostReplaceOfAFilledOrderEndsWithTheRejectOfTheCancel() {
+        fixture.replaceOrder(buy(2, 30, 20), 1);
+        link.receiveExecution(FILLED, 1, 71, 0, 10);
+        expireRequests();
+        assertEvents(link.receive(CANCEL_REJECTED, 1, Reason.TOO_LATE), "REPLACE_REJECTED 2 UNANSWERED_REQUEST");
         assertNothingRemains();
     }
 

@@ -12,11 +12,14 @@ import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.eventstore.EventStoreOptions;
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.InboundMessageCodec;
 import com.rakestone.protocol.JournalGenerations;
 import com.rakestone.protocol.Prices;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.sbe.CancelEntryEncoder;
+import com.rakestone.protocol.sbe.InboundMessageEntryEncoder;
 import com.rakestone.protocol.sbe.LogonEntryEncoder;
 import com.rakestone.protocol.sbe.NewOrderEntryEncoder;
 import com.rakestone.protocol.sbe.ReplaceEntryEncoder;
@@ -153,6 +156,18 @@ final class JournalScript {
                 message.encodedLength());
         entries.add(new Entry(epoch, frame));
         body.setMemory(0, body.capacity(), (byte) 0);
+    }
+
+    void addMessage(InboundMessage message) {
+        int bodyLength = InboundMessageCodec.computeBodyLength(message);
+        UnsafeBuffer frame = new UnsafeBuffer(new byte[Frame.HEADER_LENGTH + bodyLength]);
+        new InboundMessageCodec()
+                .encodeBody(
+                        1,
+                        message,
+                        frame,
+                        Frame.putHeader(frame, 0, InboundMessageEntryEncoder.TEMPLATE_ID, bodyLength));
+        entries.add(new Entry(epoch, frame));
     }
 
     void repeatLastEntry() {

@@ -52,7 +52,7 @@ class RestoredJournalTest {
 
         assertThat(exportDay(TradingDays.ALL)).contains(RESTORED_REQUEST).doesNotContain(LOST_REQUEST);
         assertThat(exportDay(SECOND_DAY))
-                .contains(RESTORED_REQUEST, "," + GENERATION + TrailExportTest.EMPTY_INSTRUCTIONS + "\n")
+                .contains(RESTORED_REQUEST, "," + GENERATION + TrailExportTest.EMPTY_OPTIONAL_COLUMNS + "\n")
                 .doesNotContain(LOST_REQUEST);
     }
 

@@ -9,8 +9,14 @@ import com.rakestone.audit.trail.TrailExport;
 import com.rakestone.config.csv.CsvWriter;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.TradingDays;
+import com.rakestone.protocol.Versions;
+import com.rakestone.protocol.sbe.InboundType;
+import com.rakestone.protocol.sbe.SessionControlEntryEncoder;
+import com.rakestone.protocol.sbe.SessionControlType;
+import com.rakestone.protocol.sbe.VersionEntryEncoder;
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.disk.DiskFile;
 import com.rakestone.storage.disk.OpenMode;
@@ -23,7 +29,7 @@ import org.junit.jupiter.api.Test;
 
 /** The export, and through it the choice of replicas and checkpoints that every replay makes. */
 class TrailExportTest {
-    static final String EMPTY_INSTRUCTIONS = ",".repeat(OrderInstructions.FIELDS.size());
+    static final String EMPTY_OPTIONAL_COLUMNS = ",".repeat(OrderInstructions.FIELDS.size() + 4);
 
     private static final int SECOND_DAY = JournalScript.FIRST_DAY + 1;
 
@@ -36,7 +42,7 @@ class TrailExportTest {
         venue.tradeOrderChain();
         assertThat(exportDay(journal.writeJournal(), JournalScript.FIRST_DAY))
                 .contains(",2027-01-15T08:00:00Z,20270108,EVENT,FILLED,1,3,1,1,ALPHA,'=ACCOUNT,XYZ,BUY,,4,20,2,,,,,,,,"
-                        + EMPTY_INSTRUCTIONS + "\n");
+                        + EMPTY_OPTIONAL_COLUMNS + "\n");
     }
 
     @Test
@@ -46,6 +52,36 @@ class TrailExportTest {
                 .filteredOn(row -> row.matches(".*,(REQUEST,.*|EVENT,(ACKED|ACCEPTED|REPLACED|CANCELED),.*)"))
                 .hasSize(9)
                 .allMatch(row -> row.contains(",ALPHA,'=ACCOUNT,XYZ,BUY,"));
+    }
+
+    @Test
+    void eventOfAFixVenueHasItsIdsTimeAndText() {
+        journal.addEntry(new VersionEntryEncoder().wrap(journal.body, 0).version(Versions.V3));
+        journal.addEntry(new SessionControlEntryEncoder()
+                .wrap(journal.body, 0)
+                .sessionId(1)
+                .type(SessionControlType.CONNECT));
+        InboundMessage message = new InboundMessage();
+        journal.addMessage(message.reset(InboundType.LOGON, 1, false));
+        message.reset(InboundType.HEARTBEAT, 2, false).argument = 2;
+        journal.addMessage(message);
+        journal.addNewOrder(1, 1);
+        message.reset(InboundType.REJECTED, 3, false).tradingDay = JournalScript.FIRST_DAY;
+        message.strategyId = 1;
+        message.clientOrderId = 1;
+        message.venueOrderId = "O-7";
+        message.venueExecutionId = "E-9";
+        message.transactTimeNs = journal.wallClockNs + 1_000_000;
+        message.text = "=no locate";
+        journal.addMessage(message);
+
+        String trail = exportDay(journal.writeJournal(), JournalScript.FIRST_DAY);
+        assertThat(trail.lines())
+                .filteredOn(row -> row.contains(",EVENT,REJECTED,"))
+                .singleElement()
+                .asString()
+                .endsWith(",O-7,E-9,2027-01-15T08:00:00.001Z,'=no locate");
+        assertThat(trail).contains("type=LOGON").doesNotContain("HEARTBEAT");
     }
 
     @Test

@@ -88,7 +88,7 @@ public final class SentRequestTable extends KeyedTable {
         return findByKey(order, RequestTable.REPLACE, clientOrderId);
     }
 
-    public int findLatestReplace(int order) {
+    private int findLatestReplace(int order) {
         return orders.getPendingReplaceCount(order) == 0
                 ? NO_ROW
                 : findReplace(order, get(findRow(getOwner(order, LATEST_REPLACE), getOrderId(order)), PREVIOUS_ID));

@@ -72,13 +72,21 @@ final class LostRequests {
         }
     }
 
-    /** The venue answers in order, so the answer to a cancel that ends an order is the last one for that order. */
-    void rejectReplaces(int order) {
-        int sentRequest = sentRequests.findLatestReplace(order);
-        while (sentRequest != NO_ROW) {
-            int previous = sentRequests.findReplace(order, sentRequests.get(sentRequest, SentRequestTable.PREVIOUS_ID));
-            rejectRequest(sentRequest);
-            sentRequest = previous;
+    /**
+     * Must precede the booking of an answer to {@code cancel} which shows that the order has finished at the venue. No
+     * earlier replace can take effect then. Answers come in order, so few requests are older than the cancel.
+     */
+    void rejectReplaces(int sessionId, int cancel) {
+        int order = sentRequests.getOrder(cancel);
+        long cancelNumber = sentRequests.get(cancel, SentRequestTable.REQUEST_NUMBER);
+        for (long number = state.requests.findNextNumber(sessionId, 0);
+                number < cancelNumber && orders.getPendingReplaceCount(order) > 0;
+                number = state.requests.findNextNumber(sessionId, number)) {
+            int sentRequest = sentRequests.findByNumber(sessionId, number);
+            if (sentRequests.getKind(sentRequest) == RequestTable.REPLACE
+                    && sentRequests.getOrder(sentRequest) == order) {
+                rejectRequest(sentRequest);
+            }
         }
     }
 
@@ -99,7 +107,7 @@ final class LostRequests {
         }
     }
 
-    /** The order of the request has finished. */
+    /** The order of the request has finished at the venue. */
     private void rejectRequest(int sentRequest) {
         int order = sentRequests.getOrder(sentRequest);
         int kind = sentRequests.getKind(sentRequest);

@@ -181,11 +181,13 @@ final class SequencedReports {
             // These reasons state that the order never reached the venue.
             lifecycle.setCancelReason(order, Reason.UNANSWERED_REQUEST);
         }
-        boolean hasReplaces = orders.getPendingReplaceCount(order) > 0;
-        bookAnswer(cancel, EventType.CANCELED, Reason.NONE);
-        if (hasReplaces) {
-            lostRequests.rejectReplaces(order);
-        }
+        lostRequests.rejectReplaces(report.sessionId, cancel);
+        // Without its replaces, the order may have no quantity left.
+        boolean isOpen = orders.isSet(order, OrderTable.IS_OPEN);
+        bookAnswer(
+                cancel,
+                isOpen ? EventType.CANCELED : EventType.CANCEL_REJECTED,
+                isOpen ? Reason.NONE : Reason.TOO_LATE);
     }
 
     private void rejectCancel(int order, int newOrder) {
@@ -195,14 +197,18 @@ final class SequencedReports {
         }
         boolean isOpen = orders.isSet(order, OrderTable.IS_OPEN);
         boolean isUnknown = message.reason == Reason.UNKNOWN_ORDER;
+        boolean isFinishedAtVenue = isUnknown || message.reason == Reason.TOO_LATE;
         if (isOpen && isUnknown && newOrder != NO_ROW && !sentRequests.isSet(newOrder, SentRequestTable.HAS_REPORT)) {
             endAbsentOrder(order, cancel, true);
         } else if (isOpen && sentRequests.isSet(cancel, SentRequestTable.FOLLOWS_REPLACE)) {
             // The cancel named a replace that the venue had rejected, or had not decided on.
             slots.repeatCancel(report.sessionId, cancel);
-        } else if (isOpen && (isUnknown || message.reason == Reason.TOO_LATE) && isEndingOrders()) {
+        } else if (isOpen && isFinishedAtVenue && isEndingOrders()) {
             endAbsentOrder(order, cancel, false);
         } else {
+            if (isFinishedAtVenue) {
+                lostRequests.rejectReplaces(report.sessionId, cancel);
+            }
             bookAnswer(cancel, EventType.CANCEL_REJECTED, getReason(Reason.VENUE_REJECTED));
         }
     }
@@ -220,7 +226,7 @@ final class SequencedReports {
         } else {
             lifecycle.endOrder(order, EventType.CANCELED, Reason.DAY_EXPIRED);
         }
-        lostRequests.rejectReplaces(order);
+        lostRequests.rejectReplaces(report.sessionId, cancel);
         int newOrder = sentRequests.findNewOrder(order);
         if (newOrder != NO_ROW) {
             lostRequests.retireRequest(newOrder);

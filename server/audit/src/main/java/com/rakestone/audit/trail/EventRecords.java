@@ -3,6 +3,7 @@ package com.rakestone.audit.trail;
 import com.rakestone.audit.replay.Replay;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.Reason;
 import org.jspecify.annotations.Nullable;
@@ -25,12 +26,19 @@ final class EventRecords {
         ReferenceSnapshot referenceData = replay.getReferenceData();
         record.venue = VenueNames.findBySessionId(referenceData, report.sessionId);
         record.origClientOrderId = report.orderId;
+        InboundMessage message = report.message;
+        if (message != null) {
+            record.venueOrderId = message.venueOrderId.toString();
+            record.venueExecutionId = message.venueExecutionId.toString();
+            record.venueText = message.text.toString();
+            record.venueTimeNs = message.transactTimeNs;
+        }
         if (report.isExecution) {
             record.account = report.getAccount(referenceData.accounts());
             record.symbol = report.getSymbol(referenceData.symbols());
             record.side = report.getSide().name();
+            record.clientOrderId = report.clientOrderId;
             if (event.reason == Reason.PREVIOUS_DAY) {
-                record.clientOrderId = report.clientOrderId;
                 record.orderDay = report.tradingDay;
                 record.detail = "order of trading day " + record.orderDay;
             }

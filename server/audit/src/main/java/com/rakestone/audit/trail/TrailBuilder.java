@@ -11,10 +11,16 @@ import com.rakestone.protocol.Event;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.ExecutionReportEntryDecoder;
+import com.rakestone.protocol.sbe.InboundMessageEntryDecoder;
+import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.OrderReportEntryDecoder;
 import com.rakestone.protocol.sbe.ReportRunEntryDecoder;
+import com.rakestone.protocol.sbe.SessionControlEntryDecoder;
+import com.rakestone.protocol.sbe.SessionControlType;
 import com.rakestone.protocol.sbe.StagePrepareEntryDecoder;
 import com.rakestone.protocol.sbe.TickEntryDecoder;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -24,6 +30,16 @@ import org.jspecify.annotations.Nullable;
 final class TrailBuilder implements ReplayListener {
     static final int ALL_STRATEGIES = 0;
 
+    private static final Set<InboundType> RECORDED_MESSAGE_TYPES = EnumSet.of(
+            InboundType.LOGON,
+            InboundType.LOGOUT,
+            InboundType.RESEND_REQUEST,
+            InboundType.SEQUENCE_RESET,
+            InboundType.MESSAGE_REJECT,
+            InboundType.DUPLICATE_ORDER,
+            InboundType.UNEXPECTED,
+            InboundType.GARBLED);
+
     private final Replay replay;
     private final int selectedStrategyId;
     private final Consumer<TrailRecord> consumer;
@@ -31,6 +47,8 @@ final class TrailBuilder implements ReplayListener {
     private final EventRecords events;
     private final OrderFields orderFields;
     private final UnsafeBuffer currentEntry = new UnsafeBuffer();
+    private final SessionControlEntryDecoder controlEntry = new SessionControlEntryDecoder();
+    private final InboundMessageEntryDecoder messageEntry = new InboundMessageEntryDecoder();
     private @Nullable VenueReport currentReport;
 
     /** With a {@code selectedStrategyId}, the other strategies' requests and events are omitted. */
@@ -52,7 +70,7 @@ final class TrailBuilder implements ReplayListener {
             if (isSelected(requests.decodeStrategyId(buffer, frameOffset))) {
                 consumer.accept(orderFields.completeRequest(requests.decodeRequest(buffer, frameOffset)));
             }
-        } else if (!isRecordedByItsOutput(type)) {
+        } else if (!isRecordedByItsOutput(type) && !isRoutineSessionEntry(buffer, frameOffset)) {
             String[] nameAndFields =
                     EntryFormatter.formatEntry(buffer, frameOffset).split(" ", 2);
             Category category = nameAndFields[0].startsWith("Stage") ? Category.ADMIN : Category.SYSTEM;
@@ -91,6 +109,18 @@ final class TrailBuilder implements ReplayListener {
 
     private boolean isSelected(int strategyId) {
         return selectedStrategyId == ALL_STRATEGIES || selectedStrategyId == strategyId;
+    }
+
+    /** A FIX session's timers and keep-alive messages are omitted, and its reports are recorded by their events. */
+    private boolean isRoutineSessionEntry(DirectBuffer buffer, int frameOffset) {
+        return switch (Frame.getType(buffer, frameOffset)) {
+            case SessionControlEntryDecoder.TEMPLATE_ID ->
+                Replay.decodeEntry(controlEntry, buffer, frameOffset).type() == SessionControlType.TIMER;
+            case InboundMessageEntryDecoder.TEMPLATE_ID ->
+                !RECORDED_MESSAGE_TYPES.contains(
+                        Replay.decodeEntry(messageEntry, buffer, frameOffset).type());
+            default -> false;
+        };
     }
 
     private static boolean isRecordedByItsOutput(int entryType) {

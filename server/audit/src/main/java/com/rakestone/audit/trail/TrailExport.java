@@ -7,7 +7,9 @@ import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.csv.CsvColumns;
 import com.rakestone.config.csv.CsvWriter;
 import com.rakestone.protocol.OrderInstructions;
+import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Writes the audit trail as CSV, one group after another. */
 public final class TrailExport {
@@ -39,8 +41,9 @@ public final class TrailExport {
                     "detail",
                     "key",
                     "journal_generation")
-            .withOptional(OrderInstructions.FIELDS.stream()
-                    .map(OrderInstructions.Field::getColumnName)
+            .withOptional(Stream.concat(
+                            OrderInstructions.FIELDS.stream().map(OrderInstructions.Field::getColumnName),
+                            Stream.of("venue_order_id", "venue_execution_id", "venue_time", "venue_text"))
                     .toArray(String[]::new));
 
     private final CsvWriter csv;
@@ -95,6 +98,13 @@ public final class TrailExport {
         for (OrderInstructions.Field field : OrderInstructions.FIELDS) {
             csv.addText(record.instructions.getText(field));
         }
+        csv.addText(record.venueOrderId)
+                .addText(record.venueExecutionId)
+                .addText(
+                        record.venueTimeNs == 0
+                                ? ""
+                                : Instant.EPOCH.plusNanos(record.venueTimeNs).toString())
+                .addText(record.venueText);
         csv.endRow();
         rowCount++;
         hasStrategyRow |=

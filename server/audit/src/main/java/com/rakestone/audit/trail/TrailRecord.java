@@ -60,6 +60,12 @@ public final class TrailRecord {
     public long requestedAmount;
     public boolean isNotional;
 
+    // From the message of a FIX venue that caused an event.
+    public String venueOrderId = "";
+    public String venueExecutionId = "";
+    public String venueText = "";
+    public long venueTimeNs;
+
     TrailRecord(Replay replay, Category category, String type) {
         this.category = category;
         this.type = type;

@@ -12,6 +12,8 @@ import com.rakestone.cli.Report;
 import com.rakestone.cli.Table;
 import com.rakestone.config.InvalidInputException;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -125,7 +127,16 @@ public final class OrderExplainCommand extends ReplayCommand {
                 toCell(record.price).map(Report::toDecimal),
                 toCell(record.executionId),
                 toCell(record.reason),
-                toCell(record.detail));
+                toCell(describeStep(record)));
+    }
+
+    private static String describeStep(TrailRecord record) {
+        return Stream.of(
+                        record.detail,
+                        record.venueOrderId.isEmpty() ? "" : "venue order " + record.venueOrderId,
+                        record.venueText)
+                .filter(part -> !part.isEmpty())
+                .collect(Collectors.joining("; "));
     }
 
     private static void addDecision(Table table, OrderHistory.RiskDecision decision) {
