@@ -25,6 +25,7 @@
     <module>server/node</module>
     <module>server/cli</module>
     <module>adapters/simulated</module>
+    <module>adapters/fix</module>
     <module>clients/java</module>
     <module>clients/examples</module>
     <module>testing/fakes</module>

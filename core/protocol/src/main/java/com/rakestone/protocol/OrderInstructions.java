@@ -1,7 +1,5 @@
 package com.rakestone.protocol;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import com.rakestone.protocol.sbe.OrderInstructionsDecoder;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -51,6 +49,24 @@ public final class OrderInstructions {
         public void putFlag(byte[] bytes, boolean isSet) {
             requireKind(true);
             bytes[offset] = (byte) (isSet ? 1 : 0);
+        }
+
+        /** Reads a flag from the composite in {@code bytes}. */
+        public boolean isSet(byte[] bytes) {
+            requireKind(true);
+            return bytes[offset] != 0;
+        }
+
+        /** Appends a tag from the composite in {@code bytes}. An unprintable byte becomes a question mark. */
+        public void appendText(byte[] bytes, StringBuilder text) {
+            requireKind(false);
+            int endOffset = offset + length;
+            while (endOffset > offset && bytes[endOffset - 1] == 0) {
+                endOffset--;
+            }
+            for (int index = offset; index < endOffset; index++) {
+                text.append(bytes[index] >= ' ' && bytes[index] <= '~' ? (char) bytes[index] : '?');
+            }
         }
 
         private void requireKind(boolean isFlagExpected) {
@@ -129,8 +145,7 @@ public final class OrderInstructions {
     }
 
     public boolean hasFlag(Field field) {
-        field.requireKind(true);
-        return bytes[field.offset] != 0;
+        return field.isSet(bytes);
     }
 
     /** Returns an empty string for a default, and "true" for a set flag. An unprintable byte becomes a question mark. */
@@ -138,11 +153,9 @@ public final class OrderInstructions {
         if (field.isFlag()) {
             return hasFlag(field) ? "true" : "";
         }
-        int length = field.length;
-        while (length > 0 && bytes[field.offset + length - 1] == 0) {
-            length--;
-        }
-        return length == 0 ? "" : new String(bytes, field.offset, length, ISO_8859_1).replaceAll("[^ -~]", "?");
+        StringBuilder text = new StringBuilder();
+        field.appendText(bytes, text);
+        return text.toString();
     }
 
     public boolean isEmpty() {

@@ -145,6 +145,10 @@ public final class GroupCommands {
 
     public static Topology.Session buildSession(int sessionId, VenueConfiguration venue) {
         return new Topology.Session(
-                sessionId, venue.id(), venue.name(), venue.address().toString(), venue.keyGeneration());
+                sessionId,
+                venue.id(),
+                venue.name(),
+                venue.protocol().formatJournaledAddress(venue.address()),
+                venue.keyGeneration());
     }
 }

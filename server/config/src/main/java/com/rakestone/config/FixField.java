@@ -13,7 +13,7 @@ public record FixField(int tag, String value) {
 
     /** The adapter writes these itself, and a repeated tag makes a message invalid. */
     private static final Set<Integer> RESERVED_TAGS = Set.of(
-            7, 8, 9, 10, 11, 16, 34, 35, 36, 38, 40, 41, 43, 44, 49, 52, 54, 55, 56, 59, 60, 98, 108, 112, 122, 123,
+            7, 8, 9, 10, 11, 16, 18, 34, 35, 36, 38, 40, 41, 43, 44, 49, 52, 54, 55, 56, 59, 60, 98, 108, 112, 122, 123,
             141);
 
     /** Throws {@link IllegalArgumentException}, whose message omits the value because it may be a password. */

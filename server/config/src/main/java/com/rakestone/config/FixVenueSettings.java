@@ -17,6 +17,8 @@ import java.util.stream.Stream;
  *
  * @param heartbeatIntervalSeconds the venue keeps a frozen primary's logon for about three intervals
  * @param maxRequestsPerSecond the throttle of each session; 0 for none
+ * @param reportTimeoutMs how long a request that the venue has received may stay unanswered before its order is canceled
+ * @param probeIntervalMs how often a replica without a logon opens and closes a TCP connection; 0 for never
  * @param headerTags constant {@code TAG=VALUE} fields of every message
  * @param logonTags constant fields of a Logon
  * @param orderTags constant fields of a new order and a replace
@@ -30,6 +32,8 @@ public record FixVenueSettings(
         @Default("'resend'") PossibleDuplicates possibleDuplicates,
         @Default("'scheduled'") SequenceReset sequenceReset,
         @Default("0") @Range(max = 100_000_000) int maxRequestsPerSecond,
+        @Default("2000") @Range(min = 200, max = 600_000) int reportTimeoutMs,
+        @Default("1000") @Range(max = 600_000) int probeIntervalMs,
         @Default("[]") List<String> headerTags,
         @Default("[]") List<String> logonTags,
         @Default("[]") List<String> orderTags,
@@ -40,6 +44,9 @@ public record FixVenueSettings(
     private static final List<String> VERSIONS = List.of("4.2", "4.4");
     private static final int MAX_TAG_COUNT = 16;
 
+    /** Account and HandlInst, which only a constant in {@code order_tags} can replace. */
+    private static final Set<Integer> DEFAULTED_TAGS = Set.of(1, 21);
+
     public FixVenueSettings {
         InvalidSettingException.checkKey(
                 "target_comp_id", () -> FixField.requireValidValue("'" + targetCompId + "'", targetCompId));
@@ -49,7 +56,7 @@ public record FixVenueSettings(
         checkFields("header_tags", headerTags);
         checkFields("logon_tags", logonTags);
         checkFields("order_tags", orderTags);
-        Set<Integer> usedTags = new HashSet<>();
+        Set<Integer> usedTags = new HashSet<>(DEFAULTED_TAGS);
         Stream.concat(headerTags.stream(), orderTags.stream())
                 .forEach(field -> usedTags.add(FixField.parse(field).tag()));
         checkPassThroughTag("trader_tag", traderTag, usedTags);

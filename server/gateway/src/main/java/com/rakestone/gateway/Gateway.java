@@ -213,7 +213,7 @@ public final class Gateway implements AutoCloseable {
                 identity.listRelayAddresses(),
                 this::onVenueRefusal);
         VenueStage stage = addResource(new VenueStage(
-                context, environment.venueProtocol(), channels.venue(), channels.engine(), channels.strategies()));
+                context, environment.venueProtocols(), channels.venue(), channels.engine(), channels.strategies()));
         addAgent(Stage.VENUE, stage);
         return stage;
     }
@@ -255,7 +255,11 @@ public final class Gateway implements AutoCloseable {
     private ComparisonAgent createRecoveryAgents() {
         ComparisonAgent comparisons = addResource(new ComparisonAgent(
                 getTransport(Stage.ADMIN),
-                environment.venueProtocol().probeFactory(),
+                (transport, endpoint) -> environment
+                        .venueProtocols()
+                        .selectProtocol(endpoint.protocol())
+                        .probeFactory()
+                        .createProbe(transport, endpoint),
                 channels.sequencer(),
                 channels.engine(),
                 identity.replicaId(),

@@ -1,7 +1,7 @@
 package com.rakestone.gateway;
 
 import com.rakestone.gateway.admin.InitialData;
-import com.rakestone.gateway.session.VenueProtocol;
+import com.rakestone.gateway.session.VenueProtocolSelector;
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.metadata.SyncMarker;
 import java.util.List;
@@ -19,6 +19,6 @@ public record GatewayEnvironment(
         Disk disk,
         Disk archiveDisk,
         SyncMarker syncMarker,
-        VenueProtocol venueProtocol,
+        VenueProtocolSelector venueProtocols,
         Supplier<InitialData> initialData,
         Supplier<List<String>> hostAlarms) {}

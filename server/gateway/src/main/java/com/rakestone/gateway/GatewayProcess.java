@@ -7,7 +7,7 @@ import com.rakestone.config.NodeTls;
 import com.rakestone.gateway.admin.InitialData;
 import com.rakestone.gateway.monitoring.CertificateMonitor;
 import com.rakestone.gateway.monitoring.MonitoringServer;
-import com.rakestone.gateway.session.VenueProtocol;
+import com.rakestone.gateway.session.VenueProtocolSelector;
 import com.rakestone.replication.Replica;
 import com.rakestone.storage.Storage;
 import com.rakestone.storage.disk.Disk;
@@ -60,7 +60,7 @@ public final class GatewayProcess implements AutoCloseable {
     }
 
     public static GatewayProcess start(
-            ClusterConfiguration configuration, int groupId, int replicaId, VenueProtocol venueProtocol) {
+            ClusterConfiguration configuration, int groupId, int replicaId, VenueProtocolSelector venueProtocols) {
         GatewayIdentity identity = loadIdentity(configuration, groupId, replicaId);
         NodeTls tls = new NodeTls(
                 configuration,
@@ -76,7 +76,7 @@ public final class GatewayProcess implements AutoCloseable {
             gateway = Gateway.open(
                     identity,
                     GatewayOptions.create(identity),
-                    openEnvironment(identity, threads, venueProtocol, certificates));
+                    openEnvironment(identity, threads, venueProtocols, certificates));
             monitoring =
                     MonitoringServer.bindPort(gateway.createMonitoringOptions(LIVENESS_TIMEOUT, tls, certificates));
             GatewayProcess process = new GatewayProcess(gateway, threads, monitoring);
@@ -189,7 +189,7 @@ public final class GatewayProcess implements AutoCloseable {
     private static GatewayEnvironment openEnvironment(
             GatewayIdentity identity,
             GatewayThreads threads,
-            VenueProtocol venueProtocol,
+            VenueProtocolSelector venueProtocols,
             CertificateMonitor certificates) {
         GatewaySettings settings = identity.configuration().gateway();
         Disk disk = FileSystemDisk.create(identity.getReplica().dataDirectory());
@@ -204,7 +204,7 @@ public final class GatewayProcess implements AutoCloseable {
                 disk,
                 archiveDisk,
                 syncMarker,
-                venueProtocol,
+                venueProtocols,
                 () -> InitialData.read(identity.configuration(), wallClock),
                 certificates::getAlarms);
     }

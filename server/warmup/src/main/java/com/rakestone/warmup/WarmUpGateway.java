@@ -51,7 +51,7 @@ final class WarmUpGateway implements AutoCloseable {
                 disk,
                 disk,
                 SyncMarker.inMemory(identity.toReplicaIdentity()),
-                SimulatedAdapter.PROTOCOL,
+                protocol -> SimulatedAdapter.PROTOCOL,
                 WarmUpMarket::createInitialData,
                 List::of);
         Storage.format(disk, identity.toReplicaIdentity(), createOptions().storage());

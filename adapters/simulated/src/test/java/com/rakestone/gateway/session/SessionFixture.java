@@ -6,6 +6,7 @@ import static com.rakestone.gateway.pipeline.PipelineFixture.SECRET;
 import static com.rakestone.gateway.pipeline.PipelineFixture.filterByType;
 
 import com.rakestone.engine.api.OutboundQueue;
+import com.rakestone.config.VenueProtocolName;
 import com.rakestone.gateway.adapters.simulated.SimulatedAdapter;
 import com.rakestone.gateway.pipeline.PipelineFixture;
 import com.rakestone.gateway.pipeline.PipelineFixture.Message;
@@ -77,7 +78,7 @@ final class SessionFixture {
                 List.of(),
                 refusingEpochs::add);
         Credential credential = SECRET.deriveCredential(new Principal(Role.GROUP, 1, 1));
-        SessionEndpoint endpoint = new SessionEndpoint(1, "VENUE", ADDRESS, credential);
+        SessionEndpoint endpoint = new SessionEndpoint(1, "VENUE", VenueProtocolName.SIMULATED, ADDRESS, credential);
         SessionJournal journal = new SessionJournal(
                 1, context, SimulatedAdapter.PROTOCOL, () -> {}, feed.channel, new AtomicLong()::incrementAndGet);
         VenueAdapter adapter = SimulatedAdapter.PROTOCOL.adapterFactory().createAdapter(context, endpoint, journal);

@@ -5,6 +5,7 @@ import com.rakestone.admin.GroupCommands;
 import com.rakestone.admin.GroupRequests;
 import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.Outcome;
+import com.rakestone.config.VenueProtocolName;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.Topology;
@@ -18,6 +19,7 @@ record ConfigurationChecks(GroupRequests requests, GroupStates states) {
     void validateChange(Map<Integer, TopologyChange> changesByGroupId, Set<Integer> abandonedGroupIds) {
         requireRegisteredGroups(abandonedGroupIds);
         changesByGroupId.forEach(this::requireSessionsStay);
+        changesByGroupId.forEach(this::requireSameProtocols);
         if (states.streamStates().anyMatch(state -> state.dayState() != EngineSummary.DayState.CLOSED)) {
             changesByGroupId.forEach(this::requireNoRemoval);
         }
@@ -51,6 +53,22 @@ record ConfigurationChecks(GroupRequests requests, GroupStates states) {
                 .filter(session -> session.group() != groupId && sessionIds.contains(session.id()))
                 .forEach(session -> refuseChange("session " + session.id() + " cannot move from group " + groupId
                         + " to group " + session.group() + "; give it a new id"));
+    }
+
+    /** A session's sequence numbers mean nothing in another protocol. */
+    private void requireSameProtocols(int groupId, TopologyChange change) {
+        Map<Integer, VenueProtocolName> protocolsBySession = Stream.concat(
+                        change.current().sessions().stream(), states.getState(groupId).retiredSessions().stream())
+                .collect(Collectors.toMap(
+                        Topology.Session::sessionId,
+                        session -> VenueProtocolName.fromJournaledAddress(session.address()),
+                        (first, second) -> first));
+        for (Topology.Session session : change.planned().sessions()) {
+            VenueProtocolName protocol = VenueProtocolName.fromJournaledAddress(session.address());
+            if (protocolsBySession.getOrDefault(session.sessionId(), protocol) != protocol) {
+                refuseChange("session " + session.sessionId() + " cannot change its protocol; give it a new id");
+            }
+        }
     }
 
     /** A move between groups looks like an addition to the new group, so no single group can refuse all of it. */

@@ -1,6 +1,7 @@
 package com.rakestone.gateway.session;
 
 import com.rakestone.config.VenueConfiguration;
+import com.rakestone.config.VenueProtocolName;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.protocol.sbe.Role;
 import com.rakestone.transport.ClusterSecret;
@@ -18,16 +19,20 @@ public record SessionEndpoints(List<VenueConfiguration> localVenues, ClusterSecr
         Optional<VenueConfiguration> localVenue = localVenues.stream()
                 .filter(venue -> venue.id() == session.venueId() && venue.name().equals(session.venue()))
                 .findFirst();
+        VenueProtocolName protocol = session.address().isEmpty()
+                ? localVenue.map(VenueConfiguration::protocol).orElse(VenueProtocolName.SIMULATED)
+                : VenueProtocolName.fromJournaledAddress(session.address());
         Optional<InetSocketAddress> address = localVenue
-                .filter(venue -> !isAddressChanged)
+                .filter(venue -> !isAddressChanged && venue.protocol() == protocol)
                 .map(venue -> venue.address().toSocketAddress())
-                .or(() -> parseAddress(session.address()));
+                .or(() -> parseAddress(protocol.removeScheme(session.address())));
         int keyGeneration = Math.max(
                 session.keyGeneration(),
                 localVenue.map(VenueConfiguration::keyGeneration).orElse(1));
         return new SessionEndpoint(
                 session.sessionId(),
                 session.venue(),
+                protocol,
                 address.orElse(null),
                 secret.deriveCredential(new Principal(Role.VENUE_TRADE, session.venueId(), keyGeneration)));
     }

@@ -14,7 +14,7 @@ public interface VenueAdapter extends AutoCloseable {
     void setEndpoint(SessionEndpoint endpoint);
 
     /** The state machine has applied a SessionReconciledEntry, which may be that of an earlier logon. */
-    void onSessionReconciled(long epoch, long logonNumber, long lastReceivedNumber);
+    default void onSessionReconciled(long epoch, long logonNumber, long lastReceivedNumber) {}
 
     /** Connects, logs on and sends heartbeats. Called once in each duty cycle, before the next two methods. */
     void pollConnection(long nowNs);
@@ -35,7 +35,9 @@ public interface VenueAdapter extends AutoCloseable {
     Phase getPhase();
 
     /** Returns how many requests in doubt the venue lacked at this logon. */
-    int getNotReceivedCount();
+    default int getNotReceivedCount() {
+        return 0;
+    }
 
     String getLastFailure();
 

@@ -28,7 +28,7 @@ public final class VenueStage implements Agent, AutoCloseable {
     private static final int MAX_MESSAGES_PER_READ = 512;
 
     private final SessionContext context;
-    private final VenueProtocol protocol;
+    private final VenueProtocolSelector protocols;
     private final VenueChannel venueChannel;
     private final EngineChannel engineChannel;
     private final StrategyChannels strategyChannels;
@@ -45,12 +45,12 @@ public final class VenueStage implements Agent, AutoCloseable {
 
     public VenueStage(
             SessionContext context,
-            VenueProtocol protocol,
+            VenueProtocolSelector protocols,
             VenueChannel venueChannel,
             EngineChannel engineChannel,
             StrategyChannels strategyChannels) {
         this.context = context;
-        this.protocol = protocol;
+        this.protocols = protocols;
         this.venueChannel = venueChannel;
         this.engineChannel = engineChannel;
         this.strategyChannels = strategyChannels;
@@ -155,6 +155,7 @@ public final class VenueStage implements Agent, AutoCloseable {
 
     private VenueSession createSession(SessionEndpoint endpoint, SessionChannel channel) {
         int sessionId = endpoint.sessionId();
+        VenueProtocol protocol = protocols.selectProtocol(endpoint.protocol());
         SessionJournal journal = new SessionJournal(
                 sessionId,
                 context,

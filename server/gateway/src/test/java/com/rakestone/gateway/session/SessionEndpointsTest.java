@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.config.Address;
 import com.rakestone.config.VenueConfiguration;
+import com.rakestone.config.VenueProtocolName;
 import com.rakestone.config.VenueSwitches;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.gateway.pipeline.PipelineFixture;
@@ -43,6 +44,15 @@ class SessionEndpointsTest {
                         .getPrincipal()
                         .keyGeneration())
                 .isEqualTo(5);
+    }
+
+    @Test
+    void journaledProtocolAppliesWhateverTheFileSays() {
+        SessionEndpoint endpoint = endpoints.resolveEndpoint(
+                new Topology.Session(1, 1, "ALPHA", "fix://host:" + JOURNALED_PORT, 1), false);
+
+        assertThat(endpoint.protocol()).isEqualTo(VenueProtocolName.FIX);
+        assertThat(endpoint.address()).isEqualTo(new Address("host", JOURNALED_PORT).toSocketAddress());
     }
 
     private SessionEndpoint resolveEndpoint(int venueId, String venue, boolean isAddressChanged) {

@@ -26,7 +26,7 @@ final class TestVenueFeeds {
         return new VenueFeed(
                 new VenueStage(
                         context,
-                        PipelineFixture.UNUSED_VENUE_PROTOCOL,
+                        protocol -> PipelineFixture.UNUSED_VENUE_PROTOCOL,
                         channels.venue(),
                         channels.engine(),
                         channels.strategies()),

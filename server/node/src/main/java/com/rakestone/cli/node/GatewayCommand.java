@@ -4,7 +4,9 @@ import com.rakestone.cli.GroupOption;
 import com.rakestone.config.Address;
 import com.rakestone.config.GroupConfiguration;
 import com.rakestone.gateway.GatewayProcess;
+import com.rakestone.gateway.adapters.fix.FixProtocol;
 import com.rakestone.gateway.adapters.simulated.SimulatedAdapter;
+import com.rakestone.gateway.session.VenueProtocol;
 import com.rakestone.warmup.LoadDetector;
 import org.agrona.concurrent.SystemNanoClock;
 import picocli.CommandLine.Command;
@@ -36,8 +38,15 @@ public final class GatewayCommand extends NodeCommand {
     @Override
     RunningNode startNode() {
         int groupId = groupOption.selectGroup(configuration.get()).id();
+        VenueProtocol fixProtocol = FixProtocol.create(configuration.get(), groupId);
         GatewayProcess gateway = GatewayProcess.start(
-                configuration.get(), groupId, GroupConfiguration.checkReplicaId(replicaId), SimulatedAdapter.PROTOCOL);
+                configuration.get(),
+                groupId,
+                GroupConfiguration.checkReplicaId(replicaId),
+                protocol -> switch (protocol) {
+                    case SIMULATED -> SimulatedAdapter.PROTOCOL;
+                    case FIX -> fixProtocol;
+                });
         LoadDetector load = new LoadDetector(gateway::isPrimary, gateway::getAppliedIndex, SystemNanoClock.INSTANCE);
         return new RunningNode(gateway::awaitCatchUp, load::isUnderLoad, gateway::awaitTermination, gateway::close);
     }

@@ -260,7 +260,7 @@ public final class GatewayNode extends Node {
                 disk.getFiles(),
                 disk.getFiles(),
                 syncMarker,
-                SimulatedAdapter.PROTOCOL,
+                protocol -> SimulatedAdapter.PROTOCOL,
                 () -> new InitialData(
                         cluster.getSymbols(),
                         cluster.getInitialLimits(),

@@ -1,0 +1,233 @@
+package com.rakestone.gateway.adapters.fix;
+
+import com.rakestone.gateway.session.SequencedSession;
+import com.rakestone.gateway.session.SessionContext;
+import com.rakestone.gateway.session.SessionEndpoint;
+import com.rakestone.gateway.session.SessionJournal;
+import com.rakestone.gateway.session.VenueAdapter;
+import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.OutboundMessage;
+import com.rakestone.protocol.sbe.InboundType;
+import com.rakestone.transport.IntervalTimer;
+import com.rakestone.transport.Socket;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import org.agrona.CloseHelper;
+import org.agrona.concurrent.EpochNanoClock;
+import org.agrona.concurrent.NanoClock;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A FIX session's socket and codec. The state machine numbers every message and decides every resend, so this class
+ * writes only what its {@link SequencedSession} supplies, and journals all that it reads.
+ */
+final class FixAdapter implements VenueAdapter {
+    private static final Logger LOG = LoggerFactory.getLogger(FixAdapter.class);
+    private static final long SILENCE_TICK_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final int TICKS_PER_SECOND = 10;
+
+    private final SessionJournal journal;
+    private final SequencedSession session;
+    private final NanoClock clock;
+    private final EpochNanoClock wallClock;
+    private final VenueConnector connector;
+    private final MessageEncoder encoder;
+    private final MessageDecoder decoder;
+    private final SocketBuffers buffers = new SocketBuffers();
+    private final IntervalTimer silenceTimer;
+    private final int maxSilentTickCount;
+    private @Nullable Socket socket;
+    private boolean isServing;
+    private boolean isCountedAsReachable;
+    private int silentTickCount;
+
+    /** The text of the venue's Logout on this connection, which explains the close that follows it. */
+    private @Nullable String logoutText;
+
+    FixAdapter(SessionContext context, SessionEndpoint endpoint, SessionJournal journal, SessionProfile profile) {
+        this.journal = journal;
+        session = new SequencedSession(context, journal, profile.toSessionSettings());
+        clock = context.transport().clock();
+        wallClock = context.wallClock();
+        connector = new VenueConnector(
+                context.transport(),
+                endpoint.address(),
+                TimeUnit.MILLISECONDS.toNanos(profile.venue().probeIntervalMs()));
+        TestRequestIds testRequestIds = new TestRequestIds();
+        encoder = new MessageEncoder(journal.getSessionId(), profile, testRequestIds);
+        decoder = new MessageDecoder(profile, testRequestIds);
+        silenceTimer = new IntervalTimer(SILENCE_TICK_NS, clock.nanoTime());
+        // QuickFIX engines check their heartbeat timers once a second, so a Heartbeat can be that late.
+        maxSilentTickCount = (2 * profile.venue().heartbeatIntervalSeconds() + 1) * TICKS_PER_SECOND;
+    }
+
+    @Override
+    public void setServingEpoch(long epoch) {
+        isServing = epoch != 0;
+        session.setServingEpoch(epoch);
+        disconnect("this replica's role changed");
+        connector.restartAttempts(clock.nanoTime());
+    }
+
+    @Override
+    public void setEndpoint(SessionEndpoint endpoint) {
+        disconnect("the venue's address changed");
+        connector.setAddress(endpoint.address());
+    }
+
+    @Override
+    public void pollConnection(long nowNs) {
+        session.poll(nowNs);
+        if (socket != null) {
+            superviseConnection(socket, nowNs);
+        } else if (session.mayConnect()) {
+            connect(nowNs);
+        } else {
+            connector.probeVenue(nowNs);
+        }
+        isCountedAsReachable = connector.countsAsReachable(isServing, nowNs);
+    }
+
+    /** A request is checked against kills and its deadline when it is encoded, so none is encoded behind a full socket. */
+    @Override
+    public int sendRequests(long nowNs) {
+        Socket current = socket;
+        if (current == null || !buffers.flushTo(current)) {
+            return 0;
+        }
+        long wallClockNs = wallClock.nanoTime();
+        int messageCount = 0;
+        OutboundMessage message;
+        while (buffers.hasOutputSpace() && (message = session.peekMessage(nowNs, wallClockNs)) != null) {
+            encoder.encodeMessage(message, journal.getReferenceData(), wallClockNs, buffers.getOutput());
+            session.consumeMessage();
+            messageCount++;
+        }
+        buffers.flushTo(current);
+        return messageCount;
+    }
+
+    @Override
+    public int receiveReports(int maxMessageCount) {
+        int messageCount = 0;
+        boolean hasRead = false;
+        while (socket != null && messageCount < maxMessageCount) {
+            if (!session.hasCapacity()) {
+                silentTickCount = 0;
+                break;
+            }
+            InboundMessage message = decoder.decodeMessage(buffers.getInput(), journal.getReferenceData());
+            if (message != null) {
+                journalMessage(message);
+                messageCount++;
+            } else if (!hasRead && socket.isReadable()) {
+                hasRead = true;
+                readSocket(socket);
+            } else {
+                break;
+            }
+        }
+        return messageCount;
+    }
+
+    @Override
+    public boolean isReachable() {
+        return connector.hasLastAttemptSucceeded();
+    }
+
+    @Override
+    public boolean isDirectlyReachable() {
+        return isCountedAsReachable;
+    }
+
+    @Override
+    public Phase getPhase() {
+        return session.getPhase();
+    }
+
+    @Override
+    public String getLastFailure() {
+        return connector.getLastFailure();
+    }
+
+    @Override
+    public void endLogon() {
+        disconnect("the logon did not complete");
+    }
+
+    @Override
+    public void close() {
+        CloseHelper.closeAll(socket, connector);
+        socket = null;
+    }
+
+    private void connect(long nowNs) {
+        socket = connector.pollSocket(nowNs);
+        if (socket != null) {
+            buffers.clear();
+            silentTickCount = 0;
+            logoutText = null;
+            session.onConnected();
+        }
+    }
+
+    private void superviseConnection(Socket current, long nowNs) {
+        if (session.mustDisconnect()) {
+            buffers.flushTo(current);
+            disconnect("the gateway ended the logon");
+        } else if (silenceTimer.pollTick(nowNs) && ++silentTickCount > maxSilentTickCount) {
+            disconnect("the venue sent no message for " + maxSilentTickCount / TICKS_PER_SECOND + " s");
+        } else if (session.getPhase() == Phase.SENDING) {
+            connector.recordOpenSession(nowNs);
+        }
+    }
+
+    private void readSocket(Socket current) {
+        try {
+            if (buffers.readFrom(current) < 0) {
+                disconnect(
+                        session.getPhase() == Phase.CONNECTING
+                                ? "the venue closed the connection without a Logon; it may hold another logon, or not know the CompIDs"
+                                : "the venue closed the connection");
+            }
+        } catch (IOException cause) {
+            disconnect("read failed: " + cause.getMessage());
+        }
+    }
+
+    private void journalMessage(InboundMessage message) {
+        silentTickCount = 0;
+        session.appendMessage(message);
+        if (message.type == InboundType.LOGOUT) {
+            logoutText = formatText(message);
+        } else if (message.type == InboundType.GARBLED) {
+            disconnect("the venue sent garbled input: " + formatText(message));
+        } else if (message.type == InboundType.UNEXPECTED) {
+            LOG.warn(
+                    "Session {} cannot decode message {}: {}",
+                    journal.getSessionId(),
+                    message.sequenceNumber,
+                    formatText(message));
+        }
+    }
+
+    private void disconnect(String cause) {
+        if (socket == null) {
+            return;
+        }
+        String failure = logoutText == null ? cause : "the venue logged out: '" + logoutText + "'";
+        if (session.getPhase() == Phase.SENDING || !failure.equals(connector.getLastFailure())) {
+            LOG.info("Session {} is disconnected: {}", journal.getSessionId(), failure);
+        }
+        connector.recordFailure(failure);
+        socket.close();
+        socket = null;
+        session.onDisconnected();
+    }
+
+    private static String formatText(InboundMessage message) {
+        return message.text.toString().replaceAll("[^ -~]", "?");
+    }
+}

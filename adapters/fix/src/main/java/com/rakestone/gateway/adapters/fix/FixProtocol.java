@@ -1,0 +1,51 @@
+package com.rakestone.gateway.adapters.fix;
+
+import com.rakestone.config.ClusterConfiguration;
+import com.rakestone.config.SessionConfiguration;
+import com.rakestone.gateway.session.FencingModel;
+import com.rakestone.gateway.session.SessionProbe;
+import com.rakestone.gateway.session.VenueProtocol;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Creates the {@link VenueProtocol} of a group's FIX sessions. */
+public final class FixProtocol {
+    private FixProtocol() {}
+
+    /** Reads the sessions' credential files, or throws an {@link InvalidInputException}. */
+    public static VenueProtocol create(ClusterConfiguration configuration, int groupId) {
+        Map<Integer, SessionProfile> profilesBySession = configuration.getSessionsOfGroup(groupId).stream()
+                .filter(session -> session.fix().isPresent())
+                .collect(Collectors.toMap(
+                        SessionConfiguration::id,
+                        session -> SessionProfile.load(
+                                configuration.getVenue(session.venue()).getFix(), session.getFix())));
+        return new VenueProtocol(
+                FencingModel.SEQUENCE_NUMBER,
+                false,
+                (context, endpoint, journal) -> {
+                    SessionProfile profile = profilesBySession.get(endpoint.sessionId());
+                    return profile == null
+                            ? new UnconfiguredAdapter(endpoint.sessionId())
+                            : new FixAdapter(context, endpoint, journal, profile);
+                },
+                (transport, endpoint) -> new UnavailableProbe());
+    }
+
+    /** A FIX venue states its sequence numbers only to a logon, which would change them. */
+    private static final class UnavailableProbe implements SessionProbe {
+        @Override
+        public @Nullable Counters pollCounters(long nowNs) {
+            return null;
+        }
+
+        @Override
+        public String getLastFailure() {
+            return "FIX has no query without a logon; compare the journal with the venue's own records";
+        }
+
+        @Override
+        public void close() {}
+    }
+}

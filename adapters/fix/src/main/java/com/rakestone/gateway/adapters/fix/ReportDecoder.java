@@ -1,0 +1,230 @@
+package com.rakestone.gateway.adapters.fix;
+
+import com.paritytrading.philadelphia.FIXValue;
+import com.paritytrading.philadelphia.fix42.FIX42MsgTypes;
+import com.paritytrading.philadelphia.fix42.FIX42Tags;
+import com.rakestone.engine.api.ReferenceSnapshot;
+import com.rakestone.protocol.FixOrderId;
+import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.Prices;
+import com.rakestone.protocol.sbe.InboundType;
+import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.protocol.sbe.Side;
+
+/** Decodes the messages that name an order, in the codes of both FIX 4.2 and 4.4. Each method returns the type. */
+final class ReportDecoder {
+    // ExecType. FIX 4.2 has PARTIAL_FILL and FILL, and states a bust or a correction in ExecTransType.
+    private static final char NEW = '0';
+    private static final char PARTIAL_FILL = '1';
+    private static final char FILL = '2';
+    private static final char DONE_FOR_DAY = '3';
+    private static final char CANCELED = '4';
+    private static final char REPLACED = '5';
+    private static final char PENDING_CANCEL = '6';
+    private static final char STOPPED = '7';
+    private static final char REJECTED = '8';
+    private static final char SUSPENDED = '9';
+    private static final char PENDING_NEW = 'A';
+    private static final char CALCULATED = 'B';
+    private static final char EXPIRED = 'C';
+    private static final char RESTATED = 'D';
+    private static final char PENDING_REPLACE = 'E';
+    private static final char TRADE = 'F';
+    private static final char TRADE_CORRECT = 'G';
+    private static final char TRADE_CANCEL = 'H';
+    private static final char ORDER_STATUS = 'I';
+
+    // OrdRejReason
+    private static final int DUPLICATE_ORDER = 6;
+    private static final int PRICE_EXCEEDS_BAND = 16;
+
+    // CxlRejReason
+    private static final int TOO_LATE_TO_CANCEL = 0;
+    private static final int UNKNOWN_ORDER = 1;
+    private static final int REPLACE_PRICE_EXCEEDS_BAND = 8;
+
+    /** In ExecRestatementReason. */
+    private static final int CANCEL_ON_CONNECTION_LOSS = 12;
+
+    private final ReceivedFields fields;
+    private final InboundMessage message;
+    private final VenueNames names;
+    private final FixOrderId id = new FixOrderId();
+    private final TimestampParser timestampParser = new TimestampParser();
+    private final StringBuilder roundingNote = new StringBuilder();
+
+    ReportDecoder(ReceivedFields fields, InboundMessage message, VenueNames names) {
+        this.fields = fields;
+        this.message = message;
+        this.names = names;
+    }
+
+    InboundType decodeExecutionReport(ReferenceSnapshot referenceData) throws InvalidFieldException {
+        decodeVenueDetails();
+        return switch (getExecutionType()) {
+            case NEW -> decodeId(InboundType.ACCEPTED, FIX42Tags.ClOrdID);
+            case PENDING_NEW -> decodeId(InboundType.PENDING, FIX42Tags.ClOrdID);
+            case REPLACED -> decodeId(InboundType.REPLACED, FIX42Tags.ClOrdID);
+            case REJECTED -> decodeReject();
+            case CANCELED -> decodeCancel(findCancelReason());
+            case EXPIRED, DONE_FOR_DAY -> decodeCancel(isImmediateOrder() ? Reason.IOC_EXPIRED : Reason.DAY_EXPIRED);
+            case RESTATED -> decodeRestatement();
+            case PARTIAL_FILL, FILL, TRADE -> decodeExecution(InboundType.FILLED, referenceData);
+            case TRADE_CANCEL -> decodeExecution(InboundType.BUSTED, referenceData);
+            case TRADE_CORRECT -> decodeExecution(InboundType.CORRECTED, referenceData);
+            case PENDING_CANCEL, PENDING_REPLACE, ORDER_STATUS, STOPPED, SUSPENDED, CALCULATED -> InboundType.IGNORED;
+            default -> throw fields.createError(FIX42Tags.ExecType, "an ExecType of FIX 4.2 or 4.4");
+        };
+    }
+
+    InboundType decodeCancelReject() throws InvalidFieldException {
+        decodeVenueDetails();
+        long reasonCode = fields.findCount(FIX42Tags.CxlRejReason);
+        if (reasonCode == UNKNOWN_ORDER) {
+            message.reason = Reason.UNKNOWN_ORDER;
+        } else if (reasonCode == TOO_LATE_TO_CANCEL) {
+            message.reason = Reason.TOO_LATE;
+        } else {
+            message.reason = reasonCode == REPLACE_PRICE_EXCEEDS_BAND ? Reason.VENUE_PRICE_BAND : Reason.VENUE_REJECTED;
+        }
+        return switch (fields.getCode(FIX42Tags.CxlRejResponseTo)) {
+            case '1' -> decodeId(InboundType.CANCEL_REJECTED, FIX42Tags.OrigClOrdID);
+            case '2' -> decodeId(InboundType.REPLACE_REJECTED, FIX42Tags.ClOrdID);
+            default -> throw fields.createError(FIX42Tags.CxlRejResponseTo, "1 or 2");
+        };
+    }
+
+    /** For a BusinessMessageReject without RefSeqNum. A request that it does not identify is left to the report timeout. */
+    InboundType decodeBusinessReject() throws InvalidFieldException {
+        if (!hasStrategyId(FIX42Tags.BusinessRejectRefID)) {
+            return InboundType.IGNORED;
+        }
+        message.reason = Reason.VENUE_REJECTED;
+        return switch (fields.getCode(FIX42Tags.RefMsgType)) {
+            case FIX42MsgTypes.OrderSingle -> decodeId(InboundType.REJECTED, FIX42Tags.BusinessRejectRefID);
+            case FIX42MsgTypes.OrderCancelReplaceRequest ->
+                decodeId(InboundType.REPLACE_REJECTED, FIX42Tags.BusinessRejectRefID);
+            default -> InboundType.IGNORED;
+        };
+    }
+
+    private void decodeVenueDetails() {
+        message.venueOrderId = fields.getText(FIX42Tags.OrderID);
+        message.venueExecutionId = fields.getText(FIX42Tags.ExecID);
+        message.transactTimeNs = timestampParser.parseTimeNs(fields.findValue(FIX42Tags.TransactTime));
+    }
+
+    private char getExecutionType() {
+        return switch (fields.getCode(FIX42Tags.ExecTransType)) {
+            case '1' -> TRADE_CANCEL;
+            case '2' -> TRADE_CORRECT;
+            case '3' -> ORDER_STATUS;
+            default -> fields.getCode(FIX42Tags.ExecType);
+        };
+    }
+
+    private InboundType decodeReject() throws InvalidFieldException {
+        if (namesEarlierRequest()) {
+            // It answers a cancel or a replace. As a reject of the order, it would release the exposure of a live one.
+            throw fields.createError(FIX42Tags.OrigClOrdID, "valid in the reject of a new order");
+        }
+        long reasonCode = fields.findCount(FIX42Tags.OrdRejReason);
+        message.reason = reasonCode == PRICE_EXCEEDS_BAND ? Reason.VENUE_PRICE_BAND : Reason.VENUE_REJECTED;
+        return decodeId(
+                reasonCode == DUPLICATE_ORDER ? InboundType.DUPLICATE_ORDER : InboundType.REJECTED, FIX42Tags.ClOrdID);
+    }
+
+    private InboundType decodeCancel(Reason reason) throws InvalidFieldException {
+        message.reason = reason;
+        return decodeId(
+                InboundType.CANCELED, hasStrategyId(FIX42Tags.OrigClOrdID) ? FIX42Tags.OrigClOrdID : FIX42Tags.ClOrdID);
+    }
+
+    /** Returns {@link Reason#NONE} for the answer to a cancel request. */
+    private Reason findCancelReason() {
+        long restatementReason = fields.findCount(FIX42Tags.ExecRestatementReason);
+        if (restatementReason != Decimals.INVALID) {
+            return restatementReason == CANCEL_ON_CONNECTION_LOSS ? Reason.VENUE_DISCONNECT : Reason.VENUE_UNSOLICITED;
+        }
+        if (namesEarlierRequest() && id.tryParse(fields.getText(FIX42Tags.ClOrdID))) {
+            return Reason.NONE;
+        }
+        return isImmediateOrder() ? Reason.IOC_EXPIRED : Reason.VENUE_UNSOLICITED;
+    }
+
+    private InboundType decodeRestatement() throws InvalidFieldException {
+        message.quantity = fields.findValue(FIX42Tags.OrderQty) == null ? 0 : fields.getCount(FIX42Tags.OrderQty);
+        message.price = fields.findValue(FIX42Tags.Price) == null ? 0 : fields.getPrice(FIX42Tags.Price);
+        return decodeId(InboundType.RESTATED, selectOrderTag());
+    }
+
+    private InboundType decodeExecution(InboundType type, ReferenceSnapshot referenceData)
+            throws InvalidFieldException {
+        message.executionId = InboundMessage.toExecutionId(fields.getRequiredText(FIX42Tags.ExecID));
+        if (type != InboundType.FILLED) {
+            message.referencedExecutionId = InboundMessage.toExecutionId(fields.getRequiredText(FIX42Tags.ExecRefID));
+        }
+        if (type != InboundType.BUSTED || fields.findValue(FIX42Tags.LastShares) != null) {
+            message.quantity = fields.getCount(FIX42Tags.LastShares);
+        }
+        if (type != InboundType.BUSTED || fields.findValue(FIX42Tags.LastPx) != null) {
+            decodeExecutionPrice();
+        }
+        message.side = switch (fields.getCode(FIX42Tags.Side)) {
+            case '1' -> Side.BUY;
+            case '2' -> Side.SELL;
+            case '5', '6' -> Side.SELL_SHORT;
+            default -> Side.NULL_VAL;
+        };
+        message.accountId = names.findAccountId(referenceData, fields.findValue(FIX42Tags.Account));
+        message.symbolId = names.findSymbolId(referenceData, fields.findValue(FIX42Tags.Symbol));
+        return decodeId(type, selectOrderTag());
+    }
+
+    /** A fill at a finer price than 0.0001, such as a midpoint, must still change the position. */
+    private void decodeExecutionPrice() throws InvalidFieldException {
+        message.price = fields.getPrice(FIX42Tags.LastPx);
+        CharSequence exactPrice = fields.getText(FIX42Tags.LastPx);
+        if (Decimals.needsRounding(exactPrice, Prices.DECIMAL_PLACES)) {
+            roundingNote.setLength(0);
+            roundingNote.append("rounded from ").append(exactPrice);
+            message.text = message.text.isEmpty()
+                    ? roundingNote
+                    : roundingNote.append("; ").append(message.text);
+        }
+    }
+
+    /** While a cancel is pending, or after it, some venues put its ID in ClOrdID, and the order's in OrigClOrdID. */
+    private int selectOrderTag() {
+        char orderStatus = fields.getCode(FIX42Tags.OrdStatus);
+        boolean mayNameCancel =
+                orderStatus == PENDING_CANCEL || orderStatus == CANCELED || !hasStrategyId(FIX42Tags.ClOrdID);
+        return mayNameCancel && hasStrategyId(FIX42Tags.OrigClOrdID) ? FIX42Tags.OrigClOrdID : FIX42Tags.ClOrdID;
+    }
+
+    private InboundType decodeId(InboundType type, int tag) throws InvalidFieldException {
+        if (!hasStrategyId(tag)) {
+            throw fields.createError(tag, "the ID of an order of this gateway");
+        }
+        message.tradingDay = id.getTradingDay();
+        message.strategyId = id.getStrategyId();
+        message.clientOrderId = id.getClientOrderId();
+        return type;
+    }
+
+    private boolean hasStrategyId(int tag) {
+        return id.tryParse(fields.getText(tag)) && id.getStrategyId() != FixOrderId.GATEWAY_STRATEGY_ID;
+    }
+
+    private boolean namesEarlierRequest() {
+        FIXValue originalId = fields.findValue(FIX42Tags.OrigClOrdID);
+        return originalId != null
+                && id.tryParse(originalId)
+                && !originalId.contentEquals(fields.getText(FIX42Tags.ClOrdID));
+    }
+
+    private boolean isImmediateOrder() {
+        char timeInForce = fields.getCode(FIX42Tags.TimeInForce);
+        return timeInForce == '3' || timeInForce == '4';
+    }
+}

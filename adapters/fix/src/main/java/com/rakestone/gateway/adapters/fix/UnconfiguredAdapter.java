@@ -1,0 +1,54 @@
+package com.rakestone.gateway.adapters.fix;
+
+import com.rakestone.gateway.session.SessionEndpoint;
+import com.rakestone.gateway.session.VenueAdapter;
+
+/** Stands for a journaled FIX session that this gateway's file lacked at its start. It reaches no venue. */
+final class UnconfiguredAdapter implements VenueAdapter {
+    private final int sessionId;
+
+    UnconfiguredAdapter(int sessionId) {
+        this.sessionId = sessionId;
+    }
+
+    @Override
+    public void setServingEpoch(long epoch) {}
+
+    @Override
+    public void setEndpoint(SessionEndpoint endpoint) {}
+
+    @Override
+    public void pollConnection(long nowNs) {}
+
+    @Override
+    public int sendRequests(long nowNs) {
+        return 0;
+    }
+
+    @Override
+    public int receiveReports(int maxMessageCount) {
+        return 0;
+    }
+
+    @Override
+    public boolean isReachable() {
+        return false;
+    }
+
+    @Override
+    public Phase getPhase() {
+        return Phase.CONNECTING;
+    }
+
+    @Override
+    public String getLastFailure() {
+        return "this gateway started without a [sessions.fix] table for session " + sessionId
+                + "; add it to this host's configuration file and restart the gateway";
+    }
+
+    @Override
+    public void endLogon() {}
+
+    @Override
+    public void close() {}
+}

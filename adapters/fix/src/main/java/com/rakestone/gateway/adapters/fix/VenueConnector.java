@@ -1,0 +1,140 @@
+package com.rakestone.gateway.adapters.fix;
+
+import com.rakestone.transport.Socket;
+import com.rakestone.transport.TransportContext;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
+import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Opens sockets to a venue, and derives from the results whether this replica reaches it. A venue permits one logon, so a
+ * replica that must not log on only probes: it connects, and closes the socket without a byte.
+ */
+final class VenueConnector implements AutoCloseable {
+    /** An attempt whose SYN was lost is replaced before TCP's own backoff delays it further. */
+    private static final long CONNECT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** Each logon costs a journal entry and a sequence number. */
+    private static final long MIN_RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private static final long MAX_RETRY_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+
+    /** The retry interval is this fraction of the outage so far, so it adds little to the outage. */
+    private static final int BACKOFF_DIVISOR = 16;
+
+    private final TransportContext transport;
+    private final long probeIntervalNs;
+    private @Nullable InetSocketAddress address;
+    private @Nullable Socket connectingSocket;
+    private String lastFailure = "no connection attempt has finished";
+    private int attemptCount;
+    private int consecutiveSuccessCount;
+    private long attemptStartTimeNs;
+    private long outageStartTimeNs;
+    private long lastContactTimeNs;
+
+    /** A {@code probeIntervalNs} of 0 disables the probes. */
+    VenueConnector(TransportContext transport, @Nullable InetSocketAddress address, long probeIntervalNs) {
+        this.transport = transport;
+        this.address = address;
+        this.probeIntervalNs = probeIntervalNs;
+        lastContactTimeNs = transport.clock().nanoTime();
+        restartAttempts(lastContactTimeNs);
+    }
+
+    void setAddress(@Nullable InetSocketAddress newAddress) {
+        address = newAddress;
+        restartAttempts(transport.clock().nanoTime());
+    }
+
+    /** Abandons the current attempt, and makes the next one due. */
+    void restartAttempts(long nowNs) {
+        close();
+        attemptStartTimeNs = nowNs - Math.max(probeIntervalNs, MAX_RETRY_INTERVAL_NS);
+        outageStartTimeNs = nowNs;
+    }
+
+    /** Returns a socket for a logon, which the caller then owns, or null. */
+    @Nullable
+    Socket pollSocket(long nowNs) {
+        long backoffNs = Math.max(MIN_RETRY_INTERVAL_NS, (nowNs - outageStartTimeNs) / BACKOFF_DIVISOR);
+        return advanceAttempt(Math.min(MAX_RETRY_INTERVAL_NS, backoffNs), nowNs);
+    }
+
+    void probeVenue(long nowNs) {
+        if (probeIntervalNs > 0) {
+            CloseHelper.close(advanceAttempt(probeIntervalNs, nowNs));
+        }
+    }
+
+    /** Records that the session is logged on. */
+    void recordOpenSession(long nowNs) {
+        outageStartTimeNs = nowNs;
+        lastContactTimeNs = nowNs;
+    }
+
+    void recordFailure(String failure) {
+        lastFailure = failure;
+    }
+
+    boolean hasLastAttemptSucceeded() {
+        return consecutiveSuccessCount > 0;
+    }
+
+    /**
+     * Returns whether the venue counts for handovers. Replicas see a venue fail or recover up to one probe interval apart.
+     * So that this causes no handover, a primary is the last to lose the venue and the first to regain it.
+     */
+    boolean countsAsReachable(boolean isPrimary, long nowNs) {
+        if (probeIntervalNs == 0) {
+            return true;
+        }
+        return isPrimary
+                ? hasLastAttemptSucceeded() || nowNs - lastContactTimeNs < 2 * (probeIntervalNs + CONNECT_TIMEOUT_NS)
+                : consecutiveSuccessCount > 1;
+    }
+
+    String getLastFailure() {
+        return address == null ? "the venue's address is unknown; run 'config apply'" : lastFailure;
+    }
+
+    @Override
+    public void close() {
+        CloseHelper.close(connectingSocket);
+        connectingSocket = null;
+    }
+
+    private @Nullable Socket advanceAttempt(long retryIntervalNs, long nowNs) {
+        try {
+            if (connectingSocket == null) {
+                if (address == null || nowNs - attemptStartTimeNs < retryIntervalNs) {
+                    return null;
+                }
+                attemptStartTimeNs = nowNs;
+                connectingSocket = transport.network().connect(address, attemptCount++);
+                connectingSocket.attach(transport.poller());
+            }
+            Socket socket = connectingSocket;
+            if (socket.finishConnect()) {
+                connectingSocket = null;
+                consecutiveSuccessCount = Math.min(2, consecutiveSuccessCount + 1);
+                lastContactTimeNs = nowNs;
+                return socket;
+            }
+            if (nowNs - attemptStartTimeNs > CONNECT_TIMEOUT_NS) {
+                abandonAttempt("connect timed out");
+            }
+        } catch (IOException cause) {
+            abandonAttempt("connect failed: " + cause.getMessage());
+        }
+        return null;
+    }
+
+    private void abandonAttempt(String failure) {
+        lastFailure = failure;
+        consecutiveSuccessCount = 0;
+        close();
+    }
+}

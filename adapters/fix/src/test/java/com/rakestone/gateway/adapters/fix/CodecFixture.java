@@ -1,0 +1,83 @@
+package com.rakestone.gateway.adapters.fix;
+
+import com.rakestone.config.FixField;
+import com.rakestone.config.FixVenueSettings;
+import com.rakestone.engine.api.ReferenceSnapshot;
+import com.rakestone.protocol.FixOrderId;
+import com.rakestone.protocol.NameTable;
+import com.rakestone.protocol.OutboundMessage;
+import com.rakestone.protocol.RequestRecord;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** The profiles, names and literal messages of the codec's tests. A vertical bar stands for the field separator. */
+final class CodecFixture {
+    static final int TRADING_DAY = 2027_01_11;
+    static final int STRATEGY_ID = 7;
+    static final long WALL_CLOCK_NS = TimeUnit.MILLISECONDS.toNanos(
+            Instant.parse("2027-01-11T14:30:00.250Z").toEpochMilli());
+    static final ReferenceSnapshot REFERENCE_DATA = new ReferenceSnapshot(
+            TRADING_DAY,
+            createNames("ACCOUNT1"),
+            createNames("SYM1", "SYM2"),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of());
+
+    private static final Pattern ID_PLACEHOLDER = Pattern.compile("#(\\d+)");
+
+    private CodecFixture() {}
+
+    static SessionProfile createProfile(String... assignments) {
+        return new SessionProfile(
+                FixVenueSettings.create("VENUE").withOverrides(List.of(assignments)),
+                "FIRM",
+                List.of(FixField.parse("554=secret")));
+    }
+
+    /** Replaces each {@code #N} by the ClOrdID of client order ID N. */
+    static String expandIds(String fields) {
+        return ID_PLACEHOLDER
+                .matcher(fields)
+                .replaceAll(match -> FixOrderId.format(TRADING_DAY, STRATEGY_ID, Long.parseLong(match.group(1))));
+    }
+
+    /** Adds the envelope, independently of {@link Framing}. */
+    static String frameBody(String beginString, String body) {
+        String text =
+                ("8=" + beginString + "|9=" + expandIds(body).length() + "|" + expandIds(body)).replace('|', '\1');
+        return text.replace('\1', '|') + "10=%03d|".formatted(text.chars().sum() % 256);
+    }
+
+    /** Returns a message of the venue with MsgSeqNum 5. */
+    static String createInbound(String messageType, String fields) {
+        return frameBody("FIX.4.4", "35=" + messageType + "|34=5|49=VENUE|52=20270111-14:30:00|56=FIRM|" + fields);
+    }
+
+    static ByteBuffer toBuffer(String message) {
+        return ByteBuffer.wrap(message.replace('|', '\1').getBytes(StandardCharsets.ISO_8859_1));
+    }
+
+    /** Returns a request of 100 at 99.5 for the first account. A cancel or a replace follows client order ID 1. */
+    static OutboundMessage createRequest(
+            OutboundMessage.Type type, long clientOrderId, long attributes, boolean isResent) {
+        OutboundMessage message = new OutboundMessage();
+        message.reset(type, 9, 1, WALL_CLOCK_NS - TimeUnit.SECONDS.toNanos(1), isResent);
+        RequestRecord.putHeader(message.getWords(), 0, 3, RequestRecord.NEW, STRATEGY_ID, 0);
+        RequestRecord.putIds(message.getWords(), 0, 1, clientOrderId, 0, TRADING_DAY);
+        RequestRecord.putTerms(message.getWords(), 0, 100, 995_000, attributes);
+        return message;
+    }
+
+    private static NameTable createNames(String... names) {
+        NameTable table = new NameTable();
+        Stream.of(names).forEach(table::intern);
+        return table;
+    }
+}

@@ -1,0 +1,209 @@
+package com.rakestone.gateway.adapters.fix;
+
+import static com.rakestone.gateway.adapters.fix.CodecFixture.REFERENCE_DATA;
+import static com.rakestone.gateway.adapters.fix.CodecFixture.createInbound;
+import static com.rakestone.gateway.adapters.fix.CodecFixture.frameBody;
+import static com.rakestone.gateway.adapters.fix.CodecFixture.toBuffer;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.sbe.InboundType;
+import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.protocol.sbe.Side;
+import java.nio.ByteBuffer;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class MessageDecoderTest {
+    private static final String FILL = "150=F|11=#1|37=V9|17=42|1=ACCOUNT1|55=ABC|54=5|32=30.0|31=99.25|";
+
+    private final TestRequestIds testRequestIds = new TestRequestIds();
+    private final MessageDecoder decoder =
+            new MessageDecoder(CodecFixture.createProfile("symbols=['SYM2=ABC']"), testRequestIds);
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            8, 150=0|11=#1|,                        ACCEPTED,         1, NONE
+            8, 150=A|11=#1|,                        PENDING,          1, NONE
+            8, 150=8|11=#1|,                        REJECTED,         1, VENUE_REJECTED
+            8, 150=8|11=#1|103=16|,                 REJECTED,         1, VENUE_PRICE_BAND
+            8, 150=8|11=#1|103=6|,                  DUPLICATE_ORDER,  1, VENUE_REJECTED
+            8, 150=4|11=#2|41=#1|59=3|,             CANCELED,         1, NONE
+            8, 150=4|11=#1|,                        CANCELED,         1, VENUE_UNSOLICITED
+            8, 150=4|11=#1|41=#1|59=3|,             CANCELED,         1, IOC_EXPIRED
+            8, 150=4|11=DESK-7|41=#1|,              CANCELED,         1, VENUE_UNSOLICITED
+            8, 150=4|11=#1|41=NONE|378=12|,         CANCELED,         1, VENUE_DISCONNECT
+            8, 150=C|11=#1|,                        CANCELED,         1, DAY_EXPIRED
+            8, 150=5|11=#2|41=#1|,                  REPLACED,         2, NONE
+            8, 150=D|11=#1|38=5|,                   RESTATED,         1, NONE
+            8, 150=1|20=0|11=#1|17=A|32=1|31=1|,    FILLED,           1, NONE
+            8, 150=F|39=6|11=#2|41=#1|17=A|32=1|31=1|, FILLED,        1, NONE
+            8, 150=2|20=1|11=#1|17=B|19=A|,         BUSTED,           1, NONE
+            8, 150=H|11=#1|17=B|19=A|,              BUSTED,           1, NONE
+            8, 150=2|20=2|11=#1|17=B|19=A|32=1|31=1|, CORRECTED,      1, NONE
+            8, 150=2|20=3|11=#1|17=0|32=1|31=1|,    IGNORED,          0, NONE
+            8, 150=6|11=#2|41=#1|,                  IGNORED,          0, NONE
+            9, 11=#2|41=#1|434=1|102=1|,            CANCEL_REJECTED,  1, UNKNOWN_ORDER
+            9, 11=#2|41=#1|434=1|102=0|,            CANCEL_REJECTED,  1, TOO_LATE
+            9, 11=#2|41=#1|434=1|,                  CANCEL_REJECTED,  1, VENUE_REJECTED
+            9, 11=#2|41=#1|434=2|102=99|,           REPLACE_REJECTED, 2, VENUE_REJECTED
+            j, 372=D|379=#1|380=4|,                 REJECTED,         1, VENUE_REJECTED
+            j, 372=G|379=#2|380=4|,                 REPLACE_REJECTED, 2, VENUE_REJECTED
+            """)
+    void reportNamesItsOrder(String messageType, String fields, InboundType type, long clientOrderId, Reason reason) {
+        InboundMessage message = decodeMessage(createInbound(messageType, fields));
+
+        assertThat(message.type).isEqualTo(type);
+        assertThat(message.clientOrderId).isEqualTo(clientOrderId);
+        assertThat(message.reason).isEqualTo(reason);
+    }
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            A, 98=0|108=1|,  LOGON,          0
+            5, '58=MsgSeqNum too low, expecting 31 but received 2|', LOGOUT, 31
+            5, 58=Bye|,      LOGOUT,         0
+            0, 112=12|,      HEARTBEAT,      12
+            0, 112=TEST|,    HEARTBEAT,      0
+            1, 112=TEST|,    TEST_REQUEST,   0
+            2, 7=3|16=0|,    RESEND_REQUEST, 3
+            4, 123=Y|36=9|,  GAP_FILL,       9
+            4, 36=9|,        SEQUENCE_RESET, 9
+            3, 45=2|,        MESSAGE_REJECT, 2
+            j, 45=2|379=#1|, MESSAGE_REJECT, 2
+            B, 148=News|,    IGNORED,        0
+            AE, 571=1|,      IGNORED,        0
+            """)
+    void sessionMessageHasItsArgument(String messageType, String fields, InboundType type, long argument) {
+        InboundMessage message = decodeMessage(createInbound(messageType, fields));
+
+        assertThat(message.type).isEqualTo(type);
+        assertThat(message.sequenceNumber).isEqualTo(5);
+        assertThat(message.argument).isEqualTo(argument);
+    }
+
+    @Test
+    void fillKeepsTheVenuesDetails() {
+        InboundMessage fill = decodeMessage(createInbound("8", "43=Y|" + FILL + "60=20270111-14:30:00.250001|58=Hi|"));
+
+        assertThat(fill.isPossibleDuplicate).isTrue();
+        assertThat(List.of(fill.tradingDay, fill.strategyId, fill.accountId, fill.symbolId))
+                .containsExactly(CodecFixture.TRADING_DAY, CodecFixture.STRATEGY_ID, 0, 1);
+        assertThat(List.of(fill.executionId, fill.quantity, fill.price, fill.transactTimeNs))
+                .containsExactly(42L, 30L, 992_500L, CodecFixture.WALL_CLOCK_NS + 1_000);
+        assertThat(fill.side).isEqualTo(Side.SELL_SHORT);
+        assertThat(fill.venueOrderId + " " + fill.venueExecutionId + " " + fill.text)
+                .isEqualTo("V9 42 Hi");
+    }
+
+    @Test
+    void fillAtAFinerPriceIsBookedWithItsExactPriceInTheText() {
+        InboundMessage fill = decodeMessage(createInbound("8", FILL.replace("99.25", "99.25005")));
+
+        assertThat(fill.price).isEqualTo(992_501);
+        assertThat(fill.text).hasToString("rounded from 99.25005");
+    }
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            8, 150=0|11=MANUAL-1|,                  11=MANUAL-1 is not the ID of an order
+            8, 150=Z|11=#1|,                        150=Z is not an ExecType
+            8, 150=F|11=#1|32=1|31=1|,              tag 17 is missing
+            8, 150=F|11=#1|17=A|32=1.5|31=1|,       32=1.5 is not a whole number
+            8, 150=F|11=#1|17=A|32=18446744073709551617|31=1|, 32=18446744073709551617 is not
+            8, 150=F|11=#1|17=A|32=1|31=1e3|,       31=1e3 is not a price
+            8, 150=8|11=#2|41=#1|,                  is not valid in the reject of a new order
+            9, 11=#2|41=#1|,                        tag 434 is missing
+            2, 7=0|16=0|,                           7=0 is not a sequence number
+            8, 150=0|11=#1|garbage|,                a field is not in the format TAG=VALUE
+            """)
+    void undecodableMessageConsumesItsNumberAndNamesTheField(String messageType, String fields, String problem) {
+        InboundMessage message = decodeMessage(createInbound(messageType, fields));
+
+        assertThat(message.type).isEqualTo(InboundType.UNEXPECTED);
+        assertThat(message.sequenceNumber).isEqualTo(5);
+        assertThat(message.text.toString()).contains(problem);
+    }
+
+    @Test
+    void overlongValueMattersOnlyInAMessageThatIsDecoded() {
+        String text = "58=" + "x".repeat(ReceivedFields.MAX_VALUE_LENGTH + 1) + "|";
+
+        assertThat(decodeMessage(createInbound("B", text)).type).isEqualTo(InboundType.IGNORED);
+        assertThat(decodeMessage(createInbound("8", text + FILL)).text)
+                .hasToString("35=8: tag 58 has more than 1023 bytes");
+    }
+
+    @Test
+    void invalidEnvelopeOrHeaderIsGarbled() {
+        String valid = createInbound("0", "");
+        Map<String, String> problemsByMessage = Map.of(
+                "HTTP/1.1 400",
+                "does not start with 8=FIX.4.4",
+                valid.replace("4.4", "4.2"),
+                "does not start with 8=FIX.4.4",
+                "8=FIX.4.4|9=2147483648|",
+                "BodyLength",
+                "8=FIX.4.4|9=-1|",
+                "BodyLength",
+                valid.replace("35=0|", "35=0|1=A|"),
+                "no CheckSum",
+                valid.replace("35=0", "35=1"),
+                "CheckSum of a message is not",
+                frameBody("FIX.4.4", "35=0|34=5|49=OTHER|56=FIRM|"),
+                "49=OTHER is not VENUE",
+                frameBody("FIX.4.4", "35=0|49=VENUE|56=FIRM|"),
+                "tag 34 is missing");
+
+        problemsByMessage.forEach((text, problem) -> {
+            InboundMessage message = decodeMessage(text);
+            assertThat(message.type).as(text).isEqualTo(InboundType.GARBLED);
+            assertThat(message.text.toString()).contains(problem);
+        });
+    }
+
+    @Test
+    void partialMessageIsLeftInTheBuffer() {
+        ByteBuffer input = toBuffer(createInbound("8", FILL) + createInbound("0", ""));
+        int firstLength = createInbound("8", FILL).length();
+
+        for (int length = 0; length < firstLength; length++) {
+            assertThat(decoder.decodeMessage(input.limit(length), REFERENCE_DATA))
+                    .isNull();
+            assertThat(input.position()).isZero();
+        }
+        assertThat(decoder.decodeMessage(input.limit(input.capacity()), REFERENCE_DATA).type)
+                .isEqualTo(InboundType.FILLED);
+        assertThat(decoder.decodeMessage(input, REFERENCE_DATA).type).isEqualTo(InboundType.HEARTBEAT);
+        assertThat(input.hasRemaining()).isFalse();
+    }
+
+    @Test
+    void mutatedBodyWithAValidEnvelopeNeverThrows() {
+        Random random = new Random(1);
+        String alphabet = "|=.-0123456789FHGYj\u00ff";
+        Set<InboundType> types = EnumSet.noneOf(InboundType.class);
+        for (int iteration = 0; iteration < 20_000; iteration++) {
+            StringBuilder body = new StringBuilder(
+                    CodecFixture.expandIds("35=8|34=5|49=VENUE|56=FIRM|" + FILL + "19=1|60=20270111-14:30:00.250|"));
+            for (int count = 0; count < 3; count++) {
+                int index = random.nextInt(body.length());
+                String insertion = String.valueOf(alphabet.charAt(random.nextInt(alphabet.length())));
+                body.replace(index, index + random.nextInt(3), insertion.repeat(random.nextInt(20) == 0 ? 25 : 1));
+            }
+            types.add(decodeMessage(frameBody("FIX.4.4", body.toString())).type);
+        }
+
+        assertThat(types).contains(InboundType.FILLED, InboundType.BUSTED, InboundType.UNEXPECTED, InboundType.GARBLED);
+    }
+
+    private InboundMessage decodeMessage(String text) {
+        return decoder.decodeMessage(toBuffer(text), REFERENCE_DATA);
+    }
+}

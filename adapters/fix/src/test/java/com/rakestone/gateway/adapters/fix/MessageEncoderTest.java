@@ -1,0 +1,128 @@
+package com.rakestone.gateway.adapters.fix;
+
+import static com.rakestone.gateway.adapters.fix.CodecFixture.createProfile;
+import static com.rakestone.gateway.adapters.fix.CodecFixture.createRequest;
+import static com.rakestone.gateway.adapters.fix.CodecFixture.frameBody;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rakestone.protocol.FixOrderId;
+import com.rakestone.protocol.OrderInstructions;
+import com.rakestone.protocol.OrderTerms;
+import com.rakestone.protocol.OutboundMessage;
+import com.rakestone.protocol.OutboundMessage.Type;
+import com.rakestone.protocol.RequestRecord;
+import com.rakestone.protocol.sbe.Side;
+import com.rakestone.protocol.sbe.TimeInForce;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class MessageEncoderTest {
+    private static final long BUY_DAY = OrderTerms.createAttributes(0, 1, Side.BUY, TimeInForce.DAY);
+    private static final String HEADER = "34=9|52=20270111-14:30:00.250|49=FIRM|56=VENUE|";
+    private static final String RESENT_HEADER =
+            "34=9|52=20270111-14:30:00.250|43=Y|122=20270111-14:29:59.250|49=FIRM|56=VENUE|";
+    private static final String ORDER_FIELDS = "1=ACCOUNT1|55=SYM1|54=1|60=20270111-14:30:00.250|38=100|";
+
+    private final TestRequestIds testRequestIds = new TestRequestIds();
+
+    @ParameterizedTest
+    @CsvSource({
+        "NEW_ORDER, 1, D, 11=#1|, 21=1|40=2|44=99.5|59=0|",
+        "REPLACE,   2, G, 11=#2|41=#1|, 21=1|40=2|44=99.5|59=0|",
+        "CANCEL,    2, F, 11=#2|41=#1|, ''"
+    })
+    void requestHasItsIdsAndTerms(Type type, long clientOrderId, String messageType, String ids, String terms) {
+        assertThat(encodeMessage(createRequest(type, clientOrderId, BUY_DAY, false)))
+                .isEqualTo(frameBody("FIX.4.4", "35=" + messageType + "|" + HEADER + ids + ORDER_FIELDS + terms));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "LOGON, 0, A, 98=0|108=1|554=secret|",
+        "LOGON, 1, A, 98=0|108=1|141=Y|554=secret|",
+        "LOGOUT, 0, 5, ''",
+        "HEARTBEAT, 0, 0, ''",
+        "HEARTBEAT, 4, 0, 112=TEST|",
+        "TEST_REQUEST, 9, 1, 112=9|",
+        "RESEND_REQUEST, 3, 2, 7=3|16=0|"
+    })
+    void sessionMessageHasItsArgument(Type type, long argument, String messageType, String fields) {
+        testRequestIds.putId(4, "TEST");
+        OutboundMessage message = new OutboundMessage();
+        message.reset(type, 9, argument, 0, false);
+
+        assertThat(encodeMessage(message, "version='4.2'"))
+                .isEqualTo(frameBody("FIX.4.2", "35=" + messageType + "|" + HEADER + fields));
+    }
+
+    @Test
+    void resentOrderKeepsItsTransactTimeAndIsFlaggedUnlessTheVenueForbidsIt() {
+        OutboundMessage order = createRequest(Type.NEW_ORDER, 1, BUY_DAY, true);
+
+        assertThat(encodeMessage(order)).contains(RESENT_HEADER, "|60=20270111-14:29:59.250|");
+        assertThat(encodeMessage(order, "possible_duplicates=resend-unflagged")).contains(HEADER);
+    }
+
+    @Test
+    void orderForASymbolThatMeansAnotherInstrumentIsGapFilled() {
+        OutboundMessage order = createRequest(Type.NEW_ORDER, 1, BUY_DAY, false);
+
+        assertThat(encodeMessage(order, "symbols=['SYM2=SYM1']", "possible_duplicates=resend-unflagged"))
+                .isEqualTo(frameBody("FIX.4.4", "35=4|" + RESENT_HEADER + "123=Y|36=10|"));
+        assertThat(order.getType()).isEqualTo(Type.GAP_FILL);
+    }
+
+    @Test
+    void gatewaysOwnCancelCannotShareAStrategysId() {
+        String message = encodeMessage(createRequest(Type.CANCEL, 0, BUY_DAY, false));
+        FixOrderId id = new FixOrderId();
+
+        assertThat(id.tryParse(message.replaceAll(".*\\|11=(\\w+).*", "$1"))).isTrue();
+        assertThat(id.getStrategyId()).isEqualTo(FixOrderId.GATEWAY_STRATEGY_ID);
+        assertThat(message).contains(CodecFixture.expandIds("|41=#1|"));
+    }
+
+    @Test
+    void dialectAddsConstantsMapsTheSymbolAndPutsHeaderTagsFirst() {
+        long attributes = OrderTerms.createAttributes(0, 1, Side.SELL_SHORT, TimeInForce.FOK) | Long.MIN_VALUE;
+        OutboundMessage order = createRequest(Type.NEW_ORDER, 1, attributes, false);
+        byte[] instructions = new byte[OrderInstructions.LENGTH];
+        OrderInstructions.Field.TRADER_TAG.putText(instructions, "A?38=9");
+        instructions[1] = Framing.SEPARATOR;
+        OrderInstructions.Field.USER_TAG.putText(instructions, "DESK");
+        OrderInstructions.Field.POST_ONLY.putFlag(instructions, true);
+        ByteBuffer.wrap(instructions)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .asLongBuffer()
+                .get(
+                        order.getWords(),
+                        RequestRecord.getInstructionsOffset(order.getWords(), 0),
+                        OrderInstructions.WORD_COUNT);
+
+        String message = encodeMessage(
+                order,
+                "header_tags=['57=X']",
+                "order_tags=['1=CLEARING', '21=2']",
+                "symbols=['SYM1=ABC']",
+                "trader_tag=58",
+                "algorithm_tag=5002",
+                "user_tag=142");
+
+        assertThat(message)
+                .isEqualTo(frameBody(
+                        "FIX.4.4",
+                        "35=D|" + HEADER + "57=X|142=DESK|58=A?38=9|18=6|11=#1|55=ABC|54=5|60=20270111-14:30:00.250"
+                                + "|38=100|40=2|44=99.5|59=4|1=CLEARING|21=2|"));
+    }
+
+    private String encodeMessage(OutboundMessage message, String... assignments) {
+        ByteBuffer output = ByteBuffer.allocate(MessageEncoder.MAX_MESSAGE_LENGTH);
+        new MessageEncoder(1, createProfile(assignments), testRequestIds)
+                .encodeMessage(message, CodecFixture.REFERENCE_DATA, CodecFixture.WALL_CLOCK_NS, output);
+        return StandardCharsets.US_ASCII.decode(output.flip()).toString().replace('\1', '|');
+    }
+}

@@ -1,0 +1,89 @@
+package com.rakestone.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class FixConfigurationTest {
+    private static final String FIX_TABLES = """
+
+            [[venues]]
+            id = 9
+            name = "ECHO"
+            protocol = "fix"
+            address = "9876"
+
+            [venues.fix]
+            target_comp_id = "ECHO"
+            version = "4.2"
+            order_tags = ["100=XNAS"]
+            trader_tag = 50
+            symbols = ["SYM1=ABC"]
+
+            [[sessions]]
+            id = 9
+            venue = "ECHO"
+            group = 1
+
+            [sessions.fix]
+            sender_comp_id = "FIRM"
+            credentials_file = "echo.credentials"
+            """;
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void fixVenueBesideSimulatedOnesIsWrittenAndReadBack() {
+        ClusterConfiguration configuration = readEditedFile("", "");
+        configuration.write(directory.resolve("copy.toml"));
+
+        assertThat(ClusterConfiguration.read(directory.resolve("copy.toml"))).isEqualTo(configuration);
+        assertThat(configuration.getVenue("ECHO").getFix().getVenueSymbols()).isEqualTo(Map.of("SYM1", "ABC"));
+        assertThatThrownBy(configuration.getVenue("ECHO")::getCancelAddress).hasMessageContaining("has no cancel port");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            "4.2"            | "5.0"           | venues[4].fix.version: "5.0" is not one of
+            100=XNAS         | XNAS            | order_tags[0]: a field must have the format TAG=VALUE
+            100=XNAS         | 44=1            | order_tags[0]: tag 44 is set by the gateway
+            100=XNAS         | 100=X\\u0001 | the value of tag 100 must have
+            trader_tag = 50  | trader_tag = 100 | trader_tag: tag 100 is used twice
+            "SYM1=ABC"       | "A=X", "B=X"    | symbols: 'B=X' repeats a name
+            protocol = "fix" | ''              | venues[4].fix: this table needs protocol
+            venue = "ECHO"   | venue = "ALPHA" | sessions[4].fix: venue ALPHA does not have protocol
+            """)
+    void invalidSettingIsNamed(String original, String replacement, String expectedMessage) {
+        assertThatThrownBy(() -> readEditedFile(original, replacement))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void credentialsAreReadAsSavedAndAnErrorOmitsTheirValues() {
+        FixSessionSettings session = readEditedFile("", "").sessions().get(4).getFix();
+        Path file = directory.resolve("echo.credentials");
+
+        TextFiles.write(file, "\uFEFF553=user\r\n\r\n554=a=b\r\n");
+        assertThat(session.loadCredentials()).containsExactly(new FixField(553, "user"), new FixField(554, "a=b"));
+
+        TextFiles.write(file, "553=user\nsecret\n");
+        assertThatThrownBy(session::loadCredentials)
+                .hasMessageStartingWith(file + ": line 2: ")
+                .hasMessageNotContaining("secret");
+    }
+
+    private ClusterConfiguration readEditedFile(String original, String replacement) {
+        Path file = directory.resolve("cluster.toml");
+        ClusterConfigurationTest.build(new ClusterBuilder(), directory).write(file);
+        TextFiles.write(file, TextFiles.read(file) + FIX_TABLES.replace(original, replacement));
+        return ClusterConfiguration.read(file);
+    }
+}
