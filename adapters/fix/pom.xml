@@ -22,6 +22,11 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>com.rakestone</groupId>
+      <artifactId>rakestone-boringssl</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>com.paritytrading.philadelphia</groupId>
       <artifactId>philadelphia-core</artifactId>
       <version>${philadelphia.version}</version>

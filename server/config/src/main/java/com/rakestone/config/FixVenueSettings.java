@@ -5,10 +5,13 @@ import com.rakestone.config.toml.InvalidSettingException;
 import com.rakestone.config.toml.Range;
 import com.rakestone.config.toml.Toml;
 import com.rakestone.protocol.Names;
+import com.rakestone.transport.tls.TlsMode;
+import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -24,6 +27,9 @@ import java.util.stream.Stream;
  * @param orderTags constant fields of a new order and a replace
  * @param traderTag the FIX tag that carries an order's trader tag; 0 omits it, as for the next two
  * @param symbols {@code NAME=VENUE_NAME} for each symbol that the venue names differently
+ * @param tls independent of the cluster's own setting, because the link leaves the firm's network
+ * @param tlsCaFile the CAs of the venue's certificate; by default those of the cluster
+ * @param tlsCertificateFile the client certificate, for a venue that asks for one
  */
 public record FixVenueSettings(
         String targetCompId,
@@ -40,7 +46,11 @@ public record FixVenueSettings(
         @Default("0") @Range(max = FixField.MAX_TAG) int traderTag,
         @Default("0") @Range(max = FixField.MAX_TAG) int algorithmTag,
         @Default("0") @Range(max = FixField.MAX_TAG) int userTag,
-        @Default("[]") List<String> symbols) {
+        @Default("[]") List<String> symbols,
+        @Default("'auto'") TlsMode tls,
+        Optional<Path> tlsCaFile,
+        Optional<Path> tlsCertificateFile,
+        Optional<Path> tlsKeyFile) {
     private static final List<String> VERSIONS = List.of("4.2", "4.4");
     private static final int MAX_TAG_COUNT = 16;
 
@@ -63,6 +73,10 @@ public record FixVenueSettings(
         checkPassThroughTag("algorithm_tag", algorithmTag, usedTags);
         checkPassThroughTag("user_tag", userTag, usedTags);
         InvalidSettingException.checkKey("symbols", () -> parseSymbols(symbols));
+        if (tlsCertificateFile.isPresent() || tlsKeyFile.isPresent()) {
+            InvalidSettingException.requirePresent("tls_certificate_file", tlsCertificateFile);
+            InvalidSettingException.requirePresent("tls_key_file", tlsKeyFile);
+        }
     }
 
     /** What a ResendRequest gets for an order that the venue lacks. */

@@ -5,8 +5,8 @@ import static com.rakestone.gateway.pipeline.PipelineFixture.BUFFER_SIZES;
 import static com.rakestone.gateway.pipeline.PipelineFixture.SECRET;
 import static com.rakestone.gateway.pipeline.PipelineFixture.filterByType;
 
-import com.rakestone.engine.api.OutboundQueue;
 import com.rakestone.config.VenueProtocolName;
+import com.rakestone.engine.api.OutboundQueue;
 import com.rakestone.gateway.adapters.simulated.SimulatedAdapter;
 import com.rakestone.gateway.pipeline.PipelineFixture;
 import com.rakestone.gateway.pipeline.PipelineFixture.Message;

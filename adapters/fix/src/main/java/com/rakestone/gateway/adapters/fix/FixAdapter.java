@@ -35,7 +35,7 @@ final class FixAdapter implements VenueAdapter {
     private final VenueConnector connector;
     private final MessageEncoder encoder;
     private final MessageDecoder decoder;
-    private final SocketBuffers buffers = new SocketBuffers();
+    private final SocketBuffers buffers;
     private final IntervalTimer silenceTimer;
     private final int maxSilentTickCount;
     private @Nullable Socket socket;
@@ -53,8 +53,10 @@ final class FixAdapter implements VenueAdapter {
         wallClock = context.wallClock();
         connector = new VenueConnector(
                 context.transport(),
+                profile.tls(),
                 endpoint.address(),
                 TimeUnit.MILLISECONDS.toNanos(profile.venue().probeIntervalMs()));
+        buffers = new SocketBuffers(context.transport().network());
         TestRequestIds testRequestIds = new TestRequestIds();
         encoder = new MessageEncoder(journal.getSessionId(), profile, testRequestIds);
         decoder = new MessageDecoder(profile, testRequestIds);

@@ -13,14 +13,12 @@ import org.jspecify.annotations.Nullable;
 public final class FixProtocol {
     private FixProtocol() {}
 
-    /** Reads the sessions' credential files, or throws an {@link InvalidInputException}. */
+    /** Reads the sessions' credentials and certificates, or throws an exception that names the file. */
     public static VenueProtocol create(ClusterConfiguration configuration, int groupId) {
         Map<Integer, SessionProfile> profilesBySession = configuration.getSessionsOfGroup(groupId).stream()
                 .filter(session -> session.fix().isPresent())
                 .collect(Collectors.toMap(
-                        SessionConfiguration::id,
-                        session -> SessionProfile.load(
-                                configuration.getVenue(session.venue()).getFix(), session.getFix())));
+                        SessionConfiguration::id, session -> SessionProfile.load(configuration, session)));
         return new VenueProtocol(
                 FencingModel.SEQUENCE_NUMBER,
                 false,

@@ -30,6 +30,7 @@ final class Framing {
     }
 
     /** Appends the first {@code bodyLength} bytes of {@code body} to the heap buffer {@code target}, as a message. */
+    @SuppressWarnings("ByteBufferBackingArray") // The buffer spans its whole array.
     void putMessage(byte[] body, int bodyLength, ByteBuffer target) {
         int startOffset = target.position();
         target.put(prefix);

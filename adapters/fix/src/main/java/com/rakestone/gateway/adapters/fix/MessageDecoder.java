@@ -38,6 +38,7 @@ final class MessageDecoder {
      * Consumes the next message of the heap buffer {@code input}, or returns null if it is incomplete. The result is valid
      * until the next call. After a {@link InboundType#GARBLED} one, the caller must close the connection.
      */
+    @SuppressWarnings("ByteBufferBackingArray") // The buffer spans its whole array.
     @Nullable
     InboundMessage decodeMessage(ByteBuffer input, ReferenceSnapshot referenceData) {
         try {

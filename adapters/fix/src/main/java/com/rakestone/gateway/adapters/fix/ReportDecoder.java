@@ -153,7 +153,11 @@ final class ReportDecoder {
     }
 
     private InboundType decodeRestatement() throws InvalidFieldException {
-        message.quantity = fields.findValue(FIX42Tags.OrderQty) == null ? 0 : fields.getCount(FIX42Tags.OrderQty);
+        if (fields.findValue(FIX42Tags.OrderQty) != null) {
+            message.quantity = fields.getCount(FIX42Tags.OrderQty);
+        } else if (fields.findValue(FIX42Tags.LeavesQty) != null) {
+            message.quantity = fields.getCount(FIX42Tags.CumQty) + fields.getCount(FIX42Tags.LeavesQty);
+        }
         message.price = fields.findValue(FIX42Tags.Price) == null ? 0 : fields.getPrice(FIX42Tags.Price);
         return decodeId(InboundType.RESTATED, selectOrderTag());
     }

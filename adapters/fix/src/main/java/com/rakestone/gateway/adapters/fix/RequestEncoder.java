@@ -23,8 +23,8 @@ final class RequestEncoder {
     private static final char LIMIT_ORDER = '2';
     private static final char PARTICIPATE_DO_NOT_INITIATE = '6';
 
-    /** A gateway's own cancel has its session ID above its request number, since several sessions may share an ID space. */
-    private static final int SESSION_ID_SHIFT = 47;
+    /** A gateway's own cancel has its session ID above its MsgSeqNum, since several sessions may share an ID space. */
+    private static final int SESSION_ID_SHIFT = Integer.SIZE;
 
     private final int sessionId;
     private final VenueNames names;
@@ -91,7 +91,7 @@ final class RequestEncoder {
         int strategyId = RequestRecord.getStrategyId(words, offset);
         long clientOrderId = RequestRecord.getClientOrderId(words, offset);
         if (clientOrderId == 0) {
-            long uniqueNumber = (long) sessionId << SESSION_ID_SHIFT | RequestRecord.getNumber(words, offset);
+            long uniqueNumber = (long) sessionId << SESSION_ID_SHIFT | message.getSequenceNumber();
             FixOrderId.encode(id, 0, tradingDay, FixOrderId.GATEWAY_STRATEGY_ID, uniqueNumber);
         } else {
             FixOrderId.encode(id, 0, tradingDay, strategyId, clientOrderId);

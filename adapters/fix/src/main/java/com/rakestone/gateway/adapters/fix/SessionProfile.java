@@ -1,17 +1,33 @@
 package com.rakestone.gateway.adapters.fix;
 
+import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.FixField;
-import com.rakestone.config.FixSessionSettings;
 import com.rakestone.config.FixVenueSettings;
+import com.rakestone.config.SessionConfiguration;
+import com.rakestone.config.VenueConfiguration;
 import com.rakestone.gateway.session.SequencedSessionSettings;
 import com.rakestone.protocol.sbe.SequenceResetPolicy;
+import com.rakestone.transport.boringssl.BoringSsl;
+import com.rakestone.transport.tls.TlsCertificate;
+import com.rakestone.transport.tls.TlsClient;
+import com.rakestone.transport.tls.TrustedAuthorities;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The local configuration of one FIX session, with the contents of its files. */
-record SessionProfile(FixVenueSettings venue, String senderCompId, List<FixField> credentials) {
-    static SessionProfile load(FixVenueSettings venue, FixSessionSettings session) {
-        return new SessionProfile(venue, session.senderCompId(), session.loadCredentials());
+record SessionProfile(FixVenueSettings venue, String senderCompId, List<FixField> credentials, TlsClient tls) {
+    private static final Logger LOG = LoggerFactory.getLogger(SessionProfile.class);
+
+    static SessionProfile load(ClusterConfiguration configuration, SessionConfiguration session) {
+        VenueConfiguration venue = configuration.getVenue(session.venue());
+        return new SessionProfile(
+                venue.getFix(),
+                session.getFix().senderCompId(),
+                session.getFix().loadCredentials(),
+                loadTls(venue, configuration.getTlsFiles().getCaFile()));
     }
 
     SequencedSessionSettings toSessionSettings() {
@@ -25,5 +41,20 @@ record SessionProfile(FixVenueSettings venue, String senderCompId, List<FixField
                     case NEVER -> SequenceResetPolicy.NEVER;
                 },
                 venue.possibleDuplicates() != FixVenueSettings.PossibleDuplicates.GAP_FILL);
+    }
+
+    private static TlsClient loadTls(VenueConfiguration venue, Path clusterCaFile) {
+        FixVenueSettings settings = venue.getFix();
+        TrustedAuthorities authorities =
+                new TrustedAuthorities(settings.tlsCaFile().orElse(clusterCaFile), LOG::warn);
+        TlsClient tls = new TlsClient(settings.tls(), authorities, BoringSsl.PROVIDER);
+        if (settings.tlsCertificateFile().isPresent()) {
+            tls = tls.withCertificate(TlsCertificate.loadForClient(
+                    settings.tlsCertificateFile().orElseThrow(),
+                    settings.tlsKeyFile().orElseThrow(),
+                    LOG::warn));
+        }
+        tls.prepareFor(List.of(venue.address().toSocketAddress()));
+        return tls;
     }
 }

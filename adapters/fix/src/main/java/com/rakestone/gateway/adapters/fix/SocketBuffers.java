@@ -1,25 +1,36 @@
 package com.rakestone.gateway.adapters.fix;
 
+import com.rakestone.transport.Network;
 import com.rakestone.transport.Socket;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 
-/** A session's bounded buffers around its current socket. They are heap buffers, because the codec works on arrays. */
+/** A session's bounded buffers. The codec works on arrays, and the socket and its TLS on the network's buffers. */
 final class SocketBuffers {
     /** No further message is encoded above this length, which bounds how many can wait behind a full socket. */
     private static final int MAX_WRITE_LENGTH = 32 * 1024;
 
+    private static final int MAX_READ_LENGTH = 64 * 1024;
+
     /** Unconsumed bytes are between the position and the limit. */
     private final ByteBuffer input = ByteBuffer.allocate(Framing.MAX_BODY_LENGTH + Framing.MAX_ENVELOPE_LENGTH);
 
-    /** Unwritten bytes are before the position. */
+    /** Encoded bytes are before the position. */
     private final ByteBuffer output = ByteBuffer.allocate(MAX_WRITE_LENGTH + MessageEncoder.MAX_MESSAGE_LENGTH);
 
+    private final ByteBuffer receivedBytes;
+    private final ByteBuffer unwrittenBytes;
     private boolean hasWriteFailed;
+
+    SocketBuffers(Network network) {
+        receivedBytes = network.allocateBuffer(MAX_READ_LENGTH);
+        unwrittenBytes = network.allocateBuffer(output.capacity());
+    }
 
     void clear() {
         input.limit(0);
         output.clear();
+        unwrittenBytes.limit(0);
         hasWriteFailed = false;
     }
 
@@ -27,6 +38,7 @@ final class SocketBuffers {
         return input;
     }
 
+    /** May be appended to only after {@link #flushTo} has returned true. */
     ByteBuffer getOutput() {
         return output;
     }
@@ -37,23 +49,29 @@ final class SocketBuffers {
 
     /** Returns the number of bytes read, or -1 at the end of the stream. */
     int readFrom(Socket socket) throws IOException {
-        try {
-            return socket.read(input.compact());
-        } finally {
-            input.flip();
-        }
+        int maxByteCount = Math.min(MAX_READ_LENGTH, input.capacity() - input.remaining());
+        int byteCount = socket.read(receivedBytes.clear().limit(maxByteCount));
+        input.compact().put(receivedBytes.flip()).flip();
+        return byteCount;
     }
 
     /** Returns whether everything is written. A failure is left to a read, after the venue's last messages. */
     boolean flushTo(Socket socket) {
-        if (output.position() > 0 && !hasWriteFailed) {
-            try {
-                socket.write(output.flip());
-            } catch (IOException cause) {
-                hasWriteFailed = true;
-            }
-            output.compact();
+        if (output.position() > 0) {
+            unwrittenBytes.clear().put(output.flip()).flip();
+            output.clear();
         }
-        return output.position() == 0 && !hasWriteFailed;
+        try {
+            if (!hasWriteFailed && hasUnwrittenBytes(socket)) {
+                socket.write(unwrittenBytes);
+            }
+        } catch (IOException cause) {
+            hasWriteFailed = true;
+        }
+        return !hasWriteFailed && !hasUnwrittenBytes(socket);
+    }
+
+    private boolean hasUnwrittenBytes(Socket socket) {
+        return unwrittenBytes.hasRemaining() || socket.getUnsentByteCount() > 0;
     }
 }

@@ -1,7 +1,9 @@
 package com.rakestone.gateway.adapters.fix;
 
+import com.rakestone.transport.Network;
 import com.rakestone.transport.Socket;
 import com.rakestone.transport.TransportContext;
+import com.rakestone.transport.tls.TlsClient;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
@@ -16,6 +18,8 @@ final class VenueConnector implements AutoCloseable {
     /** An attempt whose SYN was lost is replaced before TCP's own backoff delays it further. */
     private static final long CONNECT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    private static final long HANDSHAKE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
+
     /** Each logon costs a journal entry and a sequence number. */
     private static final long MIN_RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -25,10 +29,13 @@ final class VenueConnector implements AutoCloseable {
     private static final int BACKOFF_DIVISOR = 16;
 
     private final TransportContext transport;
+    private final Network logonNetwork;
     private final long probeIntervalNs;
     private @Nullable InetSocketAddress address;
     private @Nullable Socket connectingSocket;
     private String lastFailure = "no connection attempt has finished";
+    private boolean isProbe;
+    private boolean isConnected;
     private int attemptCount;
     private int consecutiveSuccessCount;
     private long attemptStartTimeNs;
@@ -36,8 +43,10 @@ final class VenueConnector implements AutoCloseable {
     private long lastContactTimeNs;
 
     /** A {@code probeIntervalNs} of 0 disables the probes. */
-    VenueConnector(TransportContext transport, @Nullable InetSocketAddress address, long probeIntervalNs) {
+    VenueConnector(
+            TransportContext transport, TlsClient tls, @Nullable InetSocketAddress address, long probeIntervalNs) {
         this.transport = transport;
+        logonNetwork = tls.wrapContext(transport).network();
         this.address = address;
         this.probeIntervalNs = probeIntervalNs;
         lastContactTimeNs = transport.clock().nanoTime();
@@ -60,12 +69,12 @@ final class VenueConnector implements AutoCloseable {
     @Nullable
     Socket pollSocket(long nowNs) {
         long backoffNs = Math.max(MIN_RETRY_INTERVAL_NS, (nowNs - outageStartTimeNs) / BACKOFF_DIVISOR);
-        return advanceAttempt(Math.min(MAX_RETRY_INTERVAL_NS, backoffNs), nowNs);
+        return advanceAttempt(false, Math.min(MAX_RETRY_INTERVAL_NS, backoffNs), nowNs);
     }
 
     void probeVenue(long nowNs) {
         if (probeIntervalNs > 0) {
-            CloseHelper.close(advanceAttempt(probeIntervalNs, nowNs));
+            CloseHelper.close(advanceAttempt(true, probeIntervalNs, nowNs));
         }
     }
 
@@ -106,35 +115,46 @@ final class VenueConnector implements AutoCloseable {
         connectingSocket = null;
     }
 
-    private @Nullable Socket advanceAttempt(long retryIntervalNs, long nowNs) {
+    private @Nullable Socket advanceAttempt(boolean isProbeDue, long retryIntervalNs, long nowNs) {
+        if (isProbe != isProbeDue) {
+            // A probe's socket has no TLS, so it must never carry a logon.
+            isProbe = isProbeDue;
+            close();
+        }
         try {
-            if (connectingSocket == null) {
-                if (address == null || nowNs - attemptStartTimeNs < retryIntervalNs) {
-                    return null;
-                }
+            if (connectingSocket == null && address != null && nowNs - attemptStartTimeNs >= retryIntervalNs) {
                 attemptStartTimeNs = nowNs;
-                connectingSocket = transport.network().connect(address, attemptCount++);
+                isConnected = false;
+                connectingSocket =
+                        (isProbe ? logonNetwork.getPlaintextNetwork() : logonNetwork).connect(address, attemptCount++);
                 connectingSocket.attach(transport.poller());
             }
             Socket socket = connectingSocket;
-            if (socket.finishConnect()) {
+            if (socket != null && isEstablished(socket, nowNs)) {
                 connectingSocket = null;
-                consecutiveSuccessCount = Math.min(2, consecutiveSuccessCount + 1);
-                lastContactTimeNs = nowNs;
                 return socket;
             }
-            if (nowNs - attemptStartTimeNs > CONNECT_TIMEOUT_NS) {
-                abandonAttempt("connect timed out");
-            }
         } catch (IOException cause) {
-            abandonAttempt("connect failed: " + cause.getMessage());
+            lastFailure = "connect failed: " + cause.getMessage();
+            consecutiveSuccessCount = isConnected ? consecutiveSuccessCount : 0;
+            close();
         }
         return null;
     }
 
-    private void abandonAttempt(String failure) {
-        lastFailure = failure;
-        consecutiveSuccessCount = 0;
-        close();
+    /** Only TCP counts as reaching the venue, so that logons and probes agree. */
+    private boolean isEstablished(Socket socket, long nowNs) throws IOException {
+        if (!isConnected && socket.finishConnect()) {
+            isConnected = true;
+            consecutiveSuccessCount = Math.min(2, consecutiveSuccessCount + 1);
+            lastContactTimeNs = nowNs;
+        }
+        if (isConnected && socket.finishHandshake()) {
+            return true;
+        }
+        if (nowNs - attemptStartTimeNs > (isConnected ? HANDSHAKE_TIMEOUT_NS : CONNECT_TIMEOUT_NS)) {
+            throw new IOException(isConnected ? "the TLS handshake timed out" : "timed out");
+        }
+        return false;
     }
 }

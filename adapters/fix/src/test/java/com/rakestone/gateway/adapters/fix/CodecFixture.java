@@ -7,6 +7,7 @@ import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.NameTable;
 import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.RequestRecord;
+import com.rakestone.transport.tls.TlsClient;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -38,7 +39,8 @@ final class CodecFixture {
         return new SessionProfile(
                 FixVenueSettings.create("VENUE").withOverrides(List.of(assignments)),
                 "FIRM",
-                List.of(FixField.parse("554=secret")));
+                List.of(FixField.parse("554=secret")),
+                TlsClient.PLAINTEXT);
     }
 
     /** Replaces each {@code #N} by the ClOrdID of client order ID N. */

@@ -9,7 +9,6 @@ import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.OutboundMessage;
-import com.rakestone.protocol.OutboundMessage.Type;
 import com.rakestone.protocol.RequestRecord;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
@@ -35,7 +34,8 @@ class MessageEncoderTest {
         "REPLACE,   2, G, 11=#2|41=#1|, 21=1|40=2|44=99.5|59=0|",
         "CANCEL,    2, F, 11=#2|41=#1|, ''"
     })
-    void requestHasItsIdsAndTerms(Type type, long clientOrderId, String messageType, String ids, String terms) {
+    void requestHasItsIdsAndTerms(
+            OutboundMessage.Type type, long clientOrderId, String messageType, String ids, String terms) {
         assertThat(encodeMessage(createRequest(type, clientOrderId, BUY_DAY, false)))
                 .isEqualTo(frameBody("FIX.4.4", "35=" + messageType + "|" + HEADER + ids + ORDER_FIELDS + terms));
     }
@@ -50,7 +50,7 @@ class MessageEncoderTest {
         "TEST_REQUEST, 9, 1, 112=9|",
         "RESEND_REQUEST, 3, 2, 7=3|16=0|"
     })
-    void sessionMessageHasItsArgument(Type type, long argument, String messageType, String fields) {
+    void sessionMessageHasItsArgument(OutboundMessage.Type type, long argument, String messageType, String fields) {
         testRequestIds.putId(4, "TEST");
         OutboundMessage message = new OutboundMessage();
         message.reset(type, 9, argument, 0, false);
@@ -61,7 +61,7 @@ class MessageEncoderTest {
 
     @Test
     void resentOrderKeepsItsTransactTimeAndIsFlaggedUnlessTheVenueForbidsIt() {
-        OutboundMessage order = createRequest(Type.NEW_ORDER, 1, BUY_DAY, true);
+        OutboundMessage order = createRequest(OutboundMessage.Type.NEW_ORDER, 1, BUY_DAY, true);
 
         assertThat(encodeMessage(order)).contains(RESENT_HEADER, "|60=20270111-14:29:59.250|");
         assertThat(encodeMessage(order, "possible_duplicates=resend-unflagged")).contains(HEADER);
@@ -69,16 +69,16 @@ class MessageEncoderTest {
 
     @Test
     void orderForASymbolThatMeansAnotherInstrumentIsGapFilled() {
-        OutboundMessage order = createRequest(Type.NEW_ORDER, 1, BUY_DAY, false);
+        OutboundMessage order = createRequest(OutboundMessage.Type.NEW_ORDER, 1, BUY_DAY, false);
 
         assertThat(encodeMessage(order, "symbols=['SYM2=SYM1']", "possible_duplicates=resend-unflagged"))
                 .isEqualTo(frameBody("FIX.4.4", "35=4|" + RESENT_HEADER + "123=Y|36=10|"));
-        assertThat(order.getType()).isEqualTo(Type.GAP_FILL);
+        assertThat(order.getType()).isEqualTo(OutboundMessage.Type.GAP_FILL);
     }
 
     @Test
     void gatewaysOwnCancelCannotShareAStrategysId() {
-        String message = encodeMessage(createRequest(Type.CANCEL, 0, BUY_DAY, false));
+        String message = encodeMessage(createRequest(OutboundMessage.Type.CANCEL, 0, BUY_DAY, false));
         FixOrderId id = new FixOrderId();
 
         assertThat(id.tryParse(message.replaceAll(".*\\|11=(\\w+).*", "$1"))).isTrue();
@@ -89,7 +89,7 @@ class MessageEncoderTest {
     @Test
     void dialectAddsConstantsMapsTheSymbolAndPutsHeaderTagsFirst() {
         long attributes = OrderTerms.createAttributes(0, 1, Side.SELL_SHORT, TimeInForce.FOK) | Long.MIN_VALUE;
-        OutboundMessage order = createRequest(Type.NEW_ORDER, 1, attributes, false);
+        OutboundMessage order = createRequest(OutboundMessage.Type.NEW_ORDER, 1, attributes, false);
         byte[] instructions = new byte[OrderInstructions.LENGTH];
         OrderInstructions.Field.TRADER_TAG.putText(instructions, "A?38=9");
         instructions[1] = Framing.SEPARATOR;
