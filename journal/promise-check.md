@@ -309,6 +309,8 @@ Waits are exempt only from the time that two replicas of a group refuse connecti
 |---|---|---|---|---|---|---|---|
 | 200ef8a | `shared` | 9101 | 321,149; 8,073,100 | 301 | 9.8 | 5.6; 14.0 | No violation. The runner failed: the checker took over 300 s. |
 | 200ef8a | `per-venue` | 9102 | 313,830; 8,223,192 | 392 | 10.1 | 11.0; 50.0 | Passed |
+| 200ef8a | `shared`, upgrade | 9103 | 468,404; 12,690,332 | 149 | | 8.3; 25.9 | Passed. The venues' host's steal was not kept. |
+| 200ef8a | `per-account` | 9104 | 316,998; 8,124,115 | 178 | 6.3 | 2.3; 15.9 | Passed |
 
 ## Fault tests changed since 0.2.0
 

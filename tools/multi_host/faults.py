@@ -1,18 +1,15 @@
 """Each host injects its own part of a fault: it signals its own processes, and drops packets that arrive at it."""
 
-import http.client
 import re
 import signal
 import socket
-import ssl
 import subprocess
 from collections.abc import Iterator
-from contextlib import closing, contextmanager
+from contextlib import contextmanager
 from pathlib import Path
 from typing import NamedTuple
 
-from cluster_control import wipe_data_directory
-from rakestone import ClientConfiguration
+from cluster_control import HttpProbe, wipe_data_directory
 
 from . import disk
 from .plan import Gateway, Plan, RunError
@@ -42,26 +39,15 @@ class Link(NamedTuple):
     port: int
 
 
-def query_role(gateway: Gateway, configuration: ClientConfiguration) -> str | None:
+def query_role(probe: HttpProbe, gateway: Gateway) -> str | None:
     """Return the role in the gateway's metrics, or None if it does not answer."""
-    port = gateway.get_port("http")
-    connection = http.client.HTTPConnection(gateway.host, port, ROLE_TIMEOUT_S)
-    if configuration.tls.is_enabled_for(gateway.host):
-        context = ssl.create_default_context(cafile=configuration.ca_path)
-        connection = http.client.HTTPSConnection(gateway.host, port, timeout=ROLE_TIMEOUT_S, context=context)
-    try:
-        with closing(connection):
-            connection.request("GET", "/metrics")
-            metrics = connection.getresponse().read().decode()
-    except (OSError, http.client.HTTPException):
-        return None
+    metrics = probe.fetch_page(f"{gateway.host}:{gateway.get_port('http')}", "/metrics") or ""
     match = re.search(r'^rakestone_role\{.*role="(\w+)".*\} 1', metrics, re.MULTILINE)
     return match[1].upper() if match else None
 
 
-def find_primary(plan: Plan, group_id: int, configuration: ClientConfiguration) -> Gateway | None:
-    replicas = plan.get_replicas(group_id)
-    return next((gateway for gateway in replicas if query_role(gateway, configuration) == "PRIMARY"), None)
+def find_primary(probe: HttpProbe, plan: Plan, group_id: int) -> Gateway | None:
+    return next((gateway for gateway in plan.get_replicas(group_id) if query_role(probe, gateway) == "PRIMARY"), None)
 
 
 def select_links(plan: Plan, action: str, primary: Gateway) -> list[Link]:

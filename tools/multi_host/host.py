@@ -16,8 +16,7 @@ from datetime import UTC, datetime
 from functools import partial
 from pathlib import Path
 
-from cluster_control import delete_sync_markers
-from rakestone import ClientConfiguration
+from cluster_control import HttpProbe, delete_sync_markers
 
 from . import faults, idle_strategy, promise_check
 from .plan import (
@@ -128,7 +127,7 @@ class HostRun:
         self._start_time_s: int = arguments.start_at
         self._output_directory: Path = arguments.output
         self._cluster_directory = cluster_directory
-        self._client_configuration = ClientConfiguration.read(cluster_directory / CONFIGURATION_FILE, strategy_id=1)
+        self._probe = HttpProbe(cluster_directory, faults.ROLE_TIMEOUT_S)
         self._venue_names = [venue.name for venue in plan.venues if venue.host == self._host]
         self._cleanup = ExitStack()
         self._load_cleanup = self._cleanup.enter_context(ExitStack())
@@ -233,7 +232,7 @@ class HostRun:
         self._sleep_until(time_s - FIRST_QUERY_LEAD_S)
         for gateway in self._plan.gateways:
             if gateway.host == self._host:
-                faults.query_role(gateway, self._client_configuration)
+                faults.query_role(self._probe, gateway)
 
     def _run_schedule(self) -> None:
         self._warm_up_metrics(0)
@@ -269,9 +268,9 @@ class HostRun:
         self._require_running_nodes()
         is_network_fault = fault.action in faults.NETWORK_ACTIONS
         has_replica = any(replica.host == self._host for replica in self._plan.get_replicas(fault.group_id))
-        primary = None
-        if is_network_fault or has_replica:
-            primary = faults.find_primary(self._plan, fault.group_id, self._client_configuration)
+        primary = (
+            faults.find_primary(self._probe, self._plan, fault.group_id) if is_network_fault or has_replica else None
+        )
         if primary is None or not (is_network_fault or primary.host == self._host):
             return
         self._sleep_until(fault.time_s)

@@ -1,11 +1,14 @@
 """A strategy that logs on as soon as it can and sends no request, as one does before the market opens."""
 
+import sys
 import time
 from pathlib import Path
 
-from rakestone import ClientConfiguration, ClientOptions, GatewayClient
+from .plan import LAUNCHER, RunError
 
-from .plan import RunError
+sys.path.append(str(LAUNCHER.parents[1] / "python/src"))
+
+from rakestone import ClientConfiguration, ClientOptions, GatewayClient
 
 
 def observe_until(configuration_path: Path, strategy_id: int, end_time_s: float) -> None:

@@ -10,12 +10,12 @@ from pathlib import Path
 from cluster_control import CONFIGURATION_FILE
 
 LAUNCHER = Path(__file__).resolve().parents[2] / "bin/rakestone"
+INITIAL_CONFIGURATION_FILE = "cluster-initial.toml"
+"""The configuration of the release that an upgrade starts from, which rejects later keys."""
+
 PLAN_FILE = "plan.json"
 RECORD_FILE = "host.json"
 OUTAGES_FILE = "outages.json"
-RELEASED_CONFIGURATION_FILE = "cluster-released.toml"
-"""For the gateways before their upgrade, which refuse the key `tls`."""
-
 GATEWAY_PORT_NAMES = ("replication", "strategy", "admin", "http")
 
 
@@ -118,15 +118,13 @@ def read_plan(directory: Path) -> Plan:
     return Plan(**fields)
 
 
-def build_command(cluster_directory: Path, arguments: Sequence[str], launcher: str | None) -> list[str]:
-    """`launcher` is that of an earlier release, or None for this checkout's."""
-    configuration_file = RELEASED_CONFIGURATION_FILE if launcher else CONFIGURATION_FILE
-    return [launcher or str(LAUNCHER), *arguments, f"--config={cluster_directory / configuration_file}"]
+def build_command(cluster_directory: Path, arguments: Sequence[str], initial_launcher: str | None) -> list[str]:
+    file_name = INITIAL_CONFIGURATION_FILE if initial_launcher else CONFIGURATION_FILE
+    return [initial_launcher or str(LAUNCHER), *arguments, f"--config={cluster_directory / file_name}"]
 
 
 def run_rakestone(cluster_directory: Path, *arguments: str, launcher: str | None = None) -> None:
-    command = build_command(cluster_directory, arguments, launcher)
-    result = subprocess.run(command, capture_output=True, text=True)
+    result = subprocess.run(build_command(cluster_directory, arguments, launcher), capture_output=True, text=True)
     if result.returncode != 0:
         raise RunError(f"rakestone {arguments[0]} exited with {result.returncode}: {result.stderr.strip()}")
 

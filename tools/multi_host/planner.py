@@ -15,7 +15,7 @@ from .faults import ACTIONS
 from .plan import (
     CONFIGURATION_FILE,
     GATEWAY_PORT_NAMES,
-    RELEASED_CONFIGURATION_FILE,
+    INITIAL_CONFIGURATION_FILE,
     Fault,
     Gateway,
     Load,
@@ -49,6 +49,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     for role in ("gateway", "venue", "load"):
         parser.add_argument(f"--{role}-hosts", type=parse_list, required=True, metavar="HOST,...")
     parser.add_argument("--layout", choices=("shared", "per-venue", "per-account"), default="shared")
+    parser.add_argument("--venue-protocol", choices=("simulated", "fix"), default="simulated")
     parser.add_argument("--durability", choices=("disk", "memory"), default="disk")
     for option, default, description in (
         ("--groups", 2, "groups of the per-account layout"),
@@ -81,7 +82,7 @@ def execute_command(arguments: argparse.Namespace) -> int:
     try:
         configuration = "\n".join(format_configuration(plan, arguments))
         if arguments.upgrade_from:
-            (directory / RELEASED_CONFIGURATION_FILE).write_text(configuration)
+            (directory / INITIAL_CONFIGURATION_FILE).write_text(configuration)
             configuration = format_table("", tls="off") + configuration
         (directory / CONFIGURATION_FILE).write_text(configuration)
         write_reference_data(directory, arguments)
@@ -228,14 +229,21 @@ def format_configuration(plan: Plan, arguments: argparse.Namespace) -> Iterator[
         addresses = {f"{name}_address": f"{gateway.host}:{gateway.get_port(name)}" for name in GATEWAY_PORT_NAMES}
         yield format_table("groups.replicas", **addresses, data_directory=f"data/{gateway.name}")
     session_ids = itertools.count(1)
+    is_fix = arguments.venue_protocol == "fix"
     for venue_id, venue in enumerate(plan.venues, start=1):
-        addresses = {"address": f"{venue.host}:{venue.port}", "cancel_address": f"{venue.host}:{venue.port + 1}"}
-        yield format_table("venues", id=venue_id, name=venue.name, **addresses, data_directory=f"data/{venue.name}")
+        values = {"protocol": "fix"} if is_fix else {"cancel_address": f"{venue.host}:{venue.port + 1}"}
+        values |= {"address": f"{venue.host}:{venue.port}", "data_directory": f"data/{venue.name}"}
+        yield format_table("venues", id=venue_id, name=venue.name, **values)
+        if is_fix:
+            yield "[venues.fix]\n" + format_table("", target_comp_id=venue.name, sequence_reset="logon")
         if arguments.promise_check:
             yield "[venues.simulator]\n" + format_table("", **promise_check.VENUE_SWITCHES)
         for group_id, accounts in assign_accounts(arguments, venue.group_ids).items():
             routes = {"accounts": accounts} if arguments.layout == "per-account" else {}
-            yield format_table("sessions", id=next(session_ids), venue=venue.name, group=group_id, **routes)
+            session_id = next(session_ids)
+            yield format_table("sessions", id=session_id, venue=venue.name, group=group_id, **routes)
+            if is_fix:
+                yield "[sessions.fix]\n" + format_table("", sender_comp_id=f"FIRM{session_id}")
     yield format_table("admin_keys", id=1, name="operate", role="operate")
     for strategy_id in range(1, arguments.strategies + 1):
         yield format_table("strategies", id=strategy_id, accounts=list_accounts(arguments, strategy_id))

@@ -80,15 +80,22 @@ class Cluster:
     def add_venue(self, name: str) -> int:
         """Add and start a venue with the first venue's groups and accounts. Return the time from which it listens."""
         configuration = read_configuration(self.directory)
+        is_fix = "fix" in configuration["venues"][0]
         venue_id = len(configuration["venues"]) + 1
         text = f'\n[[venues]]\nid = {venue_id}\nname = "{name}"\ndata_directory = "data/venue-{venue_id}"\n'
         with socket.create_server(("127.0.0.1", 0)) as trade, socket.create_server(("127.0.0.1", 0)) as cancel:
             address = trade.getsockname()
-            text += f'address = "{address[1]}"\ncancel_address = "{cancel.getsockname()[1]}"\n'
+            text += f'address = "{address[1]}"\n'
+            if is_fix:
+                text += f'protocol = "fix"\n[venues.fix]\ntarget_comp_id = "{name}"\nsequence_reset = "logon"\n'
+            else:
+                text += f'cancel_address = "{cancel.getsockname()[1]}"\n'
         for session in configuration["sessions"]:
             if session["venue"] == configuration["venues"][0]["name"]:
                 text += f'\n[[sessions]]\nid = {session["id"] + 100}\nvenue = "{name}"\ngroup = {session["group"]}\n'
                 text += f"accounts = {json.dumps(session.get('accounts', []))}\n"
+                if is_fix:
+                    text += f'[sessions.fix]\nsender_comp_id = "FIRM{session["id"] + 100}"\n'
         with self.configuration_lock:
             with self.configuration_path.open("a") as file:
                 file.write(text)

@@ -1,14 +1,13 @@
 """Observes when a group has no quorum, in a run whose faults another program injects."""
 
-import http.client
 import socket
 import threading
 import time
 from collections.abc import Iterator
-from contextlib import closing, contextmanager
+from contextlib import contextmanager
 from pathlib import Path
 
-from cluster_control import read_configuration
+from cluster_control import HttpProbe, read_configuration
 
 from .record import SECOND_NS
 
@@ -26,21 +25,14 @@ def is_listening(address: str) -> bool:
     return True
 
 
-def is_ready(address: str) -> bool:
-    try:
-        with closing(http.client.HTTPConnection(address, timeout=TIMEOUT_S)) as connection:
-            connection.request("GET", "/readyz")
-            return connection.getresponse().status == http.HTTPStatus.OK
-    except (OSError, http.client.HTTPException):
-        return False
-
-
-def watch_group(addresses: list[str], outages: list[tuple[int, int]], stop_event: threading.Event) -> None:
+def watch_group(
+    probe: HttpProbe, addresses: list[str], outages: list[tuple[int, int]], stop_event: threading.Event
+) -> None:
     """An outage starts when two replicas' processes are gone, and ends one second after all three are ready."""
     while not stop_event.wait(POLL_INTERVAL_S):
         start_time_ns = time.monotonic_ns()
         if sum(map(is_listening, addresses)) < 2:
-            while not all(map(is_ready, addresses)):
+            while not all(probe.fetch_page(address, "/readyz") for address in addresses):
                 if stop_event.wait(POLL_INTERVAL_S):
                     return
             outages.append((start_time_ns, time.monotonic_ns() + SECOND_NS))
@@ -49,9 +41,10 @@ def watch_group(addresses: list[str], outages: list[tuple[int, int]], stop_event
 @contextmanager
 def record_outages(cluster_directory: Path, outages: list[tuple[int, int]]) -> Iterator[None]:
     stop_event = threading.Event()
+    probe = HttpProbe(cluster_directory, TIMEOUT_S)
     for group in read_configuration(cluster_directory)["groups"]:
         addresses = [replica["http_address"] for replica in group["replicas"]]
-        threading.Thread(target=watch_group, args=(addresses, outages, stop_event), daemon=True).start()
+        threading.Thread(target=watch_group, args=(probe, addresses, outages, stop_event), daemon=True).start()
     try:
         yield
     finally:
