@@ -65,8 +65,10 @@ and their violations were not kept. [engine-thread-cost.md](engine-thread-cost.m
 
 See [open-notional.md](open-notional.md), [strategy-limits.md](strategy-limits.md), [valuations.md](valuations.md) and [self-trade-prevention.md](self-trade-prevention.md).
 
-- `per-venue` refuses `max_open_notional`, and only `shared` accepts limits of the firm.
-- Limits of strategies and of the firm have no metric, notice to clients, row in `limits history` or line in `order explain`. The firm's open notional raises no `OVER_LIMIT`.
+- The groups' shares of the firm's limits are fixed. A group can deny orders while another has headroom, and while one is over its share, the others still use theirs.
+- In `per-venue`, a strategy's limits apply in each group separately.
+- In `per-venue`, metrics, the live page and the firm's usage count unused position allocations as open notional. Near the firm's limit, those beyond the
+  8,192 that one recall visits can deny an order that fits, and so can any of them for an account that does not span groups.
 - A price update revalues every affected position in one entry, and setting a mode or an open notional limit visits the account's orders or positions in one. The pause with a million positions is not measured.
 - The heap estimate omits the tables of self-trade prevention. The mode doubles the engine's cost per entry.
 - The cost of the limits was measured only on a saturated machine, where a rise below 30% would not show.

@@ -19,8 +19,28 @@ so a check at admission is enough.
 
 ## Per-venue
 
-The sum of the groups' own open notionals bounds the firm's, so allocations would be safe. But a buy at one venue and a sale at another
-would count twice for ever, and no group could tell that an order reduces the position. So the limit is refused for an account that spans groups.
+The limit was at first refused for an account that spans groups. Only the last option was built; the others were rejected by reasoning.
+
+| Option | Verdict |
+|---|---|
+| Fixed shares, checked against each group's own positions | Safe, but with four groups a limit of 150,000 denies the first purchase of 1,000 at 100. A buy at one venue and a sale at another count twice for ever, and no group can tell that an order reduces the position. |
+| Moving allocations of that amount | Admits the purchase, and keeps the other two faults. |
+| Asking the home group about every order | Exact, but every order waits for two more commits. |
+| **Caps on the position limits** | The position allocations already net the groups' fills, and know what is reducing. |
+
+The home group counts its own usage plus what it has granted as the symbol's worst case, which bounds the true one. A symbol's position limit is then at most
+its **cap**: the largest position that the headroom allows. Over the limit every cap is 0, as in the reduce-only mode, so a higher band or a bust is an ordinary cut.
+The members check nothing new.
+
+- **Base rows hold nothing**, because a grant for every symbol has no notional. A new limit recalls them, and until every member has answered, only reducing orders pass.
+  So the first order of a symbol in a member group waits for a transfer.
+- **Unused allocations count.** When a demand does not fit, the recall also takes back those of the account's other symbols, or for the firm's limit of up to 8,192
+  more allocations. One pass serves all such recalls, and passes are spaced by 1 µs for each allocation that they visit.
+- **A surplus is small.** Half of the unused amount, as for other limits, would give the whole headroom to the first 20 symbols.
+- **A denied demand gets no remainder**, because that would be the headroom of every symbol. The orders that fit ask again.
+
+Two versions denied orders that fitted. A surplus that was granted after a member's answer counted as usage, so surpluses now pause during such a recall. And a member
+chose the reason from its own copy of the position limit, which can lag, so the home group now states which limit binds.
 
 ## Reduce-only
 
@@ -33,6 +53,7 @@ As a kind of halt it would have had all five scopes, but no firm-wide positions 
 The checker computes the amount from the events and from the ledgers. A history has one opening position, so the simulator disables that
 check for an account after a position load or a venue reset of the day. Four of 600 seeds failed at first because the initial limits were
 not disabled likewise. `RiskPropertyTest` compares the amount with a naive model at every step, with moving bands.
+`SharedLimitPropertyTest` requires that four groups can never exceed it together, and that once they have settled they decide like one group.
 
 ## Cost
 

@@ -9,7 +9,7 @@ One runaway strategy used its account's whole rate, and its sibling had 440 of 5
 | Columns of the account, such as a rate for each of its strategies | The file, the history and the moves exist | A market maker and its hedger would have the same limit. |
 | Keys of `[[strategies]]` in `cluster.toml` | Moves exist | A change needs the `operate` role and an edited file, in the middle of an incident. |
 | Pseudo-accounts in the limits file | One file | Routes, moves and allocations all assume real accounts. |
-| **A table keyed like the halts** | `limits set` with the `risk` role; halts' routing and moves fit | Not in the limits file or `limits history`; the audit trail has each change. |
+| **A table keyed like the halts** | `limits set` with the `risk` role; halts' routing and moves fit | Not in the limits file, and needs a history table of its own. |
 
 ## The windows
 
@@ -28,4 +28,9 @@ denials are marks too. Both windows are exact, and a strategy without limits app
 
 In `per-venue` each group counts a strategy by itself. An equal split would give a strategy that trades at one of four venues a quarter of
 its limit, and allocations are keyed by account. The account's rate still holds over all groups.
-The firm's limits are refused with more than one group, and a second group is refused while they are set.
+
+The firm's limits are divided into fixed shares, because the groups of `per-account` exchange no messages. The command carries every group's share, and each
+group checks their sum. A share that each group derived from the number of groups would have needed no field, but would have given a member group of `per-venue` a
+part of the open notional, which only home groups count. With one home group, that limit is therefore exact. A new group has no share, so it is refused while the limits are set.
+
+Shares in proportion to the current usage would suit a cut better. They were not built: a repeated command would carry other shares, and conflict with its command ID.

@@ -29,6 +29,7 @@ from rakestone import (
     PositionCheckpoint,
     Reason,
     ResumePoint,
+    ScopeLimit,
     Side,
     TimeInForce,
     to_decimal,
@@ -190,6 +191,10 @@ class CacheClusterTest(unittest.IsolatedAsyncioTestCase):
         notice = wait_for_event(client, EventType.LIMITS_CHANGED).notice
         assert isinstance(notice, AccountLimits)
         self.assertEqual(notice.limits["max_order_quantity"], 7)
+        for text, limit in (("9", 9), ("none", None)):
+            self.run_admin_command(f"limits set --strategy 5 --max-identical-orders {text}")
+            notice = wait_for_event(client, EventType.LIMITS_CHANGED).notice
+            self.assertEqual(notice, ScopeLimit(HaltScope.STRATEGY, "max_identical_orders", limit))
 
     def test_market_maker_quotes(self) -> None:
         command = [sys.executable, str(Path(__file__).parents[1] / "examples/market_maker.py")]

@@ -23,6 +23,7 @@ class DenialCauseTest(unittest.TestCase):
         )
 
     def test_other_amounts_are_counts(self) -> None:
+        self.assertEqual(describe_denial(Reason.ORDER_LIMIT, 5, 0, 6), "quantity 6 exceeds max_order_quantity 5")
         self.assertEqual(
             describe_denial(Reason.REDUCE_ONLY, 0, -40, 41),
             "the account is reduce-only, and quantity 41 exceeds the 40 left to reduce",

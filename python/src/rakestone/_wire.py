@@ -41,6 +41,7 @@ class MessageType(IntEnum):
     HALT_NOTICE = 31
     LIMITS_NOTICE = 32
     RISK_STATUS_END = 33
+    SCOPE_LIMIT_NOTICE = 34
     JOURNAL_GENERATION = 40
     SEND_WINDOW = 41
     HELLO = 240
@@ -79,6 +80,7 @@ IMAGE_POSITION = Struct("<q24s24s")
 HALT_NOTICE = Struct("<24sHB?")
 LIMITS_NOTICE = Struct("<i24sHH")
 RISK_STATUS_END = Struct("<q")
+SCOPE_LIMIT_NOTICE = Struct("<qBB")
 EVENT_LAYOUTS: dict[int, Struct] = {
     MessageType.ORDER_EVENT: Struct("<qqqqqqHBB"),
     MessageType.EXECUTION_EVENT: Struct("<qqqqqqHBBq"),

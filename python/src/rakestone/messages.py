@@ -173,6 +173,15 @@ class AccountLimits(NamedTuple):
     """Changes with any limit of the group."""
 
 
+class ScopeLimit(NamedTuple):
+    """A limit of the strategy itself, or the group's share of one of the firm."""
+
+    scope: HaltScope
+    name: str
+    limit: int | None
+    """None if it was removed."""
+
+
 class Event(NamedTuple):
     """A field that does not apply is 0. So is `sequence` in the answer to a retry and in `ID_CONFLICT`."""
 
@@ -201,7 +210,7 @@ class Event(NamedTuple):
     """The order after this event; None if there is none, or it has left the cache."""
     wall_clock_ns: int = 0
     """`journal_time_ns` as Unix time, by the primary's clock at the logon."""
-    notice: Halt | AccountLimits | None = None
+    notice: Halt | AccountLimits | ScopeLimit | None = None
 
     @property
     def decimal_price(self) -> Decimal:
@@ -240,6 +249,8 @@ _OPEN_NOTIONAL_CAUSE = "open notional {used} plus {requested} exceeds max_open_n
 _REDUCE_ONLY_CAUSE = "the account is reduce-only, and quantity {requested} exceeds the {reducible} left to reduce"
 # By the reason, and whether the amounts are notional.
 _LIMIT_CAUSES = {
+    (Reason.ORDER_LIMIT, False): "quantity {requested} exceeds max_order_quantity {limit}",
+    (Reason.ORDER_LIMIT, True): "notional {requested} exceeds max_order_notional {limit}",
     (Reason.SELF_TRADE, True): "price {requested} crosses the account's own order at {limit}",
     (Reason.OPEN_NOTIONAL_LIMIT, True): _OPEN_NOTIONAL_CAUSE,
     (Reason.REDUCE_ONLY, False): _REDUCE_ONLY_CAUSE,

@@ -74,18 +74,20 @@
       <validValue name="REFILL" description="The unused allocation is low">2</validValue>
       <validValue name="OVERDRAFT" description="The usage has risen to amount without an admission">3</validValue>
       <validValue name="RELEASE" description="Transfers amount to the home group, in answer to a recall">4</validValue>
-      <validValue name="RETAIN" description="A symbol keeps amount out of the release that follows">5</validValue>
+      <validValue name="RETAIN" description="A symbol keeps amount out of the release that follows; from version 3, it returns a negative one">5</validValue>
       <validValue name="GRANT" description="Transfers amount to the member">6</validValue>
       <validValue name="GRANT_REMAINDER" description="A grant of all that no group uses">7</validValue>
       <validValue name="GRANT_REACHABLE" description="A grant of all that the reachable groups do not use">8</validValue>
       <validValue name="SHARE" description="An unrequested grant; negative to exclude a symbol from the next">9</validValue>
-      <validValue name="RECALL_ALL">10</validValue>
+      <validValue name="RECALL_ALL" description="From version 3, amount is a RecallScope">10</validValue>
       <validValue name="RECALL_HALF">11</validValue>
       <validValue name="FREEZE">12</validValue>
       <validValue name="UNFREEZE">13</validValue>
             <validValue name="HELD" description="After a restore: the member holds amount">14</validValue>
             <validValue name="HELD_FROZEN" description="After a restore: the member is frozen">15</validValue>
             <validValue name="BALANCES_END" description="After a restore: the sender has repeated every balance">16</validValue>
+      <validValue name="OPEN_NOTIONAL" description="From version 3, before a GRANT_REMAINDER: the account's limitAmount, its open notional in usageElsewhere, and the symbol's term in amount">17</validValue>
+      <validValue name="FIRM_OPEN_NOTIONAL" description="As OPEN_NOTIONAL, for the limit of the firm">18</validValue>
     </enum>
     <!-- When the message numbers of a sequenced session restart at 1. -->
     <enum name="SequenceResetPolicy" encodingType="uint8">
@@ -447,6 +449,7 @@
   <sbe:message name="StagedScopeLimit" id="160">
     <field name="amount" id="1" type="int64"/>
     <field name="typeIndex" id="2" type="uint8" description="Of ScopeLimitType"/>
+    <field name="groupId" id="3" type="uint16" description="0 for the limit; otherwise amount is this group's share of the firm's limit"/>
   </sbe:message>
 
   <!-- Reference data of one symbol. -->

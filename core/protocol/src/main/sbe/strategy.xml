@@ -182,6 +182,13 @@
     </group>
   </sbe:message>
 
+  <!-- One limit of the strategy itself, or this group's share of one of the firm. -->
+  <sbe:message name="ScopeLimitNotice" id="34">
+    <field name="amount" id="1" type="int64" description="-1 if the limit is not set"/>
+    <field name="scope" id="2" type="uint8" description="A HaltScope: FIRM or STRATEGY"/>
+    <field name="typeIndex" id="3" type="uint8" description="Of ScopeLimitType"/>
+  </sbe:message>
+
   <!-- Every halt and limit that applies to the strategy has been sent since LogonAccepted. -->
   <sbe:message name="RiskStatusEnd" id="33">
     <field name="wallClockOffsetNs" id="1" type="int64" description="Unix time minus journal time"/>

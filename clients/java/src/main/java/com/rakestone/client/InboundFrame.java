@@ -12,6 +12,7 @@ import com.rakestone.protocol.sbe.LogonAcceptedDecoder;
 import com.rakestone.protocol.sbe.LogoutDecoder;
 import com.rakestone.protocol.sbe.RiskStatusEndDecoder;
 import com.rakestone.protocol.sbe.RoleAnnouncementDecoder;
+import com.rakestone.protocol.sbe.ScopeLimitNoticeDecoder;
 import com.rakestone.protocol.sbe.SendWindowDecoder;
 import com.rakestone.transport.FrameHandler;
 import org.agrona.DirectBuffer;
@@ -32,6 +33,7 @@ final class InboundFrame implements FrameHandler {
         SEND_WINDOW,
         HALT_NOTICE,
         LIMITS_NOTICE,
+        SCOPE_LIMIT_NOTICE,
         RISK_STATUS_END,
         IMAGE_ORDER,
         IMAGE_POSITION,
@@ -49,6 +51,7 @@ final class InboundFrame implements FrameHandler {
     final ImagePositionDecoder imagePosition = new ImagePositionDecoder();
     final HaltNoticeDecoder haltNotice = new HaltNoticeDecoder();
     final LimitsNoticeDecoder limitsNotice = new LimitsNoticeDecoder();
+    final ScopeLimitNoticeDecoder scopeLimitNotice = new ScopeLimitNoticeDecoder();
     final RiskStatusEndDecoder riskStatusEnd = new RiskStatusEndDecoder();
     final Event event = new Event();
 
@@ -79,6 +82,8 @@ final class InboundFrame implements FrameHandler {
             case ImagePositionDecoder.TEMPLATE_ID -> wrapBody(imagePosition, buffer, offset, Kind.IMAGE_POSITION);
             case HaltNoticeDecoder.TEMPLATE_ID -> wrapBody(haltNotice, buffer, offset, Kind.HALT_NOTICE);
             case LimitsNoticeDecoder.TEMPLATE_ID -> wrapLimitsNotice(buffer, offset);
+            case ScopeLimitNoticeDecoder.TEMPLATE_ID ->
+                wrapBody(scopeLimitNotice, buffer, offset, Kind.SCOPE_LIMIT_NOTICE);
             case RiskStatusEndDecoder.TEMPLATE_ID -> wrapBody(riskStatusEnd, buffer, offset, Kind.RISK_STATUS_END);
             case ImageEndDecoder.TEMPLATE_ID -> Kind.IMAGE_END;
             default -> eventCodec.decodeBody(type, buffer, offset, length, event) ? Kind.EVENT : Kind.MALFORMED;

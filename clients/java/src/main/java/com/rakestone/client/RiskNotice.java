@@ -1,6 +1,7 @@
 package com.rakestone.client;
 
 import com.rakestone.protocol.reference.LimitType;
+import com.rakestone.protocol.reference.ScopeLimitType;
 import com.rakestone.protocol.sbe.HaltScope;
 import java.util.Map;
 
@@ -23,4 +24,11 @@ public sealed interface RiskNotice {
      * @param revision changes with any limit of the group
      */
     record LimitsChanged(String account, Map<LimitType, Long> limits, int revision) implements RiskNotice {}
+
+    /**
+     * A limit of the strategy itself, or the group's share of one of the firm, at the first logon and after a change.
+     *
+     * @param limit {@link LimitType#UNSET} if it was removed
+     */
+    record ScopeLimitChanged(HaltScope scope, ScopeLimitType type, long limit) implements RiskNotice {}
 }

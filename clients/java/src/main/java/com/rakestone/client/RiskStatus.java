@@ -4,10 +4,12 @@ import com.rakestone.client.RiskNotice.Halted;
 import com.rakestone.client.RiskNotice.LimitsChanged;
 import com.rakestone.client.RiskNotice.Resumed;
 import com.rakestone.protocol.reference.LimitType;
+import com.rakestone.protocol.reference.ScopeLimitType;
 import com.rakestone.protocol.sbe.HaltNoticeDecoder;
 import com.rakestone.protocol.sbe.HaltScope;
 import com.rakestone.protocol.sbe.LimitsNoticeDecoder;
 import com.rakestone.protocol.sbe.RiskStatusEndDecoder;
+import com.rakestone.protocol.sbe.ScopeLimitNoticeDecoder;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.EnumMap;
@@ -15,6 +17,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +30,7 @@ final class RiskStatus {
     private final Set<Halted> unconfirmedHalts = new LinkedHashSet<>();
 
     private final Map<String, LimitsChanged> limitsByAccount = new HashMap<>();
+    private final Map<Map.Entry<HaltScope, ScopeLimitType>, Long> scopeLimits = new HashMap<>();
     private final ArrayDeque<RiskNotice> undeliveredNotices = new ArrayDeque<>();
     private long wallClockOffsetNs;
 
@@ -43,6 +47,7 @@ final class RiskStatus {
         switch (frame.getKind()) {
             case HALT_NOTICE -> onHaltNotice(frame.haltNotice);
             case LIMITS_NOTICE -> onLimitsNotice(frame.limitsNotice);
+            case SCOPE_LIMIT_NOTICE -> onScopeLimitNotice(frame.scopeLimitNotice);
             case RISK_STATUS_END -> onStatusEnd(frame.riskStatusEnd);
             default -> {
                 return false;
@@ -76,6 +81,19 @@ final class RiskStatus {
                 new LimitsChanged(notice.account(), Collections.unmodifiableMap(limits), notice.revision());
         if (!change.equals(limitsByAccount.put(change.account(), change))) {
             undeliveredNotices.add(change);
+        }
+    }
+
+    /** Ignores a type of a later release. */
+    private void onScopeLimitNotice(ScopeLimitNoticeDecoder notice) {
+        if (notice.typeIndex() >= ScopeLimitType.ALL.size()) {
+            return;
+        }
+        HaltScope scope = HaltScope.get(notice.scope());
+        ScopeLimitType type = ScopeLimitType.ALL.get(notice.typeIndex());
+        Long previous = scopeLimits.put(Map.entry(scope, type), notice.amount());
+        if (notice.amount() != Objects.requireNonNullElse(previous, LimitType.UNSET)) {
+            undeliveredNotices.add(new RiskNotice.ScopeLimitChanged(scope, type, notice.amount()));
         }
     }
 

@@ -159,7 +159,10 @@ public final class CommandEncoder {
             rows.stageExchangeRate(set.exchangeRate());
             return encodeName(CommandType.SET_EXCHANGE_RATE, set.currency());
         } else if (command instanceof Command.SetScopeLimits set) {
-            new TreeMap<>(set.limits()).forEach(rows::stageScopeLimit);
+            new TreeMap<>(set.limits()).forEach((type, limit) -> rows.stageScopeLimit(type, 0, limit));
+            new TreeMap<>(set.shares())
+                    .forEach((type, shares) -> new TreeMap<>(shares)
+                            .forEach((groupId, share) -> rows.stageScopeLimit(type, groupId, share)));
             return encodeTarget(CommandType.SET_SCOPE_LIMITS, set.target());
         } else if (command instanceof Command.ApplyLimits apply) {
             stageLimits(apply.limits());

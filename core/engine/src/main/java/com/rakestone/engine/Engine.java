@@ -238,6 +238,10 @@ public final class Engine {
         return new ListQueries(state).findOrder(strategyId, clientOrderId);
     }
 
+    public List<ResultData.ScopeLimits> listScopeLimits() {
+        return queries.listScopeLimits();
+    }
+
     public ExposureScan startExposureScan() {
         return new ExposureScan(services);
     }

@@ -196,8 +196,12 @@ final class StagedRows {
         stageRow(row);
     }
 
-    void stageScopeLimit(ScopeLimitType type, long amount) {
-        stageRow(new StagedScopeLimitEncoder().wrap(buffer, 0).amount(amount).typeIndex((short) type.getIndex()));
+    void stageScopeLimit(ScopeLimitType type, int groupId, long amount) {
+        stageRow(new StagedScopeLimitEncoder()
+                .wrap(buffer, 0)
+                .amount(amount)
+                .typeIndex((short) type.getIndex())
+                .groupId(groupId));
     }
 
     void stagePosition(OpeningPosition position) {

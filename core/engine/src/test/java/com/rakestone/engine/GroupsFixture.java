@@ -11,6 +11,7 @@ import com.rakestone.engine.api.Topology;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.LimitType;
+import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.sbe.AllocationConfirmationEntryEncoder;
 import com.rakestone.protocol.sbe.AllocationEntryEncoder;
 import java.util.HashSet;
@@ -30,6 +31,9 @@ final class GroupsFixture {
     private static final int MAX_EXCHANGE_ROUNDS = 200;
 
     final Set<Integer> isolatedGroupIds = new HashSet<>();
+
+    /** Of ABC in the home group. */
+    long movedBandTop = 30;
 
     private final List<EngineFixture> groups;
 
@@ -55,7 +59,7 @@ final class GroupsFixture {
                 new Topology.Sharing(
                         groupId,
                         Topology.Sharing.DEFAULT_MAX_WAIT_MS,
-                        List.of(new Topology.SharedAccount("MAIN", groupIds))));
+                        groupIds.isEmpty() ? List.of() : List.of(new Topology.SharedAccount("MAIN", groupIds))));
     }
 
     EngineFixture getGroup(int groupId) {
@@ -74,6 +78,13 @@ final class GroupsFixture {
     void applyCommand(Command command) {
         groups.forEach(group -> group.applyCommand(command));
         exchangeMessages();
+    }
+
+    void moveHomeBand(long referencePrice) {
+        getGroup(HOME)
+                .applyCommand(
+                        new Command.ApplySymbols(List.of(new SymbolDefinition("ABC", referencePrice, 1, 1, 5000))));
+        movedBandTop = referencePrice * 3 / 2;
     }
 
     void advanceTime(long durationNs) {

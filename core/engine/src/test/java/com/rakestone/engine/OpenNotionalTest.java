@@ -118,19 +118,6 @@ class OpenNotionalTest {
     }
 
     @Test
-    void accountCannotHaveTheLimitAndSpanGroups() {
-        assertThat(new GroupsFixture().getGroup(1).sendCommand(SET_LIMIT).detail())
-                .contains("cannot both span groups");
-
-        fixture.applyCommand(SET_LIMIT);
-        fixture.applyCommand(new Command.CloseDay());
-        IntStream.rangeClosed(1, 4).forEach(venueId -> fixture.getVenue(venueId).confirmRequests());
-        assertThat(fixture.sendCommand(new Command.ApplyTopology(GroupsFixture.createTopology(1, List.of(1, 2))))
-                        .detail())
-                .contains("cannot both span groups");
-    }
-
-    @Test
     void limitNeedsVersion3() {
         AccountLimits limits = EngineFixture.createUnboundedLimits("MAIN");
         assertThat(Stream.of(limits, limits.withLimit(LimitType.MAX_OPEN_NOTIONAL, 1)))

@@ -35,12 +35,23 @@ final class RandomGroupTrading {
     private final List<GroupOrder> fills = new ArrayList<>();
     private final RandomGenerator random;
     private final boolean hasBusts;
+    private final boolean hasOpenNotionalLimit;
     private long lastId;
 
     RandomGroupTrading(long seed, boolean hasBusts) {
+        hasOpenNotionalLimit = seed % 2 == 0;
         this.hasBusts = hasBusts;
         random = new SplittableRandom(seed);
         TYPES.forEach(type -> groups.setLimit(type, drawLimit(type)));
+        if (hasOpenNotionalLimit) {
+            setOpenNotionalLimit();
+        }
+    }
+
+    private void setOpenNotionalLimit() {
+        groups.getGroup(HOME)
+                .setLimit(
+                        LimitType.MAX_OPEN_NOTIONAL, random.nextInt(5) == 0 ? LimitType.NONE : random.nextLong(10_000));
     }
 
     void runStep() {
@@ -94,7 +105,9 @@ final class RandomGroupTrading {
     private void runRareStep(int groupId) {
         EngineFixture home = groups.getGroup(HOME);
         LimitType type = TYPES.get(random.nextInt(TYPES.size()));
-        switch (random.nextInt(8)) {
+        switch (random.nextInt(hasOpenNotionalLimit ? 10 : 8)) {
+            case 8 -> setOpenNotionalLimit();
+            case 9 -> groups.moveHomeBand(random.nextInt(20, 50));
             case 0, 1 -> home.setLimit(type, drawLimit(type));
             case 2 ->
                 home.applyCommand(new Command.SetLimits(LimitValues.ofSymbol(new SymbolLimits(

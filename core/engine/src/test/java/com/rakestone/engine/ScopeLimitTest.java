@@ -7,6 +7,7 @@ import static com.rakestone.engine.TestOrder.buy;
 import static com.rakestone.engine.TestOrder.sell;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.CommandResult;
@@ -113,11 +114,15 @@ class ScopeLimitTest {
         setLimit(HaltTarget.FIRM, ScopeLimitType.MAX_OPEN_NOTIONAL, 0);
         assertAcked(fixture.submitOrder(sell(3, 40, 20)));
         assertDenied(fixture.submitOrder(sell(4, 1, 20)), Reason.FIRM_LIMIT, 0, 3000, 0);
+        assertThat(fixture.getActiveAlarms()).containsExactly(Alarm.Kind.OVER_LIMIT);
+        assertThat(fixture.engine.getSummary().overLimitAccounts()).isEmpty();
+
+        setLimit(HaltTarget.FIRM, ScopeLimitType.MAX_OPEN_NOTIONAL, 3000);
         assertThat(fixture.getActiveAlarms()).isEmpty();
     }
 
     @Test
-    void firmLimitsAndASecondGroupExcludeEachOther() {
+    void eachOfSeveralGroupsEnforcesItsShareOfTheFirmLimit() {
         setLimit(HaltTarget.FIRM, ScopeLimitType.MAX_ORDERS_PER_SECOND, 2);
         assertThat(fixture.sendCommand(new Command.RegisterGroup(2)).detail())
                 .contains("cannot join while the firm has limits");
@@ -126,7 +131,17 @@ class ScopeLimitTest {
         fixture.applyCommand(new Command.RegisterGroup(2));
         assertThat(fixture.sendCommand(createCommand(HaltTarget.FIRM, ScopeLimitType.MAX_ORDERS_PER_SECOND, 2))
                         .detail())
-                .contains("need the layout 'shared'");
+                .contains("needs shares");
+        assertThat(fixture.sendCommand(createRateCommand(Map.of(1, 2L, 2, 2L))).detail())
+                .contains("add up to at most 3");
+
+        fixture.applyCommand(new Command.ApplyTopology(GroupsFixture.createTopology(1, List.of())));
+        fixture.applyCommand(createRateCommand(Map.of(1, 1L, 2, 2L)));
+        assertAcked(fixture.submitOrder(buy(1, 1, 20)));
+        assertDenied(fixture.submitOrder(buy(2, 1, 20)), Reason.FIRM_LIMIT, 1, 1, 1);
+
+        fixture.applyCommand(createRateCommand(Map.of(2, 3L)));
+        assertDenied(fixture.submitOrder(buy(3, 1, 20)), Reason.FIRM_LIMIT, 0, 1, 1);
     }
 
     @Test
@@ -142,6 +157,11 @@ class ScopeLimitTest {
         assertThat(version2.sendCommand(createCommand(STRATEGY, ScopeLimitType.MAX_ORDERS_PER_SECOND, 1))
                         .detail())
                 .contains("version 3");
+    }
+
+    private static Command createRateCommand(Map<Integer, Long> shares) {
+        ScopeLimitType type = ScopeLimitType.MAX_ORDERS_PER_SECOND;
+        return new Command.SetScopeLimits(HaltTarget.FIRM, Map.of(type, 3L), Map.of(type, shares));
     }
 
     private void setLimit(HaltTarget target, ScopeLimitType type, long value) {

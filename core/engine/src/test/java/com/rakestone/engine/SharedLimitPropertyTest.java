@@ -22,6 +22,8 @@ import org.junit.jupiter.api.Test;
 class SharedLimitPropertyTest {
     private static final int SEED_COUNT = Integer.getInteger("seedCount", 40);
     private static final int STEP_COUNT = 600;
+    private static final List<LimitType> POSITION_TYPES =
+            List.of(LimitType.MAX_LONG_POSITION, LimitType.MAX_SHORT_POSITION);
 
     @Test
     void allocationsNeverExceedLimitOnceCutIsConfirmed() {
@@ -40,7 +42,10 @@ class SharedLimitPropertyTest {
             RandomGroupTrading trading = runSteps(seed);
             GroupsFixture groups = trading.groups;
             groups.isolatedGroupIds.clear();
+            groups.moveHomeBand(20);
             groups.advanceTime(GroupsFixture.MAX_WAIT_NS);
+            // A delayed overdraft can exhaust the open notional, whose review takes another tick.
+            groups.advanceTime(1);
             assertThat(trading.pendingOrders).as("seed %d", seed).allMatch(trading::collectOutcome);
             assertThat(groups.hasPendingCut()).as("seed %d", seed).isFalse();
 
@@ -78,6 +83,7 @@ class SharedLimitPropertyTest {
     }
 
     private static void checkAllocations(GroupsFixture groups, String description) {
+        checkOpenNotional(groups, description);
         boolean hasPendingCut = groups.hasPendingCut();
         for (LimitType type : TYPES) {
             for (String symbol : SYMBOLS) {
@@ -86,15 +92,62 @@ class SharedLimitPropertyTest {
                 long allocated = rows.stream()
                         .mapToLong(ResultData.Allocation::allocation)
                         .sum();
-                long admissible = rows.stream()
-                        .mapToLong(row -> row.isFrozen() ? 0 : Math.max(0, row.allocation() - row.usage()))
-                        .sum();
+                long admissible = sumAdmissible(rows);
                 boolean isSafe = hasPendingCut || admissible == 0 || sumUsage(rows) + admissible <= limit;
                 assertThat(allocated <= limit && isSafe)
                         .as("%s: %s", description, rows)
                         .isTrue();
             }
         }
+    }
+
+    /** Requires that, without a pending cut, the groups can only reduce positions or else stay within the limit. */
+    private static void checkOpenNotional(GroupsFixture groups, String description) {
+        long reachableNotional = 0;
+        boolean canOpen = false;
+        for (String symbol : SYMBOLS) {
+            long worstQuantity = 0;
+            for (LimitType type : POSITION_TYPES) {
+                List<ResultData.Allocation> rows = groups.getAllocations(type, symbol);
+                // The home group's allocations of all symbols are the same headroom, so only its usage counts.
+                long admissible = sumAdmissible(rows.subList(1, rows.size()));
+                canOpen |= admissible > 0 && sumUsage(rows) + admissible > 0;
+                worstQuantity = Math.max(worstQuantity, sumUsage(rows) + admissible);
+            }
+            reachableNotional += worstQuantity * getBandTop(groups, symbol);
+        }
+        if (canOpen && !groups.hasPendingCut()) {
+            assertThat(reachableNotional).as(description).isLessThanOrEqualTo(getOpenNotionalLimit(groups));
+        }
+    }
+
+    private static boolean exceedsOpenNotional(GroupsFixture groups, TestOrder order, LimitType positionType) {
+        long newQuantity = sumUsage(groups.getAllocations(positionType, order.symbol())) + order.quantity();
+        long notional = SYMBOLS.stream()
+                .mapToLong(symbol -> getBandTop(groups, symbol)
+                        * POSITION_TYPES.stream()
+                                .mapToLong(type -> sumUsage(groups.getAllocations(type, symbol)))
+                                .reduce(symbol.equals(order.symbol()) ? newQuantity : 0, Math::max))
+                .sum();
+        return newQuantity > 0 && notional > getOpenNotionalLimit(groups);
+    }
+
+    private static long getOpenNotionalLimit(GroupsFixture groups) {
+        return groups.getGroup(HOME)
+                .getExposure()
+                .openNotional()
+                .map(ResultData.OpenNotional::limit)
+                .orElse(LimitType.NONE);
+    }
+
+    private static long getBandTop(GroupsFixture groups, String symbol) {
+        return symbol.equals("ABC") ? groups.movedBandTop : 30;
+    }
+
+    private static long sumAdmissible(List<ResultData.Allocation> rows) {
+        return rows.stream()
+                .mapToLong(row -> row.isFrozen() ? 0 : Math.max(0, row.allocation() - row.usage()))
+                .sum();
     }
 
     private static Set<Reason> findExceededLimits(GroupsFixture groups, TestOrder order) {
@@ -105,6 +158,9 @@ class SharedLimitPropertyTest {
         }
         if (order.quantity() * order.price() > getHeadroom(groups, LimitType.MAX_GROSS_NOTIONAL, "")) {
             reasons.add(Reason.NOTIONAL_LIMIT);
+        }
+        if (exceedsOpenNotional(groups, order, positionType)) {
+            reasons.add(Reason.OPEN_NOTIONAL_LIMIT);
         }
         if (getHeadroom(groups, LimitType.MAX_ORDERS_PER_SECOND, "") < 1) {
             reasons.add(Reason.RATE_LIMIT);

@@ -9,6 +9,11 @@ final class DenialCauses {
     /** Returns an empty string if the {@link Reason} of {@code event} has no description. */
     static String describeCause(Event event) {
         return switch (event.reason) {
+            case ORDER_LIMIT ->
+                event.isNotional
+                        ? "notional " + Prices.format(event.requestedAmount) + " exceeds max_order_notional "
+                                + Prices.format(event.limitAmount)
+                        : "quantity " + event.requestedAmount + " exceeds max_order_quantity " + event.limitAmount;
             case OPEN_NOTIONAL_LIMIT -> describeOpenNotional(event);
             case REDUCE_ONLY ->
                 "the account is reduce-only, and quantity " + event.requestedAmount + " exceeds the "

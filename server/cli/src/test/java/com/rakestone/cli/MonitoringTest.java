@@ -36,6 +36,7 @@ class MonitoringTest extends ClusterTestBase {
         submitRestingOrder(1, 1).expectDone();
         run("limits set --account ACCOUNT1 --max-gross-notional 475 --max-long-position 10")
                 .expectDone();
+        run("limits set --firm --max-open-notional 8800").expectDone();
         run("halt --account ACCOUNT3 --author ACCOUNT3-desk --reason", MARKUP).expectDone();
         run("transfer-primary --group 1 --reason ACCOUNT3").expectDone();
         submitRestingOrder(3, 1).expectRefusal("HALTED");
@@ -44,7 +45,7 @@ class MonitoringTest extends ClusterTestBase {
                         () -> sendGet(getPrimaryUrl() + "/metrics").body(),
                         body -> body.contains("HALTED")
                                 && body.contains("last_takeover")
-                                && body.contains("limit_use_max_ratio")
+                                && body.contains("scope_limit_use_max_ratio{")
                                 && !findMatches("rakestone_session_trading\\S+ 1", body)
                                         .isEmpty());
     }
@@ -74,6 +75,7 @@ class MonitoringTest extends ClusterTestBase {
                         "rakestone_alarms{group='1',kind='OVER_LIMIT'} 1.0",
                         "rakestone_limit_use_max_ratio{group='1',limit='gross_notional'} 2.0",
                         "rakestone_limit_use_max_ratio{group='1',limit='long_position'} 1.0",
+                        "rakestone_scope_limit_use_max_ratio{group='1',limit='max_open_notional',scope='FIRM'} 0.25",
                         "rakestone_lag_seconds{group='1'}",
                         "rakestone_session_trading{group='1',session='1',venue='ALPHA'} 1.0",
                         "rakestone_session_state{group='1',session='1',state='UP',venue='ALPHA'} 1.0",

@@ -1,6 +1,7 @@
 package com.rakestone.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.rakestone.config.ClusterBuilder;
 import com.rakestone.config.LimitsFile;
@@ -59,7 +60,8 @@ class OptionalLimitCommandsTest extends ClusterTestBase {
         String order = SUBMIT + " --strategy 3 --side BUY --quantity 5";
         run("limits set --strategy 3 --max-orders-per-second 0 --max-denials-per-second 0")
                 .expectDone();
-        assertThat(run("limits show").expectDone().output()).containsPattern("STRATEGY 3 +max_orders_per_second +0 +0");
+        assertThat(run("limits show").expectDone().output())
+                .containsPattern("STRATEGY 3 +max_orders_per_second +0 +0 +0");
 
         run(order).expectRefusal("the strategy has reached its max_orders_per_second 0");
         run(order).expectRefusal("HALTED");
@@ -73,9 +75,15 @@ class OptionalLimitCommandsTest extends ClusterTestBase {
     @Test
     void firmLimitBindsEveryAccount() {
         run("limits set --firm --max-open-notional 100").expectDone();
-        run(SUBMIT + " --strategy 4 --side BUY --quantity 1")
+        run(SUBMIT + " --strategy 4 --side BUY --quantity 1 --id 7")
                 .expectRefusal("FIRM_LIMIT", "plus 110 exceeds max_open_notional 100");
         run("limits set --firm --max-open-notional none").expectDone();
+
+        assertThat(run("limits history").expectDone().output())
+                .containsPattern("(?s)FIRM +max_open_notional +none +100 .*FIRM +max_open_notional +100 +none");
+        await().untilAsserted(() -> assertThat(
+                        run("order explain --strategy 4 --id 7 --replica 0").output())
+                .containsPattern("DENIED +firm.max_open_notional +100 "));
     }
 
     @Test

@@ -60,6 +60,30 @@ class PerVenueCommandsTest extends ClusterTestBase {
     }
 
     @Test
+    void openNotionalIsFirmWide() {
+        String order = "order submit --strategy 5 --symbol SYM1 --wait 30 --venue ";
+        run("limits set --account ACCOUNT5 --max-open-notional 150000").expectDone();
+        run(order + "BRAVO --side BUY --quantity 1000 --price 91").expectDone();
+
+        run(order + "ALPHA --side BUY --quantity 500 --price 91")
+                .expectRefusal("open notional 110000 plus 55000 exceeds max_open_notional 150000");
+        run(order + "BRAVO --side BUY --quantity 100 --price 91").expectDone();
+        assertThat(run("exposure --account ACCOUNT5").output()).containsPattern("ACCOUNT5 +121000 +150000");
+    }
+
+    @Test
+    void rateOfTheFirmIsDividedByTheWeights() {
+        assertThat(run("limits set --firm --max-orders-per-second 1000 --weights 1=3")
+                        .expectDone()
+                        .output())
+                .containsPattern(
+                        "(?s)1 +FIRM +max_orders_per_second +1000 +750 .*2 +FIRM +max_orders_per_second +1000 +250");
+        run("limits set --firm --max-orders-per-second 1 --weights 9=1")
+                .expectErrorLine(ExitCodes.BAD_INPUT, "--weights has 9=1");
+        run("limits set --firm --max-orders-per-second none").expectDone();
+    }
+
+    @Test
     void allocatedIdIsAboveTheIdsOfEveryGroup() {
         String cancel = "order cancel --strategy 2 --orig-id 1 --json --venue ";
         run(cancel + "ALPHA --id 70").expectRefusal("UNKNOWN_ORDER");

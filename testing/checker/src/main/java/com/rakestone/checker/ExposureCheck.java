@@ -18,13 +18,8 @@ final class ExposureCheck {
     private final LimitSchedule limits;
     private final Scope scope;
     private final ExposureTotals totals;
-    private final SymbolSum openNotional = new SymbolSum();
-
-    /**
-     * How far reports raised the gross, long (in {@code workingBuys}) and short (in {@code workingSells}) amounts. Only
-     * a bust, a late fill or a fill outside the band does, and a ledger does not show when the gateway learned of it.
-     */
-    private final ExposureTotals exempt = new ExposureTotals();
+    private final ExposureTotals exempt;
+    private final ExposureReplay replay;
 
     /** Changes with equal keys have no known order, so amounts are checked after the last of them. */
     private final Map<Amount, Cause> raisedAmounts = new LinkedHashMap<>();
@@ -36,8 +31,9 @@ final class ExposureCheck {
         this.account = account;
         this.scope = scope;
         limits = run.getLimits(account);
-        totals = ExposureTotals.createOpening(run, account);
-        totals.quantitiesBySymbolId.keySet().forEach(openNotional::markStale);
+        replay = new ExposureReplay(run, account, scope.check != Check.JOURNAL_EXPOSURE);
+        totals = replay.totals;
+        exempt = replay.exempt;
     }
 
     /** Checks {@code streams} and returns the final exposure. */
@@ -52,22 +48,17 @@ final class ExposureCheck {
             checkRaisedAmounts();
         }
         currentKey = change.orderingKey;
-        totals.addChange(change);
-        openNotional.markStale(change.symbolId);
-        long grossIncrease = Math.max(0, change.workingNotional + change.filledNotional);
-        long longIncrease = Math.max(0, change.position + change.workingBuys);
-        long shortIncrease = Math.max(0, change.workingSells - change.position);
-        if (change.isAdmission()) {
-            Cause cause = new Cause(strategyId, change.admission);
-            if (grossIncrease > 0) {
-                raisedAmounts.put(Amount.GROSS_NOTIONAL, cause);
-            }
-            if (longIncrease + shortIncrease > 0 && scope != Scope.ONE_OF_SEVERAL_JOURNALS) {
-                raisedAmounts.put(new Amount(longIncrease > 0 ? Side.BUY : Side.SELL, change.symbolId), cause);
-            }
-        } else if (grossIncrease + longIncrease + shortIncrease > 0 && scope.check != Check.JOURNAL_EXPOSURE) {
-            exempt.filledNotional += grossIncrease;
-            exempt.getQuantities(change.symbolId).addAmounts(0, longIncrease, shortIncrease);
+        replay.addChange(change);
+        if (!change.isAdmission()) {
+            return;
+        }
+        Cause cause = new Cause(strategyId, change.admission);
+        if (ExposureReplay.getGrossIncrease(change) > 0) {
+            raisedAmounts.put(Amount.GROSS_NOTIONAL, cause);
+        }
+        Side side = ExposureReplay.getIncrease(change, Side.BUY) > 0 ? Side.BUY : Side.SELL;
+        if (ExposureReplay.getIncrease(change, side) > 0 && scope != Scope.ONE_OF_SEVERAL_JOURNALS) {
+            raisedAmounts.put(new Amount(side, change.symbolId), cause);
         }
     }
 
@@ -124,31 +115,15 @@ final class ExposureCheck {
         long limit = limits.getLimit(cause.admission, version -> version.getOptionalLimit(LimitType.MAX_OPEN_NOTIONAL));
         if (limit == LimitSchedule.UNDEFINED
                 || limit == LimitType.NONE
-                || getWorstPosition(amount.symbolId, amount.side) <= 0) {
+                || replay.getWorstPosition(amount.symbolId, amount.side) <= 0) {
             return;
         }
-        openNotional.updateSymbols(this::computeOpenNotional);
-        if (openNotional.getTotal() > limit) {
+        if (replay.getOpenNotional() > limit) {
             addViolation(
                     cause,
-                    "open notional " + Prices.format(openNotional.getTotal()) + " exceeds max_open_notional "
+                    "open notional " + Prices.format(replay.getOpenNotional()) + " exceeds max_open_notional "
                             + Prices.format(limit));
         }
-    }
-
-    private long computeOpenNotional(int symbolId) {
-        SymbolRules rules = run.findSymbol(run.names.getName(symbolId));
-        long quantity = Math.max(getWorstPosition(symbolId, Side.BUY), getWorstPosition(symbolId, Side.SELL));
-        return rules == null ? 0 : Math.max(0, quantity) * rules.getBandTopValue();
-    }
-
-    /** Returns the long (BUY) or short (SELL) position if every order of that side fills, less the exempt part. */
-    private long getWorstPosition(int symbolId, Side side) {
-        ExposureTotals.Quantities held = totals.getQuantities(symbolId);
-        ExposureTotals.Quantities exempted = exempt.getQuantities(symbolId);
-        return side == Side.BUY
-                ? held.workingBuys + held.position - exempted.workingBuys
-                : held.workingSells - held.position - exempted.workingSells;
     }
 
     private void addViolation(Cause cause, String problem) {

@@ -1,10 +1,12 @@
 package com.rakestone.checker;
 
 import com.rakestone.checker.history.History;
+import com.rakestone.checker.history.LimitChange;
 import com.rakestone.checker.history.ScopeLimitChange;
 import com.rakestone.checker.result.CheckResult;
 import com.rakestone.checker.result.FalseDenials;
 import com.rakestone.checker.result.TimingListener;
+import com.rakestone.protocol.reference.LimitType;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -18,6 +20,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Checks a history against the five promises, in three phases whose tasks are independent: partition each source by
@@ -120,18 +123,33 @@ public final class HistoryChecker {
                 (session, streams) -> tasks.add(() -> ReportOrderCheck.checkSession(session, streams, run.violations)));
         accounts.forEach(account ->
                 tasks.addAll(new AccountCheck(run, account, output.getStreams(account)).createTasks(falseDenialCount)));
-        run.metadata.scopeLimitChanges().stream()
+        addFirmChecks(run, output, accounts, tasks);
+        Tasks.runAll(tasks, executor);
+    }
+
+    /** An account without orders belongs to no known group, so only a single group counts its opening positions. */
+    private static void addFirmChecks(RunContext run, JoinOutput output, Set<String> accounts, List<Runnable> tasks) {
+        Set<Integer> groupIds = run.metadata.scopeLimitChanges().stream()
                 .filter(change -> change.strategyId() == ScopeLimitChange.FIRM)
                 .map(ScopeLimitChange::groupId)
-                .distinct()
-                .forEach(groupId -> {
-                    FirmLimitCheck check = new FirmLimitCheck(run, groupId);
-                    accounts.forEach(account -> check.addAccount(
-                            account,
-                            output.getStreams(account).journalsByGroup().getOrDefault(groupId, List.of())));
-                    tasks.add(check::checkJournal);
-                });
-        Tasks.runAll(tasks, executor);
+                .collect(Collectors.toSet());
+        for (int groupId : groupIds) {
+            Map<String, List<StrategyStream>> journals = accounts.stream()
+                    .filter(account -> groupIds.size() == 1
+                            || output.getStreams(account).journalsByGroup().containsKey(groupId))
+                    .collect(Collectors.toMap(
+                            account -> account,
+                            account ->
+                                    output.getStreams(account).journalsByGroup().getOrDefault(groupId, List.of())));
+            tasks.add(() -> FirmLimitCheck.checkJournal(run, groupId, journals));
+        }
+        if (run.hasArrivalTimes && run.getLimits(LimitChange.FIRM).isEverEnabled(LimitType.MAX_OPEN_NOTIONAL)) {
+            Map<String, List<StrategyStream>> ledgers = accounts.stream()
+                    .collect(Collectors.toMap(
+                            account -> account,
+                            account -> output.getStreams(account).ledgers()));
+            tasks.add(() -> FirmLimitCheck.checkLedgers(run, ledgers));
+        }
     }
 
     private <T> CompletableFuture<T> startTask(Supplier<T> task) {

@@ -46,8 +46,8 @@ final class LimitSchedule {
         return schedules;
     }
 
-    boolean isEverEnabled(LimitType mode) {
-        return versions.stream().anyMatch(version -> version.limits.getLimit(mode) > 0);
+    boolean isEverEnabled(LimitType optionalType) {
+        return versions.stream().anyMatch(version -> optionalType.isEnabledBy(version.limits.getLimit(optionalType)));
     }
 
     /** Returns whether every version that can have been in force for {@code admission} enables the mode. */

@@ -3,8 +3,12 @@ package com.rakestone.checker;
 import static com.rakestone.checker.HistoryRecorder.toPrice;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rakestone.checker.history.LimitChange;
 import com.rakestone.checker.history.ScopeLimitChange;
 import com.rakestone.checker.result.Check;
+import com.rakestone.protocol.reference.AccountLimits;
+import com.rakestone.protocol.reference.LimitTable;
+import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.ScopeLimitType;
 import com.rakestone.protocol.sbe.Reason;
 import java.util.List;
@@ -34,6 +38,18 @@ class ScopeLimitCheckTest {
 
         history.completeRequest(history.sendNew(3));
         assertThat(history.getFailedChecks()).containsExactly(expectedCheck);
+    }
+
+    @Test
+    void ledgersShowAnExcessOverTheOpenNotionalOfTheFirm() {
+        AccountLimits firm = new AccountLimits(LimitChange.FIRM, Map.of(LimitType.MAX_OPEN_NOTIONAL, toPrice(6000)));
+        history.metadata.limitChanges(List.of(new LimitChange(0, 0, 0, new LimitTable(List.of(firm), List.of()))));
+        history.completeRequest(history.sendNew(1));
+        history.completeRequest(history.sendNew(2));
+        assertThat(history.checkHistory().violations()).isEmpty();
+
+        history.completeRequest(history.sendNew(3));
+        assertThat(history.getFailedChecks()).containsExactly(Check.FIRM_LIMIT);
     }
 
     @Test

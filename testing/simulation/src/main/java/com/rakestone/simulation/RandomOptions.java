@@ -38,7 +38,7 @@ final class RandomOptions {
             options.builder.durability(Durability.MEMORY);
         }
         long limitSeed = random.nextLong();
-        options.limits = account -> drawLimits(new SplittableRandom(limitSeed + account.hashCode()), account, layout);
+        options.limits = account -> drawLimits(new SplittableRandom(limitSeed + account.hashCode()), account);
         options.bufferScale = random.nextInt(8) == 0 ? 4 : 1;
         options.strategyStageCount = random.nextInt(1, 3);
         options.snapshotIntervalEntries = Choices.drawLogUniform(random, 30, 1000);
@@ -91,7 +91,7 @@ final class RandomOptions {
     }
 
     /** Each limit is drawn so that it denies orders in some runs and none in others. */
-    static AccountLimits drawLimits(RandomGenerator random, String account, Layout layout) {
+    static AccountLimits drawLimits(RandomGenerator random, String account) {
         AccountLimits required = new AccountLimits(
                 account,
                 Choices.drawLogUniform(random, 1000, 30_000) * ClusterOptions.REFERENCE_PRICE,
@@ -101,13 +101,13 @@ final class RandomOptions {
                 random.nextInt(90, 120),
                 random.nextInt(90, 150) * ClusterOptions.REFERENCE_PRICE);
         return addOptionalLimits(
-                new SplittableRandom(required.maxGrossNotional() + required.maxLongPosition()), required, layout);
+                new SplittableRandom(required.maxGrossNotional() + required.maxLongPosition()), required);
     }
 
     /** Every type gets a value, because a limit change keeps the types that it does not set. */
-    private static AccountLimits addOptionalLimits(RandomGenerator random, AccountLimits required, Layout layout) {
+    private static AccountLimits addOptionalLimits(RandomGenerator random, AccountLimits required) {
         AccountLimits limits = ClusterOptions.disableOptionalLimits(required);
-        if (layout != Layout.PER_VENUE && random.nextInt(3) == 0) {
+        if (random.nextInt(3) == 0) {
             limits = limits.withLimit(
                     LimitType.MAX_OPEN_NOTIONAL,
                     Choices.drawLogUniform(random, 200, 8000) * ClusterOptions.REFERENCE_PRICE);
@@ -120,8 +120,8 @@ final class RandomOptions {
     }
 
     /** As {@link #drawLimits}, for an account that can have positions to reduce. */
-    static AccountLimits drawLimitChange(RandomGenerator random, String account, Layout layout) {
-        AccountLimits limits = drawLimits(random, account, layout);
+    static AccountLimits drawLimitChange(RandomGenerator random, String account) {
+        AccountLimits limits = drawLimits(random, account);
         return limits.withLimit(
                 LimitType.REDUCE_ONLY, new SplittableRandom(limits.maxShortPosition()).nextInt(4) == 0 ? 1 : 0);
     }

@@ -65,7 +65,7 @@ public final class SeedRun implements ClusterListener {
                 cluster,
                 invariants,
                 faults,
-                account -> RandomOptions.drawLimitChange(random, account, layout),
+                account -> RandomOptions.drawLimitChange(random, account),
                 name -> paths.countPath("admin", name));
         Stream.of(paths, hash, faults, this).forEach(cluster::addListener);
         cluster.getStrategies().forEach(this::onStrategyAdded);

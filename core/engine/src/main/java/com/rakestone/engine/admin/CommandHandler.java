@@ -66,9 +66,8 @@ public final class CommandHandler {
         revaluation = new OrderRevaluation(services);
         symbols = new SymbolCommands(services, revaluation);
         limits = new LimitCommands(
-                services.state(), reevaluation, notifier, services.exposure().getOpenNotionals());
-        positions = new PositionCommands(
-                services.state(), reevaluation, services.exposure().getOpenNotionals());
+                services.state(), notifier, services.exposure().getOpenNotionals());
+        positions = new PositionCommands(services.state(), services.exposure().getOpenNotionals());
         staging = new Staging(
                 services,
                 Map.of(

@@ -71,7 +71,8 @@ public final class ExposureScan {
         } else if (accounts.size() < endAccountId) {
             copyAccounts(endAccountId);
         } else {
-            return Optional.of(new ExposureReport(accounts, accounts.size(), maxOmittedRatio));
+            return Optional.of(
+                    new ExposureReport(accounts, accounts.size(), maxOmittedRatio, queries.listScopeLimits()));
         }
         return Optional.empty();
     }

@@ -23,17 +23,15 @@ final class LimitCommands implements RowHandler {
     private final State state;
     private final AccountTable accounts;
     private final Limits limits;
-    private final LimitReevaluation reevaluation;
     private final StagedLimitRow staged;
     private final LimitDiff diff;
     private final RiskNotifier notifier;
     private final OpenNotionals openNotionals;
 
-    LimitCommands(State state, LimitReevaluation reevaluation, RiskNotifier notifier, OpenNotionals openNotionals) {
+    LimitCommands(State state, RiskNotifier notifier, OpenNotionals openNotionals) {
         this.openNotionals = openNotionals;
         this.notifier = notifier;
         this.state = state;
-        this.reevaluation = reevaluation;
         accounts = state.accounts;
         limits = state.limits;
         staged = new StagedLimitRow(state.staging, state.accounts, state.symbols, state.positions, state.limits);
@@ -93,7 +91,7 @@ final class LimitCommands implements RowHandler {
             } else {
                 limits.setAccountLimit(accountId, change.type(), change.newValue());
             }
-            reevaluation.scheduleReview(accountId, AccountTable.HAS_NEW_LIMITS);
+            state.scheduleReview(accountId, AccountTable.HAS_NEW_LIMITS);
         }
         openNotionals.reviewLimit(accountId);
         state.ownBooks.reviewModes();
@@ -134,9 +132,6 @@ final class LimitCommands implements RowHandler {
                 throw staged.getKey().createRefusal(type.getColumnName() + " needs version 3");
             }
         }
-        if (staged.accountId >= 0 && accounts.isSet(staged.accountId, AccountTable.IS_SHARED)) {
-            SharingValidator.validateLimits(accounts.getName(staged.accountId), staged::getNewValue);
-        }
     }
 
     private CommandEffect createEffect(List<LimitChange> changes) {
@@ -163,6 +158,6 @@ final class LimitCommands implements RowHandler {
             limits.setAccountLimit(accountId, type, row == 0 ? UNSET : staged.getNewValue(type));
         }
         openNotionals.reviewLimit(accountId);
-        reevaluation.scheduleReview(accountId, AccountTable.HAS_NEW_LIMITS);
+        state.scheduleReview(accountId, AccountTable.HAS_NEW_LIMITS);
     }
 }

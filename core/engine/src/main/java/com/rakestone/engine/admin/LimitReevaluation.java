@@ -48,14 +48,6 @@ final class LimitReevaluation {
         allocations = services.allocations();
     }
 
-    /** {@code cause} is {@link AccountTable#HAS_NEW_LIMITS} or {@link AccountTable#HAS_NEW_POSITIONS}. */
-    void scheduleReview(int accountId, Column cause) {
-        if (!accounts.isSet(accountId, cause)) {
-            accounts.setFlag(accountId, cause, true);
-            cursor.setFlag(ReviewTable.IS_PENDING, true);
-        }
-    }
-
     boolean isPending() {
         return cursor.isSet(ReviewTable.IS_PENDING);
     }

@@ -26,14 +26,12 @@ final class PositionCommands implements RowHandler {
 
     private final State state;
     private final StagingTable staging;
-    private final LimitReevaluation reevaluation;
     private final OpenNotionals openNotionals;
     private final StagedPositionDecoder decoder = new StagedPositionDecoder();
 
-    PositionCommands(State state, LimitReevaluation reevaluation, OpenNotionals openNotionals) {
+    PositionCommands(State state, OpenNotionals openNotionals) {
         this.openNotionals = openNotionals;
         this.state = state;
-        this.reevaluation = reevaluation;
         staging = state.staging;
     }
 
@@ -70,7 +68,7 @@ final class PositionCommands implements RowHandler {
         }
         for (int accountId = 0; accountId < state.accounts.size(); accountId++) {
             if (state.accounts.isSet(accountId, AccountTable.HAS_STAGED_CHANGE)) {
-                reevaluation.scheduleReview(accountId, AccountTable.HAS_NEW_POSITIONS);
+                state.scheduleReview(accountId, AccountTable.HAS_NEW_POSITIONS);
             }
         }
         return rowCount;

@@ -98,10 +98,12 @@ public final class Queries {
         if (!account.isEmpty()) {
             Validation.requireKnownName("account", state.accounts, account);
         }
-        return new ResultData.LimitChanges(state.limitHistory
-                .streamChanges()
-                .filter(change -> account.isEmpty() || change.account().equals(account))
-                .toList());
+        return new ResultData.LimitChanges(
+                state.limitHistory
+                        .streamChanges()
+                        .filter(change -> account.isEmpty() || change.account().equals(account))
+                        .toList(),
+                account.isEmpty() ? state.scopeLimitHistory.streamChanges().toList() : List.of());
     }
 
     ResultData.GroupState getGroupState() {
@@ -132,10 +134,14 @@ public final class Queries {
                         .streamRetiredIds()
                         .mapToObj(state.sessions::getSession)
                         .toList(),
-                state.scopeLimits
-                        .streamRows()
-                        .mapToObj(row -> ScopeLimitCommands.describeLimits(state, row))
-                        .toList());
+                listScopeLimits());
+    }
+
+    public List<ResultData.ScopeLimits> listScopeLimits() {
+        return state.scopeLimits
+                .streamRows()
+                .mapToObj(row -> ScopeLimitCommands.describeLimits(state, row))
+                .toList();
     }
 
     ResultData.BookedPositions getBookedPositions(AccountPage page) {

@@ -6,7 +6,10 @@ import com.rakestone.engine.api.Attribution;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.order.EngineServices;
+import com.rakestone.engine.order.RiskNotifier;
+import com.rakestone.engine.risk.Amounts;
 import com.rakestone.engine.risk.OpenNotionals;
+import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.ScopeLimitTable;
 import com.rakestone.engine.state.State;
@@ -20,26 +23,31 @@ import com.rakestone.protocol.sbe.StagedScopeLimitDecoder;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 
 /** Changes the limits of the firm and of strategies. */
 final class ScopeLimitCommands {
-    private static final String ONE_GROUP_REASON = "because each group knows only its own orders";
+    /** A limit, or with a {@code groupId} that group's share of it. */
+    private record Row(ScopeLimitType type, int groupId, long amount) {}
 
     private final State state;
     private final ScopeLimitTable table;
     private final OpenNotionals openNotionals;
+    private final RiskNotifier notifier;
 
     ScopeLimitCommands(EngineServices services) {
         state = services.state();
         table = state.scopeLimits;
+        notifier = new RiskNotifier(services);
         openNotionals = services.exposure().getOpenNotionals();
     }
 
     static void validateNewGroup(State state, int groupId) {
-        if (state.group.isSet(GroupTable.HAS_FIRM_LIMITS) && groupId != state.group.getInt(GroupTable.GROUP_ID)) {
-            throw new CommandRefusal("group " + groupId + " cannot join while the firm has limits, " + ONE_GROUP_REASON
-                    + "; set them to none with 'limits set --firm'");
+        if (state.group.isSet(GroupTable.HAS_FIRM_LIMITS)
+                && groupId != state.group.getInt(GroupTable.GROUP_ID)
+                && !state.registeredGroups.listIds().contains(groupId)) {
+            throw new CommandRefusal(
+                    "group " + groupId + " cannot join while the firm has limits, because it has no share of them;"
+                            + " set them to none with 'limits set --firm', and again after this change");
         }
     }
 
@@ -50,37 +58,50 @@ final class ScopeLimitCommands {
                 table.getInt(row, ScopeLimitTable.TARGET_ID),
                 "");
         Map<ScopeLimitType, Long> limits = new EnumMap<>(ScopeLimitType.class);
+        Map<ScopeLimitType, Long> shares = new EnumMap<>(ScopeLimitType.class);
         Map<ScopeLimitType, Long> usages = new EnumMap<>(ScopeLimitType.class);
         for (ScopeLimitType type : ScopeLimitType.ALL) {
             if (table.hasLimit(row, type)) {
                 limits.put(type, table.getLimit(row, type));
+                shares.put(type, table.getShare(row, type));
                 usages.put(type, getUsage(state, target, type));
             }
         }
         return new ResultData.ScopeLimits(
-                target, limits, usages, ScopeLimitTable.ATTRIBUTION.readAttribution(table, row));
+                target, limits, shares, usages, ScopeLimitTable.ATTRIBUTION.readAttribution(table, row));
     }
 
     CommandEffect setLimits(CommandEntryDecoder entry, Attribution attribution) {
         HaltScope scope = entry.scope();
         int targetId = scope == HaltScope.FIRM ? 0 : entry.targetId();
-        Validation.requireRange("rowCount", entry.rowCount(), 1, ScopeLimitType.ALL.size());
-        List<Map.Entry<ScopeLimitType, Long>> limits =
-                state.staging.decodeRows(new StagedScopeLimitDecoder(), row -> decodeLimit(scope, row));
-        Validation.requireRange("limit row count", limits.size(), entry.rowCount(), entry.rowCount());
-        validateTarget(scope, targetId, limits.stream().anyMatch(limit -> limit.getValue() != LimitType.NONE));
+        List<Row> rows = state.staging.decodeRows(new StagedScopeLimitDecoder(), row -> decodeRow(scope, row));
+        Validation.requireRange("limit row count", rows.size(), entry.rowCount(), entry.rowCount());
+        List<Row> limits = rows.stream().filter(row -> row.groupId() == 0).toList();
+        Validation.requireRange("limit count", limits.size(), 1, ScopeLimitType.ALL.size());
+        validateTarget(scope, targetId);
+        List<Long> shares =
+                limits.stream().map(limit -> selectShare(scope, limit, rows)).toList();
 
         int row = table.findOrInsertRow(scope.value(), targetId);
-        limits.forEach(limit -> table.setLimit(row, limit.getKey(), limit.getValue()));
+        for (int index = 0; index < limits.size(); index++) {
+            ScopeLimitType type = limits.get(index).type();
+            storeChange(
+                    row,
+                    new ResultData.ScopeLimitChange(
+                            new HaltTarget(scope, targetId, ""),
+                            type,
+                            table.getLimit(row, type),
+                            limits.get(index).amount(),
+                            shares.get(index),
+                            attribution));
+        }
         ScopeLimitTable.ATTRIBUTION.writeAttribution(table, row, attribution);
         boolean hasLimits = ScopeLimitType.ALL.stream().anyMatch(type -> table.hasLimit(row, type));
         if (scope == HaltScope.STRATEGY) {
             state.strategies.setFlag(targetId, StrategyTable.HAS_LIMITS, hasLimits);
         } else {
             state.group.setFlag(GroupTable.HAS_FIRM_LIMITS, hasLimits);
-            state.group.setFlag(
-                    GroupTable.HAS_FIRM_OPEN_NOTIONAL_LIMIT, table.hasLimit(row, ScopeLimitType.MAX_OPEN_NOTIONAL));
-            IntStream.range(0, state.accounts.size()).forEach(openNotionals::reviewLimit);
+            applyFirmOpenNotional(row);
         }
         CommandEffect effect = new CommandEffect(limits.size(), describeLimits(state, row));
         if (!hasLimits) {
@@ -89,17 +110,62 @@ final class ScopeLimitCommands {
         return effect;
     }
 
-    private static Map.Entry<ScopeLimitType, Long> decodeLimit(HaltScope scope, StagedScopeLimitDecoder row) {
+    private void storeChange(int row, ResultData.ScopeLimitChange change) {
+        if (change.oldValue() != change.newValue() || change.share() != table.getShare(row, change.type())) {
+            table.setLimit(row, change.type(), change.newValue(), change.share());
+            state.scopeLimitHistory.appendChange(change);
+            notifier.notifyScopeLimitChange(change.target(), change.type());
+        }
+    }
+
+    private void applyFirmOpenNotional(int firmRow) {
+        boolean hasLimit = table.hasLimit(firmRow, ScopeLimitType.MAX_OPEN_NOTIONAL);
+        boolean isToggled = hasLimit != state.group.isSet(GroupTable.HAS_FIRM_OPEN_NOTIONAL_LIMIT);
+        state.group.setFlag(GroupTable.HAS_FIRM_OPEN_NOTIONAL_LIMIT, hasLimit);
+        state.group.set(
+                GroupTable.FIRM_OPEN_NOTIONAL_SHARE,
+                hasLimit ? table.getShare(firmRow, ScopeLimitType.MAX_OPEN_NOTIONAL) : 0);
+        for (int accountId = 0; accountId < state.accounts.size(); accountId++) {
+            openNotionals.reviewLimit(accountId);
+            if (isToggled && state.accounts.isSet(accountId, AccountTable.IS_HOME)) {
+                state.scheduleReview(accountId, AccountTable.HAS_NEW_LIMITS);
+            }
+        }
+    }
+
+    private static Row decodeRow(HaltScope scope, StagedScopeLimitDecoder row) {
         Validation.requireRange("typeIndex", row.typeIndex(), 0, ScopeLimitType.ALL.size() - 1);
         ScopeLimitType type = ScopeLimitType.ALL.get(row.typeIndex());
-        if (!type.isValidFor(scope)) {
-            throw new CommandRefusal(type.getColumnName() + " cannot be set for scope " + scope);
+        if (!type.isValidFor(scope) || (row.groupId() != 0 && scope != HaltScope.FIRM)) {
+            throw new CommandRefusal(type.getColumnName() + " cannot be " + (row.groupId() == 0 ? "set" : "divided")
+                    + " for scope " + scope);
         }
-        return Map.entry(type, Validation.requireRange(type.getColumnName(), row.amount(), 0, LimitType.NONE));
+        return new Row(
+                type, row.groupId(), Validation.requireRange(type.getColumnName(), row.amount(), 0, LimitType.NONE));
+    }
+
+    /** Returns the part of {@code limit} that this group enforces. */
+    private long selectShare(HaltScope scope, Row limit, List<Row> rows) {
+        List<Row> shares = rows.stream()
+                .filter(row -> row.type() == limit.type() && row.groupId() != 0)
+                .toList();
+        if (scope != HaltScope.FIRM || limit.amount() == LimitType.NONE || (shares.isEmpty() && !hasOtherGroup())) {
+            return limit.amount();
+        }
+        long sum = shares.stream().mapToLong(Row::amount).reduce(0, Amounts::addSaturated);
+        if (shares.isEmpty() || sum > limit.amount()) {
+            throw new CommandRefusal("the firm's " + limit.type().getColumnName()
+                    + " needs shares for its groups that add up to at most "
+                    + limit.type().formatValue(limit.amount()));
+        }
+        return shares.stream()
+                .filter(share -> share.groupId() == state.group.getInt(GroupTable.GROUP_ID))
+                .mapToLong(Row::amount)
+                .sum();
     }
 
     /** A strategy that has left the group keeps its limits until its move has copied them. */
-    private void validateTarget(HaltScope scope, int targetId, boolean setsLimit) {
+    private void validateTarget(HaltScope scope, int targetId) {
         if (!state.group.isActive(Rule.SCOPE_LIMITS)) {
             throw new CommandRefusal("limits of scope " + scope + " need version 3");
         }
@@ -107,9 +173,6 @@ final class ScopeLimitCommands {
                 && !state.strategies.isConfigured(targetId)
                 && table.findStrategyRow(targetId) == NO_ROW) {
             throw new CommandRefusal("unknown strategy " + targetId);
-        }
-        if (scope == HaltScope.FIRM && setsLimit && hasOtherGroup()) {
-            throw new CommandRefusal("limits of the firm need the layout 'shared', " + ONE_GROUP_REASON);
         }
     }
 

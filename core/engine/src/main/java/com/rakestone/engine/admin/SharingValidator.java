@@ -1,12 +1,10 @@
 package com.rakestone.engine.admin;
 
 import com.rakestone.engine.api.Topology;
-import com.rakestone.protocol.reference.LimitType;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.ToLongFunction;
 
 /** Refuses a change of the shared accounts that would lose track of allocations. */
 final class SharingValidator {
@@ -31,14 +29,6 @@ final class SharingValidator {
                 throw new CommandRefusal("account '" + route.account()
                         + "' can start to span groups only while the trading day is closed");
             }
-        }
-    }
-
-    /** Refuses the limits that the allocations of a shared account cannot enforce. */
-    static void validateLimits(String account, ToLongFunction<LimitType> limits) {
-        if (LimitType.MAX_OPEN_NOTIONAL.isEnabledBy(limits.applyAsLong(LimitType.MAX_OPEN_NOTIONAL))) {
-            throw new CommandRefusal("account '" + account + "' cannot both span groups and have max_open_notional,"
-                    + " because no group knows its firm-wide positions; set it to none, and use the position limits");
         }
     }
 

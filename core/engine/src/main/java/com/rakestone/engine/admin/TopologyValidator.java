@@ -36,11 +36,6 @@ final class TopologyValidator {
         SharingValidator.validateChange(current, topology.sharing(), isDayClosed);
         for (Topology.SharedAccount shared : topology.sharing().accounts()) {
             shared.groupIds().forEach(groupId -> ScopeLimitCommands.validateNewGroup(state, groupId));
-            int accountId = state.accounts.findId(shared.account());
-            if (accountId >= 0) {
-                SharingValidator.validateLimits(
-                        shared.account(), type -> state.limits.getAccountLimit(accountId, type));
-            }
         }
         if (!isDayClosed) {
             requireRetained("session", listFixedFields(current), Set.copyOf(listFixedFields(topology)));

@@ -7,6 +7,7 @@ import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.risk.Amounts;
+import com.rakestone.engine.risk.OpenNotionals;
 import com.rakestone.engine.risk.Outcome;
 import com.rakestone.engine.risk.SharedLimitChecks;
 import com.rakestone.engine.state.AccountGroupTable;
@@ -14,6 +15,7 @@ import com.rakestone.engine.state.AllocationTable;
 import com.rakestone.engine.state.AnswerTable;
 import com.rakestone.engine.state.Candidate;
 import com.rakestone.engine.state.GroupTable;
+import com.rakestone.engine.state.OpenNotionalAnswerTable;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.sbe.AllocationKind;
 import com.rakestone.protocol.sbe.Reason;
@@ -26,6 +28,8 @@ final class AllocationChecks implements SharedLimitChecks {
     private final GroupTable group;
     private final AllocationTable allocations;
     private final AnswerTable answers;
+    private final OpenNotionalAnswerTable capAnswers;
+    private final OpenNotionals openNotionals;
     private final Balances balances;
     private final AccountGroupTable accountGroups;
     private final Mailbox mailbox;
@@ -50,6 +54,8 @@ final class AllocationChecks implements SharedLimitChecks {
         group = shared.state().group;
         allocations = shared.tables().allocations;
         answers = shared.tables().answers;
+        capAnswers = shared.tables().openNotionalAnswers;
+        openNotionals = shared.exposure().getOpenNotionals();
         balances = shared.balances();
         accountGroups = shared.tables().accountGroups;
         mailbox = shared.mailbox();
@@ -135,7 +141,8 @@ final class AllocationChecks implements SharedLimitChecks {
             Reason reason = limit == 0 && balances.isZeroedByReduceOnly(row)
                     ? Reason.REDUCE_ONLY
                     : getDenialReason(allocations.getType(row));
-            if (!outcome.checkLimit(reason, limit, firmUsage, requested)) {
+            if (!checkCap(row, limit, addSaturated(firmUsage, requested), outcome)
+                    || !outcome.checkLimit(reason, limit, firmUsage, requested)) {
                 return false;
             }
         }
@@ -147,9 +154,41 @@ final class AllocationChecks implements SharedLimitChecks {
         if (earlierAmount == 0) {
             deferredRows.addInt(row);
         }
-        deferredAmounts.put(row, addSaturated(earlierAmount, requested));
+        long deferredAmount = addSaturated(earlierAmount, requested);
+        if (earlierAmount == 0 || !exceedsAnsweredCap(row, addSaturated(usage, deferredAmount))) {
+            deferredAmounts.put(row, deferredAmount);
+        }
         needsTransfer = true;
         return true;
+    }
+
+    /** Denies the order if the open notional has lowered the position limit to {@code cap}, below {@code quantity}. */
+    private boolean checkCap(int row, long cap, long quantity, Outcome outcome) {
+        int answer = capAnswers.findAnswer(row);
+        if (answer == NO_ROW
+                || quantity <= cap
+                || capAnswers.get(answer, OpenNotionalAnswerTable.LIMIT) == LimitType.NONE) {
+            return true;
+        }
+        long term = openNotionals.computeNotional(allocations.getSymbolId(row), quantity);
+        return outcome.deny(
+                        capAnswers.isSet(answer, OpenNotionalAnswerTable.IS_FIRM_LIMIT)
+                                ? Reason.FIRM_LIMIT
+                                : Reason.OPEN_NOTIONAL_LIMIT,
+                        capAnswers.get(answer, OpenNotionalAnswerTable.LIMIT),
+                        capAnswers.get(answer, OpenNotionalAnswerTable.USAGE),
+                        Math.max(0, term - capAnswers.get(answer, OpenNotionalAnswerTable.TERM)))
+                || outcome.markNotional();
+    }
+
+    /** A demand above a cap gets nothing, so the one that follows such an answer includes only the oldest orders. */
+    private boolean exceedsAnsweredCap(int row, long target) {
+        if (capAnswers.findAnswer(row) == NO_ROW) {
+            return false;
+        }
+        int answer = answers.findAnswer(row);
+        return addSaturated(target, answers.get(answer, AnswerTable.USAGE_ELSEWHERE))
+                > answers.get(answer, AnswerTable.LIMIT);
     }
 
     /** Orders that each waited for a lost home group would fill their strategy's in-flight window, and delay the rest. */

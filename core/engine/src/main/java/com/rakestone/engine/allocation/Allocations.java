@@ -15,6 +15,7 @@ import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.PeerTable;
 import com.rakestone.engine.state.PositionTable;
+import com.rakestone.engine.state.ReviewTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.WaitingRequestTable;
 import com.rakestone.protocol.reference.LimitType;
@@ -45,10 +46,10 @@ public final class Allocations {
                 state,
                 entry,
                 exposure,
-                new Balances(state.shared.allocations, state.accounts, state.limits, state.positions, exposure),
+                new Balances(state, exposure),
                 new Mailbox(state.shared, state.accounts, state.symbols, state.group, state.review, entry));
         allocations = state.shared.allocations;
-        accounts = new SharedAccounts(state);
+        accounts = new SharedAccounts(state, exposure.getOpenNotionals());
         home = new HomeRole(context);
         member = new MemberRole(context);
         exchange = new BalanceExchange(context, member);
@@ -82,7 +83,10 @@ public final class Allocations {
                 : queue.get(queue.getOldest(), WaitingRequestTable.ARRIVAL_TIME_NS)
                         + state.group.getMaxAllocationWaitNs();
         long reviewTimeNs = state.group.get(GroupTable.NEXT_ALLOCATION_REVIEW_NS);
-        return reviewTimeNs == 0 ? expiryTimeNs : Math.min(reviewTimeNs, expiryTimeNs);
+        long timerNs = reviewTimeNs == 0 ? expiryTimeNs : Math.min(reviewTimeNs, expiryTimeNs);
+        return state.shared.wideRecalls.size() == 0
+                ? timerNs
+                : Math.min(timerNs, state.review.get(ReviewTable.NEXT_WIDE_RECALL_NS));
     }
 
     /** Applies a validated part of the topology. */
@@ -230,6 +234,7 @@ public final class Allocations {
     private void discardAnswer(int answer) {
         int row = state.shared.answers.getInt(answer, AnswerTable.ALLOCATION);
         state.shared.answers.deleteRow(answer);
+        state.shared.openNotionalAnswers.discardAnswer(row);
         allocations.set(row, AllocationTable.REQUEST_INDEX, 0);
         getRole(row).reviewAllocation(row);
     }

@@ -2,6 +2,7 @@ package com.rakestone.engine.allocation;
 
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
+import com.rakestone.engine.risk.OpenNotionals;
 import com.rakestone.engine.state.AccountGroupTable;
 import com.rakestone.engine.state.AllocationTable;
 import com.rakestone.engine.state.HolderTable;
@@ -17,6 +18,7 @@ import java.util.stream.Stream;
  */
 final class BalanceExchange {
     private final State state;
+    private final OpenNotionals openNotionals;
     private final PeerTable peers;
     private final AllocationTable allocations;
     private final HolderTable holders;
@@ -28,6 +30,7 @@ final class BalanceExchange {
     BalanceExchange(AllocationContext shared, MemberRole member) {
         this.member = member;
         state = shared.state();
+        openNotionals = shared.exposure().getOpenNotionals();
         peers = shared.tables().peers;
         allocations = shared.tables().allocations;
         holders = shared.tables().holders;
@@ -45,6 +48,7 @@ final class BalanceExchange {
             holders.set(holder, HolderTable.GRANTED, 0);
             holders.setFlag(holder, HolderTable.IS_FROZEN, false);
         });
+        openNotionals.recomputeAllAccounts();
         peers.streamIds().forEach(groupId -> {
             peers.setFlag(groupId, PeerTable.IS_AWAITING_BALANCES, true);
             repeatBalances(groupId);

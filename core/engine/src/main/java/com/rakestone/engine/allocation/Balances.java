@@ -10,6 +10,7 @@ import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.AllocationTable;
 import com.rakestone.engine.state.Limits;
 import com.rakestone.engine.state.PositionTable;
+import com.rakestone.engine.state.State;
 import com.rakestone.protocol.reference.LimitType;
 import java.util.stream.IntStream;
 
@@ -23,19 +24,19 @@ final class Balances {
     private final PositionTable positions;
     private final AllocationTable allocations;
     private final Exposure exposure;
+    private final PositionCaps caps;
 
-    Balances(
-            AllocationTable allocations,
-            AccountTable accounts,
-            Limits limits,
-            PositionTable positions,
-            Exposure exposure) {
-
-        this.accounts = accounts;
-        this.limits = limits;
-        this.positions = positions;
+    Balances(State state, Exposure exposure) {
         this.exposure = exposure;
-        this.allocations = allocations;
+        accounts = state.accounts;
+        limits = state.limits;
+        positions = state.positions;
+        allocations = state.shared.allocations;
+        caps = new PositionCaps(state, exposure.getOpenNotionals());
+    }
+
+    PositionCaps getCaps() {
+        return caps;
     }
 
     boolean isHome(int accountId) {
@@ -49,6 +50,23 @@ final class Balances {
 
     long getLimit(int row) {
         return getLimit(allocations.getAccountId(row), allocations.getType(row), allocations.getSymbolId(row));
+    }
+
+    /** As {@link #getLimit}, but in the home group at most the cap that the open notional leaves. */
+    long getCappedLimit(int row) {
+        int accountId = allocations.getAccountId(row);
+        int symbolId = allocations.getSymbolId(row);
+        return getCappedLimit(accountId, allocations.getType(row), symbolId, findPosition(accountId, symbolId));
+    }
+
+    private long getCappedLimit(int accountId, LimitType type, int symbolId, int position) {
+        long limit = limits.getPositionLimit(accountId, position, type);
+        return caps.isCapped(accountId, type) ? Math.min(limit, caps.computeCap(accountId, symbolId, position)) : limit;
+    }
+
+    /** Returns, in the home group, its own usage plus what it has granted. */
+    long getHeldAmount(int row) {
+        return addSaturated(toAllocatable(getCappedLimit(row)), -getUnused(row));
     }
 
     boolean isZeroedByReduceOnly(int row) {
@@ -71,7 +89,7 @@ final class Balances {
                     amount, allocations.get(allocations.findAllocation(accountId, type, symbolId), AMOUNT));
         }
         return isHome(accountId)
-                ? addSaturated(amount, toAllocatable(limits.getPositionLimit(accountId, position, type)))
+                ? addSaturated(amount, toAllocatable(getCappedLimit(accountId, type, symbolId, position)))
                 : amount;
     }
 
@@ -104,6 +122,9 @@ final class Balances {
 
     void addAmount(int row, long amount) {
         allocations.set(row, AMOUNT, addSaturated(allocations.get(row, AMOUNT), amount));
+        if (caps.isCapped(row)) {
+            exposure.getOpenNotionals().updateGrants(allocations.getAccountId(row), allocations.getSymbolId(row));
+        }
     }
 
     boolean isLow(int row) {

@@ -76,13 +76,23 @@ final class Deficits {
         long round = allocations.get(row, CUT_ROUND);
         boolean isRateLimit = allocations.getType(row) == LimitType.MAX_ORDERS_PER_SECOND;
         if (round != 0 && !isRateLimit && transfers.getRoundState(row, round) == Transfers.RoundState.COMPLETE) {
-            setOverLimit(row, !balances.isZeroedByReduceOnly(row));
+            setOverLimit(row, exceedsOwnLimit(row));
         }
         long nowNs = shared.entry().journalTimeNs;
         if (round == 0 || nowNs - allocations.get(row, CUT_ROUND_TIME_NS) >= POLL_INTERVAL_NS) {
             allocations.set(row, CUT_ROUND, transfers.startRound(row));
             allocations.set(row, CUT_ROUND_TIME_NS, nowNs);
         }
+    }
+
+    /** The reduce-only mode and the firm's limit cause deficits too. */
+    private boolean exceedsOwnLimit(int row) {
+        if (balances.getCaps().isCapped(row) && balances.getCaps().exceedsAccountLimit(row)) {
+            return true;
+        }
+        return !balances.isZeroedByReduceOnly(row)
+                && (!balances.getCaps().isCapped(row)
+                        || balances.getHeldAmount(row) > Balances.toAllocatable(balances.getLimit(row)));
     }
 
     private void setOverLimit(int row, boolean isOverLimit) {

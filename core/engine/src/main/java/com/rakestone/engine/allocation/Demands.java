@@ -19,6 +19,7 @@ final class Demands {
     private final HolderTable holders;
     private final AnswerTable answers;
     private final Balances balances;
+    private final PositionCaps caps;
     private final Transfers transfers;
 
     Demands(AllocationContext shared, Transfers transfers) {
@@ -27,6 +28,7 @@ final class Demands {
         holders = shared.tables().holders;
         answers = shared.tables().answers;
         balances = shared.balances();
+        caps = balances.getCaps();
     }
 
     void addDemand(int holder, long target) {
@@ -49,7 +51,22 @@ final class Demands {
 
     /** Returns what a member gets beyond {@code shortfall}. It is 0 while others wait, which keeps rounds exact. */
     long getSurplus(int row, long shortfall) {
-        return hasDemand(row) || isReserved(row) ? 0 : Math.max(0, balances.getUnused(row) - shortfall) / 2;
+        long surplus = hasDemand(row) || isReserved(row) ? 0 : Math.max(0, balances.getUnused(row) - shortfall) / 2;
+        return surplus > 0 && caps.isCapped(row)
+                ? Math.min(surplus, caps.computeMaxSurplus(row, shortfall, shared.entry().journalTimeNs))
+                : surplus;
+    }
+
+    /** Returns the {@link RecallScope} of the round that the demands wait for. */
+    int prepareRecall(int row) {
+        if (!caps.isCapped(row) || !hasDemand(row)) {
+            return RecallScope.ROW;
+        }
+        long quantity = balances.getHeldAmount(row);
+        for (int holder = holders.getHome(row); holder != NO_ROW; holder = holders.getNext(holder)) {
+            quantity = addSaturated(quantity, holders.isSet(holder, DEMAND_INDEX) ? getShortfall(row, holder) : 0);
+        }
+        return caps.prepareRecall(row, quantity, shared.entry().journalTimeNs);
     }
 
     void answerDemands(int row) {
@@ -98,7 +115,16 @@ final class Demands {
         }
         long remainder = Math.max(0, balances.getUnused(row));
         removeDemand(holder);
-        boolean isComplete = roundState == Transfers.RoundState.COMPLETE;
+        boolean isComplete = roundState == Transfers.RoundState.COMPLETE && !caps.isProvisional(row);
+        if (isComplete && caps.isCapped(row)) {
+            // This remainder is the headroom of every symbol. The orders that fit it ask again.
+            remainder = 0;
+            caps.explainCap(
+                    row,
+                    balances.getCappedLimit(row) < balances.getLimit(row),
+                    holders.getInt(holder, HolderTable.GROUP_ID),
+                    shared.mailbox());
+        }
         sendAnswer(
                 row, holder, isComplete ? AllocationKind.GRANT_REMAINDER : AllocationKind.GRANT_REACHABLE, remainder);
         if (remainder > 0 && !holders.isHome(holder) && hasDemand(row)) {
@@ -149,9 +175,8 @@ final class Demands {
     }
 
     private void sendAnswer(int row, int holder, AllocationKind kind, long amount) {
-        long limit = balances.getLimit(row);
-        long heldByAll = addSaturated(Balances.toAllocatable(limit), -balances.getUnused(row));
-        long usageElsewhere = addSaturated(heldByAll, -getHeldAmount(row, holder));
+        long limit = balances.getCappedLimit(row);
+        long usageElsewhere = addSaturated(balances.getHeldAmount(row), -getHeldAmount(row, holder));
         if (holders.isHome(holder)) {
             answers.putAnswer(row, kind, limit, usageElsewhere);
         } else {

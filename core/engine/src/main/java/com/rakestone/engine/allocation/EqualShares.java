@@ -40,8 +40,11 @@ final class EqualShares {
 
     /** Raises each member towards an equal share of the limit, by at most an equal share of what is unused. */
     void distributeUnused(int row) {
-        int groupCount =
-                accountGroups.listGroupIds(allocations.getAccountId(row)).size();
+        if (balances.getCaps().isCapped(row)) {
+            // A share of one symbol's cap would use the headroom of all symbols.
+            return;
+        }
+        int groupCount = accountGroups.countGroups(allocations.getAccountId(row));
         long limitShare = Balances.toAllocatable(balances.getLimit(row)) / groupCount;
         long unusedShare = balances.getUnused(row) / groupCount;
         int[] excludedRows = null;

@@ -73,7 +73,9 @@ final class HomeRole implements GroupRole {
         demands.answerDemands(row);
         if (hasDeficit || demands.hasDemand(row)) {
             transfers.continueRound(
-                    row, Math.max(allocations.get(row, AllocationTable.CUT_ROUND), demands.getRequiredRound(row)));
+                    row,
+                    Math.max(allocations.get(row, AllocationTable.CUT_ROUND), demands.getRequiredRound(row)),
+                    demands.prepareRecall(row));
             scheduleReview(row);
         } else if (hasResumed && !demands.isReserved(row)) {
             shares.distributeUnused(row);

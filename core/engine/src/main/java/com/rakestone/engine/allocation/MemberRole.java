@@ -5,6 +5,7 @@ import static com.rakestone.engine.state.AllocationTable.REQUEST_INDEX;
 import com.rakestone.engine.state.AccountGroupTable;
 import com.rakestone.engine.state.AllocationTable;
 import com.rakestone.engine.table.KeyedTable;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.AllocationEntryDecoder;
 import com.rakestone.protocol.sbe.AllocationKind;
 import java.util.function.IntConsumer;
@@ -16,10 +17,12 @@ final class MemberRole implements GroupRole {
     private final AllocationTable allocations;
     private final Balances balances;
     private final KeyedTable postponedRecalls;
+    private final WideRecalls wideRecalls;
     private final IntConsumer recallAnswerer = this::answerRecall;
 
     MemberRole(AllocationContext shared) {
         this.shared = shared;
+        wideRecalls = new WideRecalls(shared);
         allocations = shared.tables().allocations;
         balances = shared.balances();
         postponedRecalls = shared.tables().postponedRecalls;
@@ -46,7 +49,9 @@ final class MemberRole implements GroupRole {
 
     @Override
     public boolean applyMessage(int row, AllocationEntryDecoder message) {
-        if (message.groupId() != getHomeGroupId(row)) {
+        boolean isExplanation =
+                message.kind() == AllocationKind.OPEN_NOTIONAL || message.kind() == AllocationKind.FIRM_OPEN_NOTIONAL;
+        if (message.groupId() != getHomeGroupId(row) || (isExplanation && !supportsCaps())) {
             return false;
         }
         switch (message.kind()) {
@@ -55,7 +60,16 @@ final class MemberRole implements GroupRole {
                 shared.tables().answers.putAnswer(row, message.kind(), message.limitAmount(), message.usageElsewhere());
             }
             case SHARE -> changeAmount(row, message.amount());
-            case RECALL_ALL -> applyRecall(row, 1);
+            case OPEN_NOTIONAL, FIRM_OPEN_NOTIONAL ->
+                shared.tables()
+                        .openNotionalAnswers
+                        .putAnswer(
+                                row,
+                                message.kind() == AllocationKind.FIRM_OPEN_NOTIONAL,
+                                message.limitAmount(),
+                                message.usageElsewhere(),
+                                message.amount());
+            case RECALL_ALL -> applyFullRecall(row, message.amount());
             case RECALL_HALF -> applyRecall(row, 2);
             case FREEZE -> allocations.setFlag(row, AllocationTable.IS_FROZEN, true);
             case UNFREEZE -> allocations.setFlag(row, AllocationTable.IS_FROZEN, false);
@@ -67,7 +81,20 @@ final class MemberRole implements GroupRole {
     }
 
     void answerPostponedRecalls() {
+        wideRecalls.runDuePass();
         postponedRecalls.forEachRow(recallAnswerer);
+    }
+
+    private boolean supportsCaps() {
+        return shared.state().group.isActive(Rule.OPTIONAL_LIMITS);
+    }
+
+    private void applyFullRecall(int row, long recallScope) {
+        if (supportsCaps() && (recallScope == RecallScope.ACCOUNT || recallScope == RecallScope.FIRM)) {
+            wideRecalls.addRecall(row, (int) recallScope);
+        } else {
+            applyRecall(row, 1);
+        }
     }
 
     /** A recall that follows a grant is postponed until the waiting orders have been retried, or they would starve. */

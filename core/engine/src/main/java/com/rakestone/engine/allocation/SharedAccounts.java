@@ -4,6 +4,7 @@ import static com.rakestone.engine.state.AccountGroupTable.HOME_INDEX;
 import static com.rakestone.engine.state.AllocationTable.NO_SYMBOL;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
+import com.rakestone.engine.risk.OpenNotionals;
 import com.rakestone.engine.state.AccountGroupTable;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.AllocationTable;
@@ -23,9 +24,11 @@ import java.util.List;
  */
 final class SharedAccounts {
     private final State state;
+    private final OpenNotionals openNotionals;
     private final AccountGroupTable accountGroups;
 
-    SharedAccounts(State state) {
+    SharedAccounts(State state, OpenNotionals openNotionals) {
+        this.openNotionals = openNotionals;
         this.state = state;
         accountGroups = state.shared.accountGroups;
     }
@@ -44,6 +47,7 @@ final class SharedAccounts {
                 addPeer(groupId);
             }
         }
+        openNotionals.reviewLimit(accountId);
         return hasNewGroup;
     }
 

@@ -69,11 +69,11 @@ final class Transfers {
     }
 
     /** Recalls from the members that have not answered {@code round}. An answer serves every round started so far. */
-    void continueRound(int row, long round) {
+    void continueRound(int row, long round, int recallScope) {
         for (int holder = holders.getFirstMember(row); holder != NO_ROW; holder = holders.getNext(holder)) {
             if (!holders.isSet(holder, IS_RECALLED) && holders.get(holder, ANSWERED_ROUND) < round) {
                 holders.set(holder, HolderTable.RECALLED_ROUND, allocations.get(row, AllocationTable.ROUND));
-                sendRecall(holder, AllocationKind.RECALL_ALL);
+                sendRecall(holder, AllocationKind.RECALL_ALL, recallScope);
             }
         }
     }
@@ -95,7 +95,7 @@ final class Transfers {
     void recallHalf(int row, int exemptHolder) {
         for (int holder = holders.getFirstMember(row); holder != NO_ROW; holder = holders.getNext(holder)) {
             if (holder != exemptHolder && !holders.isSet(holder, IS_RECALLED)) {
-                sendRecall(holder, AllocationKind.RECALL_HALF);
+                sendRecall(holder, AllocationKind.RECALL_HALF, RecallScope.ROW);
             }
         }
     }
@@ -112,9 +112,9 @@ final class Transfers {
                         > group.getMaxAllocationWaitNs() / 2;
     }
 
-    private void sendRecall(int holder, AllocationKind kind) {
+    private void sendRecall(int holder, AllocationKind kind, int recallScope) {
         holders.setFlag(holder, IS_RECALLED, true);
         holders.set(holder, HolderTable.RECALL_TIME_NS, context.journalTimeNs);
-        sendMessage(holder, kind, 0);
+        sendMessage(holder, kind, recallScope);
     }
 }

@@ -8,5 +8,7 @@
  *
  * <p>A cut, a bust or an opening position can leave the home group with less than it uses: a <i>deficit</i>. It then
  * freezes the members' allocations, and recalls what they do not use, until the deficit has ended.
+ *
+ * <p>The open notional is not divided. The home group enforces it by lowering the position limits: see {@code PositionCaps}.
  */
 package com.rakestone.engine.allocation;

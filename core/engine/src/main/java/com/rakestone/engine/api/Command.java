@@ -49,8 +49,17 @@ public sealed interface Command {
     /**
      * Changes these limits of the firm or of a strategy; {@link LimitType#NONE} removes one. Returns the target's {@link
      * ResultData.ScopeLimits}.
+     *
+     * @param shares for a limit of the firm, the part of each group by its ID; a group that is omitted gets 0. Only the
+     *     sole group of a cluster accepts such a limit without shares.
      */
-    record SetScopeLimits(HaltTarget target, Map<ScopeLimitType, Long> limits) implements Command {}
+    record SetScopeLimits(
+            HaltTarget target, Map<ScopeLimitType, Long> limits, Map<ScopeLimitType, Map<Integer, Long>> shares)
+            implements Command {
+        public SetScopeLimits(HaltTarget target, Map<ScopeLimitType, Long> limits) {
+            this(target, limits, Map.of());
+        }
+    }
 
     /** Replaces every limit of the group. Returns {@link ResultData.LimitChanges}. */
     record ApplyLimits(LimitTable limits, boolean isDryRun) implements Command {}

@@ -9,7 +9,11 @@ import java.util.List;
  * @param maxOmittedRatio the most that an omitted position of a shared account can add to, or subtract from, the
  *     firm-wide use of its limit
  */
-public record ExposureReport(List<ResultData.AccountExposure> accounts, int accountCount, double maxOmittedRatio) {
+public record ExposureReport(
+        List<ResultData.AccountExposure> accounts,
+        int accountCount,
+        double maxOmittedRatio,
+        List<ResultData.ScopeLimits> scopeLimits) {
     /** Returns 1 at the limit. A limit that is zero or not set admits nothing, so any positive amount exhausts it. */
     public static double computeRatio(double amount, long limit) {
         return limit > 0 ? amount / limit : Math.max(0, Math.signum(amount));

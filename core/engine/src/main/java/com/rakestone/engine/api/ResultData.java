@@ -16,9 +16,14 @@ public sealed interface ResultData {
     /** The first {@code rows} of an answer that is too large for one step. {@link Command.QueryPage} continues it. */
     record Page(ResultData rows, int nextCursor) implements ResultData {}
 
-    record LimitChanges(List<LimitChange> changes) implements ResultData {
+    /** Only the history of all accounts has {@code scopeChanges}. */
+    record LimitChanges(List<LimitChange> changes, List<ScopeLimitChange> scopeChanges) implements ResultData {
         /** A command lists, and adds to the history, only this many of its changes. Its affected count covers all. */
         public static final int MAX_CHANGES_PER_COMMAND = 1024;
+
+        public LimitChanges(List<LimitChange> changes) {
+            this(changes, List.of());
+        }
     }
 
     record LimitRows(List<LimitValues> rows) implements ResultData {}
@@ -135,6 +140,15 @@ public sealed interface ResultData {
     record LimitChange(
             String account, String symbol, LimitType type, long oldValue, long newValue, Attribution attribution) {}
 
+    /** A limit that is not set is {@link LimitType#NONE}. {@code share} is the part of {@code newValue} that this group enforces. */
+    record ScopeLimitChange(
+            HaltTarget target,
+            ScopeLimitType type,
+            long oldValue,
+            long newValue,
+            long share,
+            Attribution attribution) {}
+
     record AccountExposure(
             String account,
             long workingNotional,
@@ -168,10 +182,16 @@ public sealed interface ResultData {
             long maxLongPosition,
             long maxShortPosition) {}
 
-    /** The limits that are set for the firm or a strategy, their current usage, and the origin of their last change. */
+    /**
+     * The limits that are set for the firm or a strategy, and the origin of their last change.
+     *
+     * @param shares the part of each limit that this group enforces
+     * @param usages of this group
+     */
     record ScopeLimits(
             HaltTarget target,
             Map<ScopeLimitType, Long> limits,
+            Map<ScopeLimitType, Long> shares,
             Map<ScopeLimitType, Long> usages,
             Attribution attribution)
             implements ResultData {}

@@ -4,6 +4,7 @@ import com.rakestone.engine.allocation.Allocations;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.EngineOutput;
 import com.rakestone.engine.risk.Exposure;
+import com.rakestone.engine.risk.OpenNotionals;
 import com.rakestone.engine.state.Alarms;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.State;
@@ -32,7 +33,7 @@ public record EngineServices(
                 state.group,
                 state.accounts,
                 state.positions,
-                state.symbols,
+                new OpenNotionals(state, alarms),
                 state.limits,
                 alarms,
                 images::preservePosition);

@@ -3,17 +3,22 @@ package com.rakestone.engine.order;
 import static com.rakestone.protocol.Frame.HEADER_LENGTH;
 
 import com.rakestone.engine.api.EngineOutput;
+import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.HaltTable;
 import com.rakestone.engine.state.PermissionTable;
+import com.rakestone.engine.state.ScopeLimitTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.reference.LimitType;
+import com.rakestone.protocol.reference.ScopeLimitType;
 import com.rakestone.protocol.sbe.HaltNoticeEncoder;
 import com.rakestone.protocol.sbe.HaltScope;
 import com.rakestone.protocol.sbe.LimitsNoticeEncoder;
 import com.rakestone.protocol.sbe.RiskStatusEndEncoder;
+import com.rakestone.protocol.sbe.ScopeLimitNoticeEncoder;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.agrona.ExpandableArrayBuffer;
@@ -38,6 +43,11 @@ public final class RiskNotifier {
     public void sendStatus(int strategyId) {
         state.halts.forEachRow(halt -> sendHalt(strategyId, halt, true));
         sendLimits(permission -> getStrategyId(permission) == strategyId);
+        for (HaltScope scope : List.of(HaltScope.FIRM, HaltScope.STRATEGY)) {
+            ScopeLimitType.ALL.stream()
+                    .filter(type -> type.isValidFor(scope))
+                    .forEach(type -> sendScopeLimit(strategyId, scope, type));
+        }
         sendMessage(
                 strategyId,
                 new RiskStatusEndEncoder()
@@ -57,6 +67,24 @@ public final class RiskNotifier {
 
     public void notifyLimitChange(IntPredicate accountIdFilter) {
         sendLimits(permission -> accountIdFilter.test(getAccountId(permission)));
+    }
+
+    public void notifyScopeLimitChange(HaltTarget target, ScopeLimitType type) {
+        streamLoggedOnIds()
+                .filter(strategyId -> target.scope() == HaltScope.FIRM || strategyId == target.id())
+                .forEach(strategyId -> sendScopeLimit(strategyId, target.scope(), type));
+    }
+
+    private void sendScopeLimit(int strategyId, HaltScope scope, ScopeLimitType type) {
+        ScopeLimitTable limits = state.scopeLimits;
+        int row = scope == HaltScope.FIRM ? limits.findFirmRow() : limits.findStrategyRow(strategyId);
+        sendMessage(
+                strategyId,
+                new ScopeLimitNoticeEncoder()
+                        .wrap(frame, HEADER_LENGTH)
+                        .amount(limits.hasLimit(row, type) ? limits.getShare(row, type) : LimitType.UNSET)
+                        .scope(scope.value())
+                        .typeIndex((short) type.getIndex()));
     }
 
     private void sendLimits(IntPredicate permissionFilter) {

@@ -11,7 +11,6 @@ import com.rakestone.engine.state.Alarms;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.Limits;
 import com.rakestone.engine.state.PositionTable;
-import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.reference.LimitType;
 import java.util.function.IntConsumer;
@@ -32,7 +31,7 @@ public final class Exposure {
             GroupTable group,
             AccountTable accounts,
             PositionTable positions,
-            SymbolTable symbols,
+            OpenNotionals openNotionals,
             Limits limits,
             Alarms alarms,
             IntConsumer beforeExecution) {
@@ -42,7 +41,7 @@ public final class Exposure {
         this.positions = positions;
         this.limits = limits;
         this.alarms = alarms;
-        openNotionals = new OpenNotionals(group, accounts, positions, symbols, limits);
+        this.openNotionals = openNotionals;
     }
 
     public OpenNotionals getOpenNotionals() {
@@ -115,7 +114,7 @@ public final class Exposure {
     public void reviewAccount(int accountId) {
         boolean isOverLimit = accounts.isSet(accountId, AccountTable.EXCEEDED_LIMIT_COUNT)
                 || exceedsNotionalLimit(accountId)
-                || openNotionals.exceedsLimit(accountId);
+                || exceedsOpenNotionalLimit(accountId);
         if (isOverLimit != accounts.isSet(accountId, AccountTable.IS_OVER_LIMIT)) {
             accounts.setFlag(accountId, AccountTable.IS_OVER_LIMIT, isOverLimit);
             if (isOverLimit) {
@@ -132,6 +131,11 @@ public final class Exposure {
     private boolean exceedsNotionalLimit(int accountId) {
         return isExcess(getGrossNotional(accountId), limits.getAccountLimit(accountId, LimitType.MAX_GROSS_NOTIONAL))
                 && !(accounts.hasLeftGroup(accountId) && group.isActive(Rule.FORMER_ACCOUNT_NOTIONAL));
+    }
+
+    /** That of a shared account includes unused allocations, so only a completed recall shows an excess. */
+    private boolean exceedsOpenNotionalLimit(int accountId) {
+        return openNotionals.getAccountHeadroom(accountId) < 0 && !accounts.isSet(accountId, AccountTable.IS_SHARED);
     }
 
     /** A fill in another group can offset a position, so only the home group's allocations show a shared excess. */

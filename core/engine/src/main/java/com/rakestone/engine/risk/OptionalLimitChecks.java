@@ -40,7 +40,7 @@ final class OptionalLimitChecks {
         if (crossedPrice != 0) {
             return outcome.deny(Reason.SELF_TRADE, crossedPrice, 0, candidate.price) || outcome.markNotional();
         }
-        // The allocations enforce a shared account's reduce-only mode, as position limits of 0.
+        // The allocations enforce a shared account's reduce-only mode and open notional, as position limits.
         if (addedQuantity <= 0 || AccountTable.IS_SHARED.isSet(words, account)) {
             return true;
         }
@@ -68,9 +68,11 @@ final class OptionalLimitChecks {
         long newUsage = addSaturated(
                 exposure.getPositionUsage(candidate.position, OrderTerms.getSellMask(candidate.attributes)),
                 addedQuantity);
-        return addedQuantity <= 0
-                || newUsage <= 0
-                || checkOpenNotional(candidate, newUsage, Reason.FIRM_LIMIT, limit, used);
+        if (addedQuantity <= 0 || newUsage <= 0 || accounts.isSet(candidate.accountId, AccountTable.IS_SHARED)) {
+            return true;
+        }
+        return checkOpenNotional(candidate, newUsage, Reason.FIRM_LIMIT, limit, used)
+                && (!openNotionals.isIncomplete(candidate.accountId) || outcome.deny(Reason.ALLOCATION_UNAVAILABLE));
     }
 
     /** Over the limit, an order that adds nothing is denied too: it could keep the excess after the other side has ended. */

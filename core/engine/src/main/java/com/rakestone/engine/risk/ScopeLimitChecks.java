@@ -42,13 +42,13 @@ public final class ScopeLimitChecks {
     private boolean checkFirmLimits(Candidate candidate, int firmRow) {
         return outcome.checkLimit(
                         Reason.FIRM_LIMIT,
-                        limits.getLimit(firmRow, ScopeLimitType.MAX_ORDERS_PER_SECOND),
+                        limits.getShare(firmRow, ScopeLimitType.MAX_ORDERS_PER_SECOND),
                         state.rateWindow.getAdmissionCount(),
                         1)
                 && (!state.group.isSet(GroupTable.HAS_FIRM_OPEN_NOTIONAL_LIMIT)
                         || optionalChecks.checkFirmOpenNotional(
                                 candidate,
-                                limits.getLimit(firmRow, ScopeLimitType.MAX_OPEN_NOTIONAL),
+                                limits.getShare(firmRow, ScopeLimitType.MAX_OPEN_NOTIONAL),
                                 state.group.getOpenNotional()));
     }
 }

@@ -31,6 +31,14 @@ public final class AccountGroupTable extends KeyedTable {
                 .toList();
     }
 
+    public int countGroups(int accountId) {
+        int count = 0;
+        while (getGroupId(accountId, count) != 0) {
+            count++;
+        }
+        return count;
+    }
+
     /** Returns false if the account already has the group. */
     public boolean addGroup(int accountId, int groupId) {
         List<Integer> groupIds = listGroupIds(accountId);

@@ -24,7 +24,7 @@ public final class AccountTable extends NamedTable {
     /** This group is the home group of the shared account. */
     public static final Column IS_HOME = LAYOUT.addFlag("is_home");
 
-    /** The account or the firm has a limit on the open notional, which is maintained only then. */
+    /** The account or the firm has a limit on the open notional, which is maintained only then, and not by a member group. */
     public static final Column HAS_OPEN_NOTIONAL_LIMIT = LAYOUT.addFlag("has_open_notional_limit");
 
     /** Some optional limit is enabled. Without one, an order reads none of their values. */
@@ -66,6 +66,15 @@ public final class AccountTable extends NamedTable {
     public static final Column IS_RELEASED = LAYOUT.addFlag("is_released");
     /** Another group has taken the account over. */
     public static final Column IS_EXPORTED = LAYOUT.addFlag("is_exported");
+
+    /** The open notional is maintained, but other groups still hold allocations that apply to every symbol. */
+    public static final Column HAS_UNVALUED_GRANTS = LAYOUT.addFlag("has_unvalued_grants");
+
+    /** A limit on the open notional leaves this shared account only reducing orders. */
+    public static final Column IS_OPEN_NOTIONAL_EXHAUSTED = LAYOUT.addFlag("is_open_notional_exhausted");
+
+    /** The journal time until which the home group grants no surplus of this account's capped position limits. */
+    public static final Column SURPLUS_PAUSE_END_NS = LAYOUT.addLong("surplus_pause_end_ns");
 
     AccountTable(int initialCapacity) {
         super(LAYOUT, NAME, NAME_HASH, initialCapacity);

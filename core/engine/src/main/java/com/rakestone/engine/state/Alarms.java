@@ -16,6 +16,9 @@ public final class Alarms {
     private static final Alarm LOW_DISK_SPACE =
             new Alarm(Alarm.Kind.LOW_DISK_SPACE, "free disk space is low; new orders are denied");
 
+    private static final Alarm FIRM_OVER_LIMIT = new Alarm(
+            Alarm.Kind.OVER_LIMIT, "the open notional exceeds this group's share of the firm's max_open_notional");
+
     private final State state;
     private final EntryContext context;
     private final EngineOutput output;
@@ -102,6 +105,10 @@ public final class Alarms {
         output.onAlarm(createOverLimitAlarm(accountId));
     }
 
+    public void raiseFirmOverLimit() {
+        output.onAlarm(FIRM_OVER_LIMIT);
+    }
+
     public void raiseSessionDown(int sessionId) {
         output.onAlarm(createSessionDownAlarm(sessionId));
     }
@@ -134,6 +141,9 @@ public final class Alarms {
                 .filter(sessionId -> state.sessions.isSet(sessionId, SessionTable.IS_DOWN))
                 .forEach(sessionId -> alarms.add(createSessionDownAlarm(sessionId)));
         streamOverLimitAccounts().forEach(accountId -> alarms.add(createOverLimitAlarm(accountId)));
+        if (state.group.isSet(GroupTable.IS_FIRM_OVER_LIMIT)) {
+            alarms.add(FIRM_OVER_LIMIT);
+        }
         describeHistoryProblem().ifPresent(problem -> alarms.add(new Alarm(Alarm.Kind.HISTORY_IN_DOUBT, problem)));
         return List.copyOf(alarms);
     }

@@ -11,6 +11,7 @@ public final class AllocationState {
     public final AllocationTable allocations = new AllocationTable();
     public final HolderTable holders = new HolderTable(allocations, accountGroups);
     public final AnswerTable answers = new AnswerTable();
+    public final OpenNotionalAnswerTable openNotionalAnswers = new OpenNotionalAnswerTable();
     public final WaitingRequestTable waitingRequests = new WaitingRequestTable();
 
     /** The set of (strategy ID, client order ID) that waiting requests name. */
@@ -22,6 +23,9 @@ public final class AllocationState {
     /** The set of (divisor, allocation) that the home group has recalled: a divisor of 1 for all, or 2 for half. */
     public final KeyedTable postponedRecalls = new KeyedTable(KeyedTable.createKeyedLayout(), 0);
 
+    /** The set of (recall scope, allocation) whose answer must follow a release of other symbols. */
+    public final KeyedTable wideRecalls = new KeyedTable(KeyedTable.createKeyedLayout(), 0);
+
     void addTables(TableSet tables) {
         tables.addTable("account_groups", accountGroups)
                 .addTable("peers", peers)
@@ -32,6 +36,8 @@ public final class AllocationState {
                 .addTable("waiting_requests", waitingRequests)
                 .addTable("blocked_ids", blockedIds)
                 .addTable("unsettled", unsettled)
-                .addTable("postponed_recalls", postponedRecalls);
+                .addTable("postponed_recalls", postponedRecalls)
+                .addTable("open_notional_answers", openNotionalAnswers)
+                .addTable("wide_recalls", wideRecalls);
     }
 }

@@ -128,6 +128,15 @@ public final class GroupTable extends ScalarTable {
     /** A row of the {@link RecentExecutionTable}. */
     static final Column LAST_EVICTED_EXECUTION = LAYOUT.addRowNumber("last_evicted_execution");
 
+    /** This group's share of the firm's max_open_notional; 0 without {@link #HAS_FIRM_OPEN_NOTIONAL_LIMIT}. */
+    public static final Column FIRM_OPEN_NOTIONAL_SHARE = LAYOUT.addLong("firm_open_notional_share");
+
+    /** The accounts with {@link AccountTable#HAS_UNVALUED_GRANTS}. */
+    public static final Column UNVALUED_ACCOUNT_COUNT = LAYOUT.addRowNumber("unvalued_account_count");
+
+    /** The open notional exceeds that share. */
+    public static final Column IS_FIRM_OVER_LIMIT = LAYOUT.addFlag("is_firm_over_limit");
+
     GroupTable() {
         super(LAYOUT);
     }

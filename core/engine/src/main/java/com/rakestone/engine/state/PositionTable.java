@@ -90,7 +90,7 @@ public final class PositionTable extends KeyedTable {
             accounts.set(accountId, AccountTable.FIRST_POSITION, NO_ROW);
         }
         forEachRow(position -> {
-            if (hasExposure(position) || overrides.findOverride(position) != NO_ROW) {
+            if (hasExposure(position) || isSet(position, OPEN_NOTIONAL) || overrides.findOverride(position) != NO_ROW) {
                 set(position, OPENING_QUANTITY, get(position, NET_QUANTITY));
                 linkPosition(position);
             } else {

@@ -22,6 +22,14 @@ public final class ReviewTable extends ScalarTable {
     /** The row of {@link AllocationState#unsettled} from which the periodic review continues; 0 between two reviews. */
     public static final Column NEXT_UNSETTLED_ROW = LAYOUT.addRowNumber("next_unsettled_row");
 
+    /** The journal time from which {@link AllocationState#wideRecalls} are answered, and the last account that they visited. */
+    public static final Column NEXT_WIDE_RECALL_NS = LAYOUT.addLong("next_wide_recall_ns");
+
+    public static final Column WIDE_RECALL_ACCOUNT_ID = LAYOUT.addRowNumber("wide_recall_account_id");
+
+    /** As {@link AccountTable#SURPLUS_PAUSE_END_NS}, for every account. */
+    public static final Column SURPLUS_PAUSE_END_NS = LAYOUT.addLong("surplus_pause_end_ns");
+
     ReviewTable() {
         super(LAYOUT);
     }

@@ -17,6 +17,10 @@ public final class ScopeLimitTable extends KeyedTable {
     /** Each is {@link LimitType#NONE} minus the limit, so that an empty row and {@code NO_ROW} have none. */
     private static final BytesColumn LIMITS = LAYOUT.addBytes("limits", ScopeLimitType.ALL.size() * Long.BYTES);
 
+    /** For each limit, the part that belongs to the other groups. */
+    private static final BytesColumn OTHER_SHARES =
+            LAYOUT.addBytes("other_shares", ScopeLimitType.ALL.size() * Long.BYTES);
+
     public static final AttributionColumns ATTRIBUTION = AttributionColumns.addTo(LAYOUT);
 
     ScopeLimitTable() {
@@ -39,7 +43,13 @@ public final class ScopeLimitTable extends KeyedTable {
         return getLimit(row, type) != LimitType.NONE;
     }
 
-    public void setLimit(int row, ScopeLimitType type, long limit) {
+    /** Returns the part of the limit that this group enforces. */
+    public long getShare(int row, ScopeLimitType type) {
+        return getLimit(row, type) - getElement(row, OTHER_SHARES, type.getIndex());
+    }
+
+    public void setLimit(int row, ScopeLimitType type, long limit, long share) {
+        setElement(row, OTHER_SHARES, type.getIndex(), limit - share);
         setElement(row, LIMITS, type.getIndex(), LimitType.NONE - limit);
     }
 }

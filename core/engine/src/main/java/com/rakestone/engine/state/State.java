@@ -3,6 +3,7 @@ package com.rakestone.engine.state;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.ReferenceSnapshot;
+import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.TableSet;
 import com.rakestone.protocol.Names;
 import com.rakestone.protocol.OrderTerms;
@@ -39,6 +40,7 @@ public final class State {
     public final ReviewTable review = new ReviewTable();
     public final CommandTable commands = new CommandTable();
     public final LimitHistoryTable limitHistory = new LimitHistoryTable();
+    public final ScopeLimitHistoryTable scopeLimitHistory = new ScopeLimitHistoryTable();
     public final AllocationState shared = new AllocationState();
     public final StagingTable staging;
     public final StrategyTable strategies;
@@ -100,6 +102,7 @@ public final class State {
                 .addTable("second_overrides", limits.secondOverrides)
                 .addTable("commands", commands)
                 .addTable("limit_history", limitHistory)
+                .addTable("scope_limit_history", scopeLimitHistory)
                 .addTable("strategies", strategies)
                 .addTable("accounts", accounts)
                 .addTable("symbols", symbols)
@@ -150,6 +153,14 @@ public final class State {
             return EngineSummary.DayState.OPEN;
         }
         return requests.isEmpty() ? EngineSummary.DayState.CLOSED : EngineSummary.DayState.CLOSING;
+    }
+
+    /** {@code cause} is {@link AccountTable#HAS_NEW_LIMITS} or {@link AccountTable#HAS_NEW_POSITIONS}. */
+    public void scheduleReview(int accountId, Column cause) {
+        if (!accounts.isSet(accountId, cause)) {
+            accounts.setFlag(accountId, cause, true);
+            review.setFlag(ReviewTable.IS_PENDING, true);
+        }
     }
 
     public int getSymbolId(int order) {

@@ -1,28 +1,55 @@
 package com.rakestone.audit.trail;
 
 import com.rakestone.engine.Engine;
+import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.protocol.Prices;
 import com.rakestone.protocol.reference.LimitType;
+import com.rakestone.protocol.reference.ScopeLimitType;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
  * One limit that applies to an order, and how much of it this group was using.
  *
- * @param allocation this group's part of the limit, if the account spans groups
+ * @param allocation this group's part of the limit, if other groups have parts too
  * @param used empty for a limit on a single order
  */
 public record LimitUsage(
-        LimitType type, Optional<BigDecimal> limit, Optional<BigDecimal> allocation, Optional<BigDecimal> used) {
+        String name, Optional<BigDecimal> limit, Optional<BigDecimal> allocation, Optional<BigDecimal> used) {
     /** Returns the current usage of each limit; nothing if the account or the symbol is unknown. */
-    static List<LimitUsage> measureAll(Engine engine, String account, String symbol) {
+    static List<LimitUsage> measureAll(Engine engine, int strategyId, String account, String symbol) {
         if (account.isEmpty() || symbol.isEmpty()) {
             return List.of();
         }
+        Stream<LimitUsage> scopeUsages = engine.listScopeLimits().stream()
+                .filter(row -> List.of(HaltTarget.FIRM, HaltTarget.ofStrategy(strategyId))
+                        .contains(row.target()))
+                .flatMap(
+                        row -> new TreeSet<>(row.limits().keySet()).stream().map(type -> measureScopeLimit(row, type)));
+        return Stream.concat(measureAccountLimits(engine, account, symbol), scopeUsages)
+                .toList();
+    }
+
+    private static LimitUsage measureScopeLimit(ResultData.ScopeLimits row, ScopeLimitType type) {
+        Function<Map<ScopeLimitType, Long>, Optional<BigDecimal>> selector = amounts -> Optional.of(
+                new BigDecimal(type.formatValue(Math.min(amounts.getOrDefault(type, 0L), LimitType.NONE - 1))));
+        Optional<BigDecimal> limit = selector.apply(row.limits());
+        return new LimitUsage(
+                row.target().scope().name().toLowerCase(Locale.ROOT) + "." + type.getColumnName(),
+                limit,
+                selector.apply(row.shares()).filter(share -> share.compareTo(limit.orElseThrow()) != 0),
+                selector.apply(row.usages()));
+    }
+
+    private static Stream<LimitUsage> measureAccountLimits(Engine engine, String account, String symbol) {
         ResultData.AccountExposure exposure = engine.getExposure(account);
         LimitValues limits = engine.getEffectiveLimits(account, symbol);
         List<ResultData.Allocation> allocations = engine.getAllocations().stream()
@@ -31,15 +58,14 @@ public record LimitUsage(
         return LimitType.DISPLAY_ORDER.stream()
                 .filter(type -> type.isRequired() || type.isEnabledBy(limits.getLimit(type)))
                 .map(type -> new LimitUsage(
-                        type,
+                        type.getColumnName(),
                         Optional.of(limits.getLimit(type))
                                 .filter(value ->
                                         value != LimitValues.UNSET && !(value == LimitType.NONE && type.acceptsNone()))
                                 .map(value -> toDecimal(type, value)),
                         findAllocation(allocations, type, symbol)
                                 .or(() -> findAllocation(allocations, type, LimitValues.ALL_SYMBOLS)),
-                        findUsage(exposure, type, symbol).map(value -> toDecimal(type, value))))
-                .toList();
+                        findUsage(exposure, type, symbol).map(value -> toDecimal(type, value))));
     }
 
     static BigDecimal toDecimal(LimitType type, long value) {

@@ -90,7 +90,8 @@ final class OrderTracker {
     }
 
     private List<LimitUsage> measureUsages() {
-        return LimitUsage.measureAll(replay.getEngine(), firstRequest.account, firstRequest.symbol);
+        return LimitUsage.measureAll(
+                replay.getEngine(), firstRequest.strategyId, firstRequest.account, firstRequest.symbol);
     }
 
     private static String describeDenial(TrailRecord denial) {

@@ -7,7 +7,6 @@ import com.rakestone.config.Layout;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import java.util.Optional;
-import java.util.function.BiConsumer;
 import picocli.CommandLine.Option;
 
 /** A query of one account or of all accounts. */
@@ -15,14 +14,17 @@ abstract class AccountQueryCommand extends AdminCommand {
     @Option(names = "--account", paramLabel = "NAME", description = "Only this account.")
     String account = "";
 
-    private final BiConsumer<GroupResults, Report> formatter;
-
-    AccountQueryCommand(BiConsumer<GroupResults, Report> formatter) {
+    AccountQueryCommand() {
         super(AdminRole.VIEW);
-        this.formatter = formatter;
     }
 
     abstract Command buildQuery();
+
+    abstract void addResults(AdminSession session, GroupResults results, Report report);
+
+    final HaltTarget getTarget() {
+        return account.isEmpty() ? HaltTarget.FIRM : HaltTarget.ofAccount(account);
+    }
 
     /** Returns the query for the allocations that the per-venue layout adds to the report. */
     Optional<Command> buildAllocationQuery() {
@@ -34,9 +36,9 @@ abstract class AccountQueryCommand extends AdminCommand {
 
     @Override
     protected final int runRequests(AdminSession session, Report report) {
-        HaltTarget target = account.isEmpty() ? HaltTarget.FIRM : HaltTarget.ofAccount(account);
+        HaltTarget target = getTarget();
         GroupResults results = session.query(target, buildQuery());
-        formatter.accept(results, report);
+        addResults(session, results, report);
         if (account.isEmpty() && results.getExitCode() == ExitCodes.DONE) {
             addOtherTables(session, report);
         }

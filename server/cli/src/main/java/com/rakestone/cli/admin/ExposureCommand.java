@@ -1,12 +1,17 @@
 package com.rakestone.cli.admin;
 
+import com.rakestone.admin.GroupResult;
+import com.rakestone.cli.ExitCodes;
 import com.rakestone.cli.Report;
 import com.rakestone.cli.Table;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.protocol.reference.LimitType;
+import java.util.Collection;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 
@@ -19,10 +24,6 @@ public final class ExposureCommand extends AccountQueryCommand {
     @Option(names = "--positions", description = "Also print each symbol. Implied by --account.")
     boolean includesPositions;
 
-    ExposureCommand() {
-        super(ExposureCommand::addExposures);
-    }
-
     @Override
     Command buildQuery() {
         return new Command.QueryExposure(account, includesPositions || !account.isEmpty());
@@ -33,7 +34,8 @@ public final class ExposureCommand extends AccountQueryCommand {
         return Optional.of(new Command.QueryAllocations(account, includesPositions || !account.isEmpty()));
     }
 
-    private static void addExposures(GroupResults results, Report report) {
+    @Override
+    void addResults(AdminSession session, GroupResults results, Report report) {
         Table accounts = report.addTable(
                 "accounts",
                 "group",
@@ -56,20 +58,43 @@ public final class ExposureCommand extends AccountQueryCommand {
                 "working_sells",
                 "long_headroom",
                 "short_headroom");
-        for (FirmExposure firm : FirmExposure.sumGroups(results)) {
-            ResultData.AccountExposure account = firm.exposure();
-            addAccount(accounts, firm.groupId(), account);
-            account.positions()
-                    .forEach(position -> addPosition(positions, firm.groupId(), account.account(), position));
+        Collection<FirmExposure> sums = FirmExposure.sumGroups(results);
+        boolean hasSharedLimit = sums.stream()
+                .anyMatch(firm -> firm.groupId().isEmpty()
+                        && firm.exposure().openNotional().isPresent());
+        Map<String, Long> openNotionalsByAccount =
+                hasSharedLimit && results.getExitCode() == ExitCodes.DONE ? queryOpenNotionals(session) : Map.of();
+        for (FirmExposure firm : sums) {
+            ResultData.AccountExposure exposure = firm.exposure();
+            addAccount(accounts, firm.groupId(), exposure, openNotionalsByAccount);
+            exposure.positions()
+                    .forEach(position -> addPosition(positions, firm.groupId(), exposure.account(), position));
         }
     }
 
-    private static void addAccount(Table table, Optional<Integer> groupId, ResultData.AccountExposure account) {
+    private Map<String, Long> queryOpenNotionals(AdminSession session) {
+        GroupResults results = session.query(getTarget(), new Command.QueryExposure(account, true));
+        results.results().forEach(GroupResult::requireDone);
+        Map<String, Long> bandTopsBySymbol = FirmExposure.queryBandTops(session);
+        return FirmExposure.sumGroups(results).stream()
+                .map(FirmExposure::exposure)
+                .collect(Collectors.toMap(
+                        ResultData.AccountExposure::account,
+                        exposure -> FirmExposure.computeOpenNotional(exposure, bandTopsBySymbol)));
+    }
+
+    private static void addAccount(
+            Table table,
+            Optional<Integer> groupId,
+            ResultData.AccountExposure account,
+            Map<String, Long> openNotionalsByAccount) {
         long limit = toEffectiveLimit(account.maxGrossNotional());
         table.addRow(
                 groupId,
                 account.account(),
-                account.openNotional().map(open -> Report.toDecimal(open.amount())),
+                account.openNotional()
+                        .map(open -> Report.toDecimal(
+                                openNotionalsByAccount.getOrDefault(account.account(), open.amount()))),
                 account.openNotional().map(open -> Report.toDecimal(open.limit())),
                 Report.toDecimal(account.workingNotional()),
                 Report.toDecimal(account.filledNotional()),

@@ -4,7 +4,6 @@ import com.rakestone.cli.Report;
 import com.rakestone.cli.Table;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
-import com.rakestone.engine.risk.Amounts;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.LimitType;
@@ -60,7 +59,7 @@ record LimitExcess(String account, String symbol, LimitType type, long limit, lo
                     LimitValues.ALL_SYMBOLS,
                     LimitType.MAX_OPEN_NOTIONAL,
                     maxOpenNotional,
-                    computeOpenNotional(exposure, bandTopsBySymbol)));
+                    FirmExposure.computeOpenNotional(exposure, bandTopsBySymbol)));
         }
         usages.add(new LimitExcess(
                 account,
@@ -83,15 +82,6 @@ record LimitExcess(String account, String symbol, LimitType type, long limit, lo
             }
         }
         return usages;
-    }
-
-    /** A gateway maintains this amount only for the accounts that already have the limit. */
-    private static long computeOpenNotional(ResultData.AccountExposure exposure, Map<String, Long> bandTopsBySymbol) {
-        return exposure.positions().stream()
-                .mapToLong(row -> Amounts.multiplySaturated(
-                        Math.max(row.workingBuyQuantity() + row.position(), row.workingSellQuantity() - row.position()),
-                        bandTopsBySymbol.getOrDefault(row.symbol(), 0L)))
-                .reduce(0, Amounts::addSaturated);
     }
 
     private BigDecimal toUserUnits(long amount) {

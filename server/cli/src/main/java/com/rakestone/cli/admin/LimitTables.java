@@ -9,6 +9,7 @@ import com.rakestone.engine.api.Attribution;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.protocol.reference.LimitType;
+import com.rakestone.protocol.reference.ScopeLimitType;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.Comparator;
@@ -41,15 +42,16 @@ final class LimitTables {
 
     /** {@code results} has either the state of each group, or its result of a change. */
     static void addScopeLimits(GroupResults results, Report report) {
-        Table table = report.addTable("scope_limits", "group", "owner", "limit", "value", "in_use", "author", "reason");
+        Table table = report.addTable(
+                "scope_limits", "group", "owner", "limit", "value", "group_share", "in_use", "author", "reason");
         BiConsumer<Integer, ResultData.ScopeLimits> addRows = (groupId, row) -> new TreeMap<>(row.limits())
                 .forEach((type, limit) -> table.addRow(
                         groupId,
                         GroupStatus.describeTarget(row.target()),
                         type.getColumnName(),
-                        new BigDecimal(type.formatValue(limit)),
-                        new BigDecimal(
-                                type.formatValue(Math.min(row.usages().getOrDefault(type, 0L), LimitType.NONE - 1))),
+                        toCell(limit, type),
+                        toCell(row.shares().getOrDefault(type, limit), type),
+                        toCell(Math.min(row.usages().getOrDefault(type, 0L), LimitType.NONE - 1), type),
                         row.attribution().author(),
                         row.attribution().reason()));
         for (GroupResult result : results.results()) {
@@ -94,6 +96,40 @@ final class LimitTables {
         });
     }
 
+    static void addHistory(GroupResults results, Report report) {
+        addChanges(results, report);
+        Table table = report.addTable(
+                "scope_changes",
+                "group",
+                "journal_index",
+                "time",
+                "owner",
+                "limit",
+                "old_value",
+                "new_value",
+                "group_share",
+                "author",
+                "key",
+                "reason");
+        results.forEachData(ResultData.LimitChanges.class, (groupId, changes) -> {
+            for (ResultData.ScopeLimitChange change : changes.scopeChanges()) {
+                Attribution origin = change.attribution();
+                table.addRow(
+                        groupId,
+                        origin.journalIndex(),
+                        Instant.EPOCH.plusNanos(origin.wallClockNs()),
+                        GroupStatus.describeTarget(change.target()),
+                        change.type().getColumnName(),
+                        toCell(change.oldValue(), change.type()),
+                        toCell(change.newValue(), change.type()),
+                        toCell(change.share(), change.type()),
+                        origin.author(),
+                        origin.key(),
+                        origin.reason());
+            }
+        });
+    }
+
     /** Adds the listed changes of a limits file, and the number of those that the groups did not list. */
     static void addFileChanges(GroupResults results, Report report) {
         report.addValue(
@@ -117,6 +153,10 @@ final class LimitTables {
             return Optional.of(type.formatValue(limit));
         }
         return Optional.of(type.isNotional() ? Report.toDecimal(limit) : BigDecimal.valueOf(limit));
+    }
+
+    private static Object toCell(long amount, ScopeLimitType type) {
+        return amount == LimitType.NONE ? type.formatValue(amount) : new BigDecimal(type.formatValue(amount));
     }
 
     /** Keeps the order of the accounts, each with its own row first. */

@@ -15,7 +15,6 @@ import com.rakestone.engine.api.ResultData;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.LimitType;
-import com.rakestone.protocol.reference.Valuation;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
@@ -38,8 +37,9 @@ public final class LimitsCommand {
 
     @CommandLine.Command(name = "show", description = "Print the limits in force.")
     static final class Show extends AccountQueryCommand {
-        Show() {
-            super(LimitTables::addLimits);
+        @Override
+        void addResults(AdminSession session, GroupResults results, Report report) {
+            LimitTables.addLimits(results, report);
         }
 
         @Override
@@ -94,7 +94,10 @@ public final class LimitsCommand {
                 GroupResults exposures = session.query(HaltTarget.FIRM, new Command.QueryExposure("", true));
                 exposures.results().forEach(GroupResult::requireDone);
                 LimitExcess.reportExcesses(
-                        limits, exposures, limits.hasOptionalLimit() ? queryBandTops(session) : Map.of(), report);
+                        limits,
+                        exposures,
+                        limits.hasOptionalLimit() ? FirmExposure.queryBandTops(session) : Map.of(),
+                        report);
             }
             return isDryRun ? results.reportOutcomes(report) : AllocationTables.awaitCut(session, results, report);
         }
@@ -120,22 +123,13 @@ public final class LimitsCommand {
                         }
                     });
         }
-
-        private static Map<String, Long> queryBandTops(AdminSession session) {
-            return session.query(HaltTarget.FIRM, new Command.QuerySymbols("")).results().stream()
-                    .flatMap(result -> result.getData(ResultData.SymbolRows.class).rows().stream())
-                    .collect(Collectors.toMap(
-                            ResultData.SymbolRow::symbol,
-                            row -> Valuation.convertPrice(
-                                    row.maxPrice(), row.valuation().computeFactor()),
-                            Math::max));
-        }
     }
 
     @CommandLine.Command(name = "history", description = "Print recent limit changes with their authors and reasons.")
     static final class History extends AccountQueryCommand {
-        History() {
-            super(LimitTables::addChanges);
+        @Override
+        void addResults(AdminSession session, GroupResults results, Report report) {
+            LimitTables.addHistory(results, report);
         }
 
         @Override

@@ -1,8 +1,10 @@
 package com.rakestone.cli.admin;
 
+import com.rakestone.admin.change.FirmShares;
 import com.rakestone.cli.Converters;
 import com.rakestone.cli.Report;
 import com.rakestone.config.AdminRole;
+import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
@@ -46,6 +48,14 @@ final class LimitsSetCommand extends ChangeCommand {
     @Option(names = "--symbol", paramLabel = "NAME", description = "Override the position limits for this symbol.")
     String symbol = LimitValues.ALL_SYMBOLS;
 
+    @Option(
+            names = "--weights",
+            split = ",",
+            paramLabel = "GROUP=N",
+            description =
+                    "With --firm: the proportions in which the groups share the given limits (default: 1 for each).")
+    Map<Integer, Long> weightsByGroupId = new LinkedHashMap<>();
+
     private final Map<String, OptionSpec> optionsByColumn = new LinkedHashMap<>();
 
     @CommandLine.Spec
@@ -71,6 +81,7 @@ final class LimitsSetCommand extends ChangeCommand {
         if (optionsByColumn.keySet().stream().noneMatch(this::isGiven)) {
             throw new InvalidInputException("at least one --max option or mode is required");
         }
+        validateWeights(session.configuration());
         if (owner.strategyId != null) {
             return setScopeLimits(HaltTarget.ofStrategy(owner.strategyId), "--strategy", session, report);
         }
@@ -104,10 +115,26 @@ final class LimitsSetCommand extends ChangeCommand {
         Map<ScopeLimitType, Long> limits = types.stream()
                 .filter(type -> isGiven(type.getColumnName()))
                 .collect(Collectors.toMap(type -> type, type -> getLimit(type.getColumnName())));
-        GroupResults results =
-                session.execute(target, createOrigin(report), new Command.SetScopeLimits(target, limits));
+        Command command = owner.isFirm
+                ? FirmShares.createCommand(session.configuration(), limits, weightsByGroupId)
+                : new Command.SetScopeLimits(target, limits);
+        GroupResults results = session.execute(target, createOrigin(report), command);
         LimitTables.addScopeLimits(results, report);
-        return results.reportOutcomes(report);
+        return limits.containsKey(ScopeLimitType.MAX_OPEN_NOTIONAL)
+                ? AllocationTables.awaitCut(session, results, report)
+                : results.reportOutcomes(report);
+    }
+
+    private void validateWeights(ClusterConfiguration cluster) {
+        if (!owner.isFirm && !weightsByGroupId.isEmpty()) {
+            throw new InvalidInputException("--weights applies only to --firm");
+        }
+        weightsByGroupId.forEach((groupId, weight) -> {
+            if (weight < 1 || cluster.groups().stream().noneMatch(group -> group.id() == groupId)) {
+                throw new InvalidInputException(
+                        "--weights has " + groupId + "=" + weight + ", expected a group ID and a positive number");
+            }
+        });
     }
 
     private void requireOnlyColumns(List<String> validColumns, String ownerOption) {

@@ -12,6 +12,7 @@ import com.rakestone.cli.Report;
 import com.rakestone.cli.Table;
 import com.rakestone.config.InvalidInputException;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -141,17 +142,20 @@ public final class OrderExplainCommand extends ReplayCommand {
 
     private static void addDecision(Table table, OrderHistory.RiskDecision decision) {
         TrailRecord outcome = decision.outcome();
-        for (int index = 0; index < decision.after().size(); index++) {
-            LimitUsage after = decision.after().get(index);
+        for (LimitUsage after : decision.after()) {
+            // A limit can be set while an order waits for an allocation.
+            Optional<LimitUsage> before = decision.before().stream()
+                    .filter(usage -> usage.name().equals(after.name()))
+                    .findFirst();
             table.addRow(
                     toCell(outcome.groupId),
                     outcome.journalIndex,
                     outcome.clientOrderId,
                     outcome.type,
-                    after.type().getColumnName(),
+                    after.name(),
                     after.limit(),
                     after.allocation(),
-                    decision.before().get(index).used(),
+                    before.flatMap(LimitUsage::used),
                     after.used());
         }
     }

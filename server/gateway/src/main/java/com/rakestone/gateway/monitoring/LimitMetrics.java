@@ -1,8 +1,12 @@
 package com.rakestone.gateway.monitoring;
 
+import com.rakestone.engine.api.ExposureReport;
 import com.rakestone.engine.api.ResultData.AccountExposure;
+import com.rakestone.engine.api.ResultData.ScopeLimits;
 import com.rakestone.gateway.metrics.MetricSet;
 import com.rakestone.gateway.metrics.MetricSet.Family;
+import com.rakestone.protocol.reference.ScopeLimitType;
+import com.rakestone.protocol.sbe.HaltScope;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -16,6 +20,7 @@ final class LimitMetrics {
     static void addMetrics(MetricSet metrics, ReplicaView view, UnaryOperator<String> pseudonymizer) {
         view.exposures().ifPresent(report -> {
             addHighestUses(metrics, report.accounts());
+            addScopeUses(metrics, report.scopeLimits());
             addSharedUses(metrics, view.hasSharedAccounts() ? report.accounts() : List.of(), pseudonymizer);
         });
     }
@@ -29,6 +34,25 @@ final class LimitMetrics {
                     .max()
                     .orElse(0);
             ratios.addValue(ratio, "limit", kind.getLabel());
+        }
+    }
+
+    private static void addScopeUses(MetricSet metrics, List<ScopeLimits> rows) {
+        Family ratios = metrics.addGauge(
+                "scope_limit_use_max_ratio",
+                "The highest use of a strategy's limit, or of this group's share of the firm's.");
+        for (HaltScope scope : List.of(HaltScope.FIRM, HaltScope.STRATEGY)) {
+            for (ScopeLimitType type : ScopeLimitType.ALL) {
+                rows.stream()
+                        .filter(row ->
+                                row.target().scope() == scope && row.shares().containsKey(type))
+                        .mapToDouble(row -> ExposureReport.computeRatio(
+                                (double) row.usages().getOrDefault(type, 0L),
+                                row.shares().getOrDefault(type, 0L)))
+                        .max()
+                        .ifPresent(
+                                ratio -> ratios.addValue(ratio, "scope", scope.name(), "limit", type.getColumnName()));
+            }
         }
     }
 

@@ -29,6 +29,9 @@ record ReplicaView(Sample sample, Optional<ExposureReport> exposures) {
 
     private static ExposureReport keepHighestUses(ExposureReport report) {
         return new ExposureReport(
-                LimitUse.selectHighest(report.accounts()), report.accountCount(), report.maxOmittedRatio());
+                LimitUse.selectHighest(report.accounts()),
+                report.accountCount(),
+                report.maxOmittedRatio(),
+                report.scopeLimits());
     }
 }

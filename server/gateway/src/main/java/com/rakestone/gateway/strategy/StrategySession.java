@@ -19,6 +19,7 @@ import com.rakestone.protocol.sbe.RefusalReason;
 import com.rakestone.protocol.sbe.RiskStatusEndDecoder;
 import com.rakestone.protocol.sbe.Role;
 import com.rakestone.protocol.sbe.RoleAnnouncementEncoder;
+import com.rakestone.protocol.sbe.ScopeLimitNoticeDecoder;
 import com.rakestone.protocol.sbe.ShedRunDecoder;
 import com.rakestone.protocol.sbe.StrategyHeartbeatDecoder;
 import com.rakestone.transport.Connection;
@@ -368,6 +369,7 @@ final class StrategySession implements FrameHandler, AutoCloseable {
     private static boolean isRiskNotice(int type) {
         return type == HaltNoticeDecoder.TEMPLATE_ID
                 || type == LimitsNoticeDecoder.TEMPLATE_ID
+                || type == ScopeLimitNoticeDecoder.TEMPLATE_ID
                 || type == RiskStatusEndDecoder.TEMPLATE_ID;
     }
 

@@ -11,4 +11,7 @@ import com.rakestone.protocol.reference.LimitTable;
  * @param journalIndex the index of its entry; 0 if that is unknown or its accounts span groups
  * @param limits the complete new limits, overrides included, of each account that changed
  */
-public record LimitChange(long requestTimeNs, long confirmTimeNs, long journalIndex, LimitTable limits) {}
+public record LimitChange(long requestTimeNs, long confirmTimeNs, long journalIndex, LimitTable limits) {
+    /** The account whose {@code max_open_notional} stands for that of the firm, if accounts span groups. */
+    public static final String FIRM = "*FIRM*";
+}

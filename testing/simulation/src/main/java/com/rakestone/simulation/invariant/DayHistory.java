@@ -40,13 +40,13 @@ record DayHistory(
         RiskChanges changes,
         List<Executions.Execution> executions,
         int tradingDay) {
-    History buildHistory(RunMetadata.Builder metadata) {
+    History buildHistory(RunMetadata.Builder metadata, List<LimitChange> firmWideChanges) {
         ClusterConfiguration configuration = cluster.getDayConfiguration(tradingDay);
         RiskChanges.DayScope scope =
                 new RiskChanges.DayScope(tradingDay, configuration.buildRoutes(), executions, this::isUntimed);
         List<AccountLimits> initialLimits = new ArrayList<>();
         List<SymbolLimits> initialOverrides = new ArrayList<>();
-        List<LimitChange> limitChanges = new ArrayList<>();
+        List<LimitChange> limitChanges = new ArrayList<>(hasExactPositions() ? firmWideChanges : List.of());
         for (AccountLimits limits : cluster.getInitialLimits().accounts()) {
             List<LimitChange> versions = changes.listLimitVersions(limits, scope);
             initialLimits.addAll(versions.get(0).limits().accounts());

@@ -158,7 +158,8 @@ public final class HistoryCheck implements Invariant {
         if (tradingDay == lastCheckedDay && resets.isEmpty()) {
             metadata.gatewayExposure(day.subtractLoads(exposures));
         }
-        CheckResult result = new HistoryChecker().checkHistory(day.buildHistory(metadata));
+        CheckResult result =
+                new HistoryChecker().checkHistory(day.buildHistory(metadata, scopeLimits.listFirmWideChanges()));
         if (!result.isPassed()) {
             throw new AssertionError(result.violations().get(0).check() + ": on " + tradingDay + ", "
                     + result.violations().stream().map(Violation::toString).collect(Collectors.joining("\n")));

@@ -1,14 +1,21 @@
 package com.rakestone.simulation.invariant;
 
 import com.rakestone.admin.GroupResult;
+import com.rakestone.admin.change.FirmShares;
+import com.rakestone.checker.history.LimitChange;
 import com.rakestone.checker.history.ScopeLimitChange;
+import com.rakestone.config.Layout;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.ResultData;
+import com.rakestone.protocol.reference.AccountLimits;
+import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.ScopeLimitType;
+import com.rakestone.protocol.sbe.HaltScope;
 import com.rakestone.simulation.cluster.SimulatedCluster;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +27,8 @@ import java.util.stream.Collectors;
 public final class ScopeLimitChanges {
     private final SimulatedCluster cluster;
     private final List<ScopeLimitChange> changes = new ArrayList<>();
+    private final List<LimitChange> firmWideChanges =
+            new ArrayList<>(List.of(createFirmWideChange(0, 0, LimitType.NONE)));
     private final Map<HaltTarget, Map<ScopeLimitType, Long>> limitsByTarget = new LinkedHashMap<>();
 
     ScopeLimitChanges(SimulatedCluster cluster) {
@@ -28,16 +37,50 @@ public final class ScopeLimitChanges {
 
     /** {@code limits} must have every type of the target's scope. */
     public void changeLimits(HaltTarget target, Map<ScopeLimitType, Long> limits) {
-        List<GroupResult> results =
-                cluster.getOperator().executeInScope(target, new Command.SetScopeLimits(target, limits));
-        limitsByTarget.put(target, limits);
-        recordLimits(target, results);
+        if (target.equals(HaltTarget.FIRM)) {
+            changeFirmLimits(limits);
+        } else {
+            limitsByTarget.put(target, limits);
+            recordLimits(
+                    target, cluster.getOperator().executeInScope(target, new Command.SetScopeLimits(target, limits)));
+        }
     }
 
-    /** Repeats the limits of {@code target}, if it has any, at the indexes of {@code results}. */
+    /** With accounts that span groups, no journal shows the open notional, so the ledgers are checked instead. */
+    private void changeFirmLimits(Map<ScopeLimitType, Long> limits) {
+        long requestTimeNs = cluster.getTimeNs();
+        Command.SetScopeLimits command = FirmShares.createCommand(cluster.getConfiguration(), limits, Map.of());
+        List<GroupResult> results = cluster.getOperator().executeInScope(HaltTarget.FIRM, command);
+        cluster.getOperator().awaitCutConfirmation();
+        limitsByTarget.put(HaltTarget.FIRM, limits);
+        boolean spansGroups = cluster.getConfiguration().deriveLayout() == Layout.PER_VENUE;
+        for (GroupResult result : results) {
+            Map<ScopeLimitType, Long> shares = new EnumMap<>(ScopeLimitType.class);
+            command.shares().forEach((type, amounts) -> shares.put(type, amounts.getOrDefault(result.groupId(), 0L)));
+            if (spansGroups) {
+                shares.remove(ScopeLimitType.MAX_OPEN_NOTIONAL);
+            }
+            changes.add(new ScopeLimitChange(result.groupId(), result.journalIndex(), ScopeLimitChange.FIRM, shares));
+        }
+        if (spansGroups) {
+            long limit = limits.getOrDefault(ScopeLimitType.MAX_OPEN_NOTIONAL, LimitType.NONE);
+            firmWideChanges.add(createFirmWideChange(requestTimeNs, cluster.getTimeNs(), limit));
+        }
+    }
+
+    private static LimitChange createFirmWideChange(long requestTimeNs, long confirmTimeNs, long limit) {
+        AccountLimits limits = new AccountLimits(LimitChange.FIRM, Map.of(LimitType.MAX_OPEN_NOTIONAL, limit));
+        return new LimitChange(requestTimeNs, confirmTimeNs, 0, new LimitTable(List.of(limits), List.of()));
+    }
+
+    List<LimitChange> listFirmWideChanges() {
+        return List.copyOf(firmWideChanges);
+    }
+
+    /** Repeats the limits of {@code target}, if it is a strategy with any, at the indexes of {@code results}. */
     public List<GroupResult> recordLimits(HaltTarget target, List<GroupResult> results) {
         Map<ScopeLimitType, Long> limits = limitsByTarget.get(target);
-        if (limits == null) {
+        if (limits == null || target.scope() != HaltScope.STRATEGY) {
             return results;
         }
         // A strategy can move to a group that did not receive the command, so a query marks the time there.

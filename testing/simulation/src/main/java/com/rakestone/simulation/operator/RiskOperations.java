@@ -119,9 +119,8 @@ final class RiskOperations {
         invariants.getHistory().changeLimits(limitsFactory.apply(Choices.pickElement(random, cluster.listAccounts())));
     }
 
-    /** Only a single group can enforce the limits of the firm. */
     void changeScopeLimits() {
-        HaltTarget target = cluster.getGroups().size() == 1 && random.nextInt(3) == 0
+        HaltTarget target = random.nextInt(3) == 0
                 ? HaltTarget.FIRM
                 : HaltTarget.ofStrategy(
                         Choices.pickElement(random, cluster.getStrategies()).getStrategyId());

@@ -18,6 +18,7 @@ import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.OrderState;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.OpeningPosition;
+import com.rakestone.protocol.reference.ScopeLimitType;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.HaltScope;
 import com.rakestone.protocol.sbe.Side;
@@ -212,6 +213,24 @@ class OrderCacheScenarioTest extends ClusterScenario {
 
         executeCommand(new Command.ApplyLimits(cluster.getInitialLimits(), false));
         cluster.runUntil(() -> trader.notices.size() == 4);
+    }
+
+    @Test
+    void limitsOfTheStrategyAndOfTheFirmBecomeNotices() {
+        ScopeLimitType type = ScopeLimitType.MAX_ORDERS_PER_SECOND;
+        startTrader();
+        executeCommand(new Command.SetScopeLimits(HaltTarget.FIRM, Map.of(type, 900L)));
+        executeCommand(new Command.SetScopeLimits(HaltTarget.ofStrategy(2), Map.of(type, 20L)));
+        executeCommand(new Command.SetScopeLimits(HaltTarget.ofStrategy(1), Map.of(type, 10L)));
+        executeCommand(new Command.SetScopeLimits(HaltTarget.FIRM, Map.of(type, LimitType.NONE)));
+        trader.awaitIdle();
+
+        assertThat(trader.notices)
+                .filteredOn(RiskNotice.ScopeLimitChanged.class::isInstance)
+                .containsExactly(
+                        new RiskNotice.ScopeLimitChanged(HaltScope.FIRM, type, 900),
+                        new RiskNotice.ScopeLimitChanged(HaltScope.STRATEGY, type, 10),
+                        new RiskNotice.ScopeLimitChanged(HaltScope.FIRM, type, LimitType.UNSET));
     }
 
     @Test
