@@ -84,7 +84,7 @@ Commit `7b36d0ed`, with seeds 17612, 14226 and 4013. Round 1 had very high steal
 `aeron-orders --fault KILL --duration 4`, with its 100 ms heartbeat timeout, waited 1,889, 562 and 643 ms, at a steal of 4,444, 5 and 5.
 
 `--rate 1000000 --duration 8 --random-ids --old-retry-rate 150000 --working-orders 900000` **failed in every run**. Its only violations were waits over one second.
-The primary changed without an injected fault. The handover after a slow ID lookup is the likely cause, but the logs were not kept.
+The primary changed without an injected fault. The cause was a handover after slow ID lookups, which [has been fixed since](retries.md#handovers-in-a-saturated-group).
 
 | Run | Steal | Achieved rate | p50 | p99 | Longest wait, ms | Violations | `ORDER_TOO_OLD` | Epoch changes |
 |---|---|---|---|---|---|---|---|---|

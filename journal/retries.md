@@ -162,4 +162,34 @@ Alternating runs on an idle 32-vCPU machine of `bench --rate 1000000 --duration 
 | Steal, ms/s | 1,355, 55, 161 | 62, 32, 72 |
 
 It saves 0.9 cores, and shows no gain in latency. **This rate is not held.** The engine thread is 89 to 95% busy and the strategy threads 65 to 86%.
-The second second had a p99 of 5 to 13 ms, and the third over 280 ms in every run. The first snapshot is the suspect; that was not tested.
+The second second had a p99 of 5 to 13 ms, and the third over 280 ms in every run.
+
+## Handovers in a saturated group
+
+The same load changed the primary two to four times without a fault. The logs named slow lookups. Each successor got the same demand on a colder cache,
+and the takeover's backlog as well, with a state machine that was already over 90% busy.
+
+| Option | Assessment |
+|---|---|
+| No handover for slow lookups | An upper bound only: it gives up the throttled disk. |
+| A longer timeout for every disk | Adds its length to the wait on a throttled disk, which is already near the 400 ms target. |
+| No handover while the state machine has a backlog | Not built. Stalled lookups withhold requests, so the backlog ends just when the timeout does. |
+| **400 ms more while the disk workers start 20,000 lookups a second** | Built, in `LookupHealth`. A throttled disk blocks every worker, so its handover is not delayed. |
+
+Two series of alternating runs of that command, each on its own idle machine. Cells list the three runs.
+
+| Series | Build | Changes of primary | Longest wait, ms | `ORDER_TOO_OLD`, thousands | Steal, ms/s |
+|---|---|---|---|---|---|
+| 1 | Before | 2, 2, 2 | 7,149; 3,855; 1,815 | 969, 896, 176 | 1,300; 336; 27 |
+| | No handover | 0, 0, 0 | 2,019; 234; 1,656 | 516, 0, 242 | 347; 16; 47 |
+| | Before, without snapshots | 2, 2, 2 | 3,878; 2,156; 1,344 | 496, 475, 153 | 201; 97; 33 |
+| | No handover, without snapshots | 0, 0, 0 | 3,332; 179; 152 | 644, 0, 0 | 661; 25; 160 |
+| 2 | Before | 4, 3, 3 | 10,036; 9,449; 3,268 | 1,313; 1,044; 744 | 1,625; 1,708; 322 |
+| | `LookupHealth` | 0, 0, 0 | 2,067; 848; 2,114 | 648, 0, 491 | 2,432; 256; 625 |
+
+The rate is still at or above the state machine's capacity. Equal shares then put the whole excess on the busiest strategies, whose orders are denied.
+
+**Wrong guess: the first snapshot causes the handovers.** They occurred without snapshots too. Snapshots do cost capacity: the best run without them had a p99 of 13 ms, against 116.
+
+**Wrong guess: the class archive's method profiles differ between builds, and with them the state machine's speed.** In series 1, one build was faster without retries in all three
+runs, although the change could not affect them. In series 2 neither was, and `-XX:-AOTReplayTraining` changed nothing: the engine was 94 to 99% busy without the profiles, and 93 to 98% with them.

@@ -3,6 +3,7 @@ package com.rakestone.gateway.lookup;
 import com.rakestone.eventstore.EventStore;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.agrona.concurrent.Agent;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ public final class DiskLookups {
     private final Supplier<@Nullable EventStore> currentStore;
     private final FairLookupQueue queue = new FairLookupQueue();
     private final Deque<Worker> idleWorkers = new ArrayDeque<>();
+    private final AtomicLong startedCount = new AtomicLong();
     private int pendingWakeupCount;
 
     public DiskLookups(Supplier<@Nullable EventStore> currentStore) {
@@ -24,6 +26,11 @@ public final class DiskLookups {
     /** Returns an agent that blocks on the disk. {@code wakeup} wakes its thread. */
     public Agent createWorker(Runnable wakeup) {
         return new Worker(wakeup);
+    }
+
+    /** Returns how many lookups the workers have started. It takes no lock. */
+    public long getStartedCount() {
+        return startedCount.get();
     }
 
     void submitLookup(Lookup lookup) {
@@ -50,6 +57,7 @@ public final class DiskLookups {
                 idleWorkers.addFirst(worker);
                 return null;
             }
+            startedCount.incrementAndGet();
             wakeup = claimWakeup();
         }
         wakeup.run();

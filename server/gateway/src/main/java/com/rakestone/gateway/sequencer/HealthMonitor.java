@@ -18,12 +18,6 @@ final class HealthMonitor {
     /** The admin stage reads a new group's files in one duty cycle. A command's default timeout is twice as long. */
     private static final long ADMIN_STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
-    /**
-     * A standby is impaired for this long after its last slow lookup, so that retries that no disk keeps up with do not
-     * cause continuous handovers. A primary whose peers are both impaired cannot hand over. See journal/retries.md.
-     */
-    private static final long SLOW_LOOKUP_HOLD_DOWN_NS = TimeUnit.SECONDS.toNanos(5);
-
     private final Replica replica;
     private final StageChannels channels;
     private final Storage storage;
@@ -34,16 +28,16 @@ final class HealthMonitor {
     private final long stalledTickCount;
     private final long adminStallTickCount;
     private final StallDetector historyStall;
+    private final LookupHealth lookupHealth;
     private long adminIdleTickCount;
     private long acceptorIdleTickCount;
-    private long holdDownEndTimeNs;
 
     HealthMonitor(Replica replica, ReplicaOptions options, StageChannels channels, Storage storage, NanoClock clock) {
         this.storage = storage;
         this.replica = replica;
         this.channels = channels;
         this.clock = clock;
-        holdDownEndTimeNs = clock.nanoTime();
+        lookupHealth = new LookupHealth(clock.nanoTime());
         timer = new IntervalTimer(options.heartbeatIntervalNs(), clock.nanoTime());
         progressFlags = Stream.concat(
                         Stream.of(channels.engine().progress, channels.venue().progress, channels.events().progress),
@@ -77,13 +71,12 @@ final class HealthMonitor {
         }
     }
 
-    /** Returns whether a lookup is slow or, on a standby, was recently. A new primary's cold cache is soon filled. */
     private boolean updateLookupHealth(long nowNs) {
-        if (channels.strategies().hasSlowLookup()) {
-            holdDownEndTimeNs = nowNs + SLOW_LOOKUP_HOLD_DOWN_NS;
-            return true;
-        }
-        return channels.engine().servingEpoch == 0 && nowNs - holdDownEndTimeNs < 0;
+        return lookupHealth.updateImpairment(
+                channels.strategies().hasSlowLookup(),
+                channels.history().diskLookups.getStartedCount(),
+                channels.engine().servingEpoch != 0,
+                nowNs);
     }
 
     /** Returns the highest count. */
