@@ -311,6 +311,7 @@ Waits are exempt only from the time that two replicas of a group refuse connecti
 | 200ef8a | `per-venue` | 9102 | 313,830; 8,223,192 | 392 | 10.1 | 11.0; 50.0 | Passed |
 | 200ef8a | `shared`, upgrade | 9103 | 468,404; 12,690,332 | 149 | | 8.3; 25.9 | Passed. The venues' host's steal was not kept. |
 | 200ef8a | `per-account` | 9104 | 316,998; 8,124,115 | 178 | 6.3 | 2.3; 15.9 | Passed |
+| dba7edb | `shared`, TLS | 9105 | 325,933; 8,347,059 | 449 | 7.5 | 3.7; 19.8 | Passed |
 
 ## Fault tests changed since 0.2.0
 
