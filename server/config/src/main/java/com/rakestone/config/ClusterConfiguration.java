@@ -52,6 +52,7 @@ public record ClusterConfiguration(
         ConfigurationRules.checkNodes(groups, venues);
         ConfigurationRules.checkSessions(sessions, groups, venues);
         ConfigurationRules.checkFixSessions(sessions, venues);
+        ConfigurationRules.checkWatchdog(gateway, durability);
         ConfigurationRules.checkAdminKeys(adminKeys);
         ConfigurationRules.checkStrategies(strategies, new Routes(sessions));
     }

@@ -96,6 +96,13 @@ final class ConfigurationRules {
         }
     }
 
+    static void checkWatchdog(GatewaySettings gateway, Durability durability) {
+        require(
+                gateway.watchdogTimeoutMs() == 0 || durability == Durability.DISK,
+                "gateway.watchdog_timeout_ms",
+                gateway.watchdogTimeoutMs() + " needs durability = \"disk\", because a kill loses unsynced entries");
+    }
+
     static void checkAdminKeys(List<AdminKeyConfiguration> adminKeys) {
         require(!adminKeys.isEmpty(), "admin_keys", "at least one admin key is required");
         requireUnique(adminKeys, "admin_keys[%d].id", AdminKeyConfiguration::id);

@@ -30,6 +30,9 @@ import java.util.Optional;
  * @param trustDiskAfterReboot resumes trading without {@code force-join} when a host reboots while another is gone, if
  *     two disks and every venue agree. Off by default because an old copy of a disk that lacks only entries that no
  *     venue has seen passes those checks. Turn it on if disks are never rolled back (journal/forced-join.md)
+ * @param watchdogTimeoutMs a child process kills a primary that stalls this long, which frees its FIX logons seconds
+ *     earlier. 0 by default, because a stall then costs a restart. Set 250 with FIX venues if systemd restarts the
+ *     gateway (journal/fix-adapter.md)
  * @param witnessDirectory a tmpfs directory, outside every data directory
  */
 public record GatewaySettings(
@@ -48,12 +51,20 @@ public record GatewaySettings(
         Optional<Path> archiveDirectory,
         @Default("1024") @Range(min = 1) int lowDiskSpaceMib,
         @Default("false") boolean trustDiskAfterReboot,
+        @Default("0") @Range(max = 60_000) int watchdogTimeoutMs,
         @Default("'/dev/shm'") Path witnessDirectory) {
     public static final GatewaySettings DEFAULTS = Toml.createDefaults(GatewaySettings.class);
 
     private static final int MAX_CPU_INDEX = 1023;
 
+    /** A garbage collection can take half of this. */
+    private static final int MIN_WATCHDOG_TIMEOUT_MS = 100;
+
     public GatewaySettings {
+        if (watchdogTimeoutMs != 0 && watchdogTimeoutMs < MIN_WATCHDOG_TIMEOUT_MS) {
+            throw new InvalidSettingException(
+                    "watchdog_timeout_ms", watchdogTimeoutMs + " is neither 0 nor at least " + MIN_WATCHDOG_TIMEOUT_MS);
+        }
         if (orderPathCpus.stream()
                         .filter(cpu -> cpu >= 0 && cpu <= MAX_CPU_INDEX)
                         .distinct()

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -78,6 +79,15 @@ class FixConfigurationTest {
         assertThatThrownBy(session::loadCredentials)
                 .hasMessageStartingWith(file + ": line 2: ")
                 .hasMessageNotContaining("secret");
+    }
+
+    @Test
+    void watchdogIsRefusedWhereAKillLosesData() {
+        ClusterConfiguration configuration =
+                readEditedFile("", "").withOverrides(List.of("gateway.watchdog_timeout_ms=250"));
+
+        assertThatThrownBy(() -> configuration.withOverrides(List.of("durability=memory")))
+                .hasMessageContaining("watchdog_timeout_ms: 250 needs durability");
     }
 
     private ClusterConfiguration readEditedFile(String original, String replacement) {

@@ -24,6 +24,7 @@ import java.util.function.Function;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.EpochNanoClock;
 import org.agrona.concurrent.SystemEpochNanoClock;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +43,7 @@ public final class GatewayProcess implements AutoCloseable {
     /** Completes with the exception that stopped a stage, or empty after {@link #close}. */
     private final CompletableFuture<Optional<Throwable>> termination = new CompletableFuture<>();
 
+    private @Nullable Watchdog watchdog;
     private boolean isClosed;
 
     private GatewayProcess(Gateway gateway, GatewayThreads threads, MonitoringServer monitoring) {
@@ -83,6 +85,7 @@ public final class GatewayProcess implements AutoCloseable {
             threads.start(gateway.getAgents(), gateway.getChannels(), process::onStageFailure);
             // Last, so that loading its classes does not delay a restarted replica's recovery.
             monitoring.startServing();
+            process.startWatchdog(Duration.ofMillis(configuration.gateway().watchdogTimeoutMs()));
             return process;
         } catch (RuntimeException failure) {
             CloseHelper.closeAll(failure::addSuppressed, threads, gateway, monitoring);
@@ -138,8 +141,19 @@ public final class GatewayProcess implements AutoCloseable {
         if (!termination.isDone()) {
             leaveGroup();
         }
-        CloseHelper.closeAll(failure -> LOG.warn("A resource failed to close", failure), threads, gateway, monitoring);
+        CloseHelper.closeAll(
+                failure -> LOG.warn("A resource failed to close", failure), watchdog, threads, gateway, monitoring);
         termination.complete(Optional.empty());
+    }
+
+    private synchronized void startWatchdog(Duration timeout) {
+        if (!timeout.isZero()) {
+            watchdog = new Watchdog(
+                    ProcessHandle.current().pid(),
+                    timeout,
+                    gateway.getChannels().venue().watchdogProgress,
+                    this::isPrimary);
+        }
     }
 
     private void onStageFailure(Throwable failure) {

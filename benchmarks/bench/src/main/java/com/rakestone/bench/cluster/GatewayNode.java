@@ -15,6 +15,7 @@ public final class GatewayNode implements AutoCloseable {
     private final int replicaId;
     private final LocalNode node;
     private final AdminClient admin;
+    private final boolean hasWatchdog;
     private volatile boolean isPaused;
     private volatile boolean isClosed;
     private boolean isStopped;
@@ -24,6 +25,7 @@ public final class GatewayNode implements AutoCloseable {
         this.groupId = groupId;
         this.replicaId = replicaId;
         node = cluster.getGateway(groupId, replicaId);
+        hasWatchdog = cluster.getConfiguration().gateway().watchdogTimeoutMs() > 0;
         admin = AdminClient.open(cluster.getConfiguration(), AdminRole.VIEW);
     }
 
@@ -57,7 +59,13 @@ public final class GatewayNode implements AutoCloseable {
         node.getChild().pause();
     }
 
+    /** Restarts a gateway that its watchdog has killed, as systemd would. */
     public synchronized void resume() {
+        if (isKilledByWatchdog()) {
+            markStopped();
+            startIfStopped();
+            return;
+        }
         node.getChild().resume();
         isPaused = false;
     }
@@ -98,7 +106,7 @@ public final class GatewayNode implements AutoCloseable {
 
     /** Returns whether the gateway is down now, although no fault stopped it. */
     public synchronized boolean hasExitedByItself() {
-        return !isStopped && !node.isRunning();
+        return !isStopped && !node.isRunning() && !isKilledByWatchdog();
     }
 
     /** Prevents later restarts. */
@@ -116,6 +124,10 @@ public final class GatewayNode implements AutoCloseable {
             isPaused = false;
             node.start();
         }
+    }
+
+    private boolean isKilledByWatchdog() {
+        return hasWatchdog && isPaused && !isStopped && !node.isRunning();
     }
 
     private void markStopped() {

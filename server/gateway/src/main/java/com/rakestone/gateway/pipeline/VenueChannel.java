@@ -5,6 +5,7 @@ public final class VenueChannel {
     public final TaskQueue tasks;
     public final Runnable wakeup;
     public final ProgressFlag progress = new ProgressFlag();
+    public final ProgressFlag watchdogProgress = new ProgressFlag();
     public volatile int reachableVenueCount;
 
     VenueChannel(Runnable wakeup) {

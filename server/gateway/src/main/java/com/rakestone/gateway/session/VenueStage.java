@@ -61,6 +61,7 @@ public final class VenueStage implements Agent, AutoCloseable {
     @Override
     public int doWork() {
         venueChannel.progress.recordProgress();
+        venueChannel.watchdogProgress.recordProgress();
         while (venueChannel.tasks.runNextTask() > 0) {
             // No request may be sent before an earlier message is handled.
         }

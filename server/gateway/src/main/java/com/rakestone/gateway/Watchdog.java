@@ -1,0 +1,94 @@
+package com.rakestone.gateway;
+
+import com.rakestone.gateway.pipeline.ProgressFlag;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A child process that kills this gateway when it stalls as the primary. A FIX venue permits one logon, and keeps a frozen
+ * primary's for about three heartbeat intervals unless its socket closes. See journal/fix-adapter.md.
+ */
+final class Watchdog implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Watchdog.class);
+    private static final int TICKS_PER_TIMEOUT = 10;
+    private static final int PRIMARY = 'p';
+    private static final int STANDBY = 's';
+
+    /**
+     * A shell has no garbage collector that could stall with the gateway's. It counts ticks, so a pause of the whole host
+     * kills nothing, and exits at the end of its input, so it never signals another process with the same ID.
+     */
+    private static final String SCRIPT = """
+            trap '' HUP INT TERM
+            pid=$1 tick_seconds=$2 max_tick_count=$3 role= tick_count=0
+            while :; do
+              if read -r -N 1 -t "$tick_seconds" heartbeat; then
+                role=$heartbeat tick_count=0
+              elif (($? <= 128)); then
+                exit
+              elif [[ $role == p ]] && ((++tick_count >= max_tick_count)); then
+                kill -s KILL "$pid"
+                echo "The watchdog killed process $pid, a primary that exceeded watchdog_timeout_ms" >&2
+                exit
+              fi
+            done
+            """;
+
+    private final Process shell;
+    private final ScheduledExecutorService heartbeats = Executors.newSingleThreadScheduledExecutor(task -> {
+        Thread thread = new Thread(task, "watchdog");
+        thread.setDaemon(true);
+        return thread;
+    });
+
+    /** Kills {@code pid} once {@code progress} has not been recorded for {@code timeout} since {@code isPrimary} was true. */
+    @SuppressWarnings("FutureReturnValueIgnored") // sendHeartbeat handles its failure.
+    Watchdog(long pid, Duration timeout, ProgressFlag progress, BooleanSupplier isPrimary) {
+        long tickNs = timeout.toNanos() / TICKS_PER_TIMEOUT;
+        String tickSeconds = BigDecimal.valueOf(tickNs, 9).toPlainString();
+        try {
+            shell = new ProcessBuilder(
+                            "bash",
+                            "-c",
+                            SCRIPT,
+                            "rakestone-gateway-watchdog",
+                            Long.toString(pid),
+                            tickSeconds,
+                            Integer.toString(TICKS_PER_TIMEOUT))
+                    .redirectError(ProcessBuilder.Redirect.INHERIT)
+                    .start();
+        } catch (IOException cause) {
+            throw new UncheckedIOException("cannot start bash for watchdog_timeout_ms", cause);
+        }
+        heartbeats.scheduleWithFixedDelay(() -> sendHeartbeat(progress, isPrimary), 0, tickNs, TimeUnit.NANOSECONDS);
+    }
+
+    @Override
+    public void close() {
+        heartbeats.shutdownNow();
+        shell.destroyForcibly();
+    }
+
+    private void sendHeartbeat(ProgressFlag progress, BooleanSupplier isPrimary) {
+        if (!progress.consumeProgress()) {
+            return;
+        }
+        try {
+            shell.getOutputStream().write(isPrimary.getAsBoolean() ? PRIMARY : STANDBY);
+            shell.getOutputStream().flush();
+        } catch (IOException cause) {
+            if (!heartbeats.isShutdown()) {
+                LOG.warn("The watchdog has exited, so nothing kills this gateway if it freezes", cause);
+                heartbeats.shutdown();
+            }
+        }
+    }
+}
