@@ -45,3 +45,17 @@ does not see. With memory buffers, one `recv` still takes everything, and a writ
 
 Jetty uses the JDK's engine, as no order passes here. It reports two connections for each TLS client, so the limit of 256 would have become 128;
 the limiter ignores the outer one. Its check of the `Host` header against the certificate is off, because it would refuse a probe by IP address.
+
+## Runs
+
+All were on one shared machine, with Python sending about 40 orders/s unless stated.
+
+| Run | Result |
+|---|---|
+| The deployment steps, with a directory and an address for each host, without systemd | Each gateway had four key files. Prometheus 2.42 scraped all three. |
+| A CA replacement, a change to an OpenSSL RSA chain with an intermediate, and a rolling restart after each | 1,268 of 1,268 orders acked; the longest wait was 40 ms |
+| From `tls = "off"` to TLS by the upgrade steps, starting with this release | Every order was answered within 26 ms. 79 of 1,822 were denied as `SESSION_DOWN`; the only venue restarted three times. |
+| `python/examples/benchmark.py` at 5,000 requests/s, four alternating pairs, at a load average of up to 92 | p50 in plaintext 3,107, 1,675, 1,087 and 1,527 µs; with TLS on every link 3,861, 1,897, 1,391 and 2,005 µs. p99 30.9, 7.2, 5.8 and 8.6 ms against 37.9, 8.7, 7.2 and 50.9 ms. |
+
+The first version of the HTTP limit test made 300 full handshakes for each setting and took 16 s. Most of its connections now stop inside the first record, which
+also covers unfinished handshakes.

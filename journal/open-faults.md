@@ -73,3 +73,10 @@ See [open-notional.md](open-notional.md), [strategy-limits.md](strategy-limits.m
 - The heap estimate omits the tables of self-trade prevention. The mode doubles the engine's cost per entry.
 - The cost of the limits was measured only on a saturated machine, where a rise below 30% would not show.
 - The simulator moves no band and no exchange rate during a run; only the engine's tests do.
+
+## Certificates
+
+- The expiry metric and alarm cover only a gateway's own certificate and its CA. A simulated venue's expiry shows only in the output of `keys issue`.
+- `keys retire-ca` checks the certificates in its own directory, not those that the servers use. A gateway that gets the new `ca.crt` before its renewed
+  certificate raises an alarm, and clients with that `ca.crt` cannot connect to it until the certificate arrives.
+- A connection outlives the retirement of the CA that it was verified with. After a leak, restart the servers.

@@ -81,7 +81,9 @@ class TlsStream:
         except ssl.SSLCertVerificationError as error:
             raise ConnectionError(f"the server's certificate failed verification: {error.verify_message}") from error
         except ssl.SSLError as error:
-            raise ConnectionError(f"the TLS handshake failed with {error.reason}") from error
+            raise ConnectionError(
+                f"the TLS handshake failed with {error.reason}; both ends need the same tls setting"
+            ) from error
         self._is_established = True
 
 

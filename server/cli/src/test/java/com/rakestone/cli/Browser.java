@@ -36,6 +36,7 @@ final class Browser implements AutoCloseable {
                         "--disable-component-update",
                         "--disable-sync",
                         "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1");
+        options.setAcceptInsecureCerts(true); // The browser reaches only 127.0.0.1, and lacks each test's CA.
         if (System.getProperty("user.name").equals("root")) {
             // Chromium refuses to start its sandbox as root.
             options.addArguments("--no-sandbox");

@@ -68,7 +68,19 @@ class CertificateRotationTest extends ClusterTestBase {
     }
 
     @Test
-    void pageReadsTheOtherReplicasOverHttps() {
+    void pageSwitchesToAnotherReplicaOverHttps() {
+        try (Browser browser = new Browser()) {
+            browser.openPage(cluster.getConfiguration().getPageUrl(1, 0));
+            browser.awaitText("#cluster-state", "^TRADING$");
+            browser.blockOrigins("https://*");
+            browser.awaitText("#summary", "NO DATA");
+            browser.blockOrigins(cluster.getConfiguration().getPageUrl(1, 0));
+            browser.awaitText("#cluster-state", "^TRADING$");
+        }
+    }
+
+    @Test
+    void replicaReadsItsPeersOverHttps() {
         await().atMost(TIMEOUT)
                 .untilAsserted(() -> assertThat(sendHttpsGet(0, "/api/status").body())
                         .contains("\"TRADING\"")

@@ -242,9 +242,13 @@ class TradingCommandsTest extends ClusterTestBase {
     void revokedKeyIsRefusedAndItsReplacementTrades() throws IOException {
         Path oldKey = Files.copy(
                 new KeyDirectory(cluster.getConfiguration()).getStrategyKeyFile(8), directory.resolve("old.key"));
+        Path otherKey = new KeyDirectory(cluster.getConfiguration()).getObserverKeyFile(13);
+        Path movedKey = Files.move(otherKey, directory.resolve("moved.key"));
 
         run("keys revoke --strategy 8").expectDone();
 
+        assertThat(otherKey).as("a key that this host does not hold").doesNotExist();
+        Files.move(movedKey, otherKey);
         run("events --strategy 8 --key", oldKey).expectErrorLine(ExitCodes.REFUSED, "KEY_REVOKED");
         submitRestingOrder(8, 1).expectDone();
     }
