@@ -55,7 +55,7 @@ See [order-cache.md](order-cache.md) and [risk-desk.md](risk-desk.md).
 
 ## A saturated group
 
-1,000,000 requests/s is the state machine's capacity, and the busiest strategies bear any excess. Of 15 runs, three had waits of up to 1,135 ms, and six had orders denied as too old.
+1,000,000 requests/s is the state machine's capacity, and the busiest strategies bear any excess. Of 15 runs, three had waits of up to 1,135 ms, and five had orders denied as too old.
 With random IDs, 15% old retries and 900,000 working orders, two runs of three had waits of 2.1 s. [retries.md](retries.md#handovers-in-a-saturated-group) has those runs.
 
 With 1,500,000 requests/s offered for 5 s and a profiler attached, six runs of six ended with `FAILED`. Their longest latency to the venue was 1,006 to 1,028 ms,

@@ -6,6 +6,7 @@ import com.rakestone.checker.history.EventRow;
 import com.rakestone.checker.history.TraceRow;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.protocol.Event;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.simulation.cluster.GatewayNode;
@@ -134,14 +135,23 @@ public final class HaltCheck implements Invariant {
                 : Optional.of(request).filter(order -> order.action == Action.NEW);
     }
 
-    /** Returns whether {@code request} only lowers the quantity of a version that was acked before {@code ack}. */
+    /** Returns whether {@code request} only lowers the quantity of the newest version that was valid at {@code ack}. */
     private static boolean isReduction(StrategyLog log, TraceRow request, EventRow ack) {
-        return log.getSequencedEvents(ack.groupId).stream()
-                .filter(event -> event.type == EventType.ACKED && event.sequence < ack.event.sequence)
-                .flatMap(event -> log.findRequest(event.clientOrderId).stream())
-                .anyMatch(version -> version.price == request.price
-                        && version.quantity > request.quantity
-                        && findOrder(log, version).equals(findOrder(log, request)));
+        List<TraceRow> versions = new ArrayList<>();
+        for (Event event : log.getSequencedEvents(ack.groupId)) {
+            if (event.sequence < ack.event.sequence && event.type == EventType.ACKED) {
+                log.findRequest(event.clientOrderId)
+                        .filter(version -> findOrder(log, version).equals(findOrder(log, request)))
+                        .ifPresent(versions::add);
+            } else if (event.sequence < ack.event.sequence && event.type == EventType.REPLACE_REJECTED) {
+                versions.removeIf(version -> version.clientOrderId == event.clientOrderId);
+            }
+        }
+        if (versions.isEmpty()) {
+            return false;
+        }
+        TraceRow newestVersion = versions.get(versions.size() - 1);
+        return newestVersion.price == request.price && newestVersion.quantity > request.quantity;
     }
 
     private void checkOpenOrders(StrategyLog log, int groupId) {
