@@ -1,5 +1,6 @@
 package com.rakestone.transport.boringssl;
 
+import java.util.concurrent.CompletableFuture;
 import com.rakestone.transport.tls.TlsProvider;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
@@ -57,26 +58,41 @@ public final class BoringSsl implements TlsProvider {
     @Override
     public Function<String, SSLEngine> createClientFactory(
             X509ExtendedTrustManager trustManager, @Nullable X509ExtendedKeyManager keyManager) {
-        if (!Library.IS_AVAILABLE) {
-            return JDK.createClientFactory(trustManager, keyManager);
-        }
-        SslContext context = buildContext(
-                SslContextBuilder.forClient().trustManager(trustManager).keyManager(keyManager));
-        return host -> context.newEngine(Library.ALLOCATOR, host, -1);
+        CompletableFuture<Function<String, SSLEngine>> factory = loadInBackground(() -> {
+            if (!Library.IS_AVAILABLE) {
+                return JDK.createClientFactory(trustManager, keyManager);
+            }
+            SslContext context = buildContext(
+                    SslContextBuilder.forClient().trustManager(trustManager).keyManager(keyManager));
+            return host -> context.newEngine(Library.ALLOCATOR, host, -1);
+        });
+        return host -> factory.join().apply(host);
     }
 
     @Override
     public Supplier<SSLEngine> createServerFactory(X509ExtendedKeyManager keyManager) {
-        if (!Library.IS_AVAILABLE) {
-            return JDK.createServerFactory(keyManager);
-        }
-        SslContext context = buildContext(SslContextBuilder.forServer(keyManager));
-        return () -> context.newEngine(Library.ALLOCATOR);
+        CompletableFuture<Supplier<SSLEngine>> factory = loadInBackground(() -> {
+            if (!Library.IS_AVAILABLE) {
+                return JDK.createServerFactory(keyManager);
+            }
+            SslContext context = buildContext(SslContextBuilder.forServer(keyManager));
+            return () -> context.newEngine(Library.ALLOCATOR);
+        });
+        return () -> factory.join().get();
     }
 
     @Override
     public void releaseEngine(SSLEngine engine) {
         ReferenceCountUtil.release(engine);
+    }
+
+    /** The library takes 0.5 s to load, in which a restarting gateway opens its data. Only handshake threads wait for it. */
+    private static <T> CompletableFuture<T> loadInBackground(Supplier<T> loader) {
+        return CompletableFuture.supplyAsync(loader, task -> {
+            Thread thread = new Thread(task, "boringssl-loader");
+            thread.setDaemon(true);
+            thread.start();
+        });
     }
 
     private static SslContext buildContext(SslContextBuilder builder) {

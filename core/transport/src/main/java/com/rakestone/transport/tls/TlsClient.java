@@ -1,5 +1,6 @@
 package com.rakestone.transport.tls;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import com.rakestone.transport.Socket;
 import com.rakestone.transport.TransportContext;
 import java.net.InetSocketAddress;
@@ -22,6 +23,7 @@ public final class TlsClient {
     private final @Nullable TrustedAuthorities authorities;
     private final @Nullable TlsCertificate certificate;
     private final TlsProvider provider;
+    private final AtomicBoolean isPrepared = new AtomicBoolean();
     private @Nullable Function<String, SSLEngine> engineFactory;
 
     public TlsClient(TlsMode mode, TrustedAuthorities authorities, TlsProvider provider) {
@@ -55,8 +57,8 @@ public final class TlsClient {
     }
 
     /**
-     * Loads the CA file and the engine, and starts the handshake threads, if any of {@code addresses} uses TLS. The first
-     * connection otherwise does.
+     * If any of {@code addresses} uses TLS, checks the CA file, starts the handshake threads and loads the engine on one of
+     * them. The first connection otherwise does, within its timeout.
      *
      * @throws TlsConfigurationException if the CA file is missing or unusable
      */
@@ -66,8 +68,11 @@ public final class TlsClient {
                 .filter(mode::isEnabledFor)
                 .findFirst()
                 .ifPresent(host -> {
-                    loadEngineFactory(host);
+                    var unused = loadAuthorities(host);
                     HandshakeThreads.OUTBOUND.prestartAllCoreThreads();
+                    if (isPrepared.compareAndSet(false, true)) {
+                        encodeDiscardedHello(host);
+                    }
                 });
     }
 
@@ -90,16 +95,27 @@ public final class TlsClient {
         return engine;
     }
 
+    /** Most of a cold handshake's time is the loading of classes, which its first message triggers. */
+    private void encodeDiscardedHello(String host) {
+        TlsHandshake handshake =
+                new TlsHandshake(RecordBuffers.acquire(), () -> createEngine(host), provider, HandshakeThreads.OUTBOUND);
+        handshake.startStep(handshake::release);
+    }
+
     private synchronized Function<String, SSLEngine> loadEngineFactory(String host) {
+        if (engineFactory == null) {
+            engineFactory = provider.createClientFactory(loadAuthorities(host), certificate);
+        }
+        return engineFactory;
+    }
+
+    private TrustedAuthorities loadAuthorities(String host) {
         if (authorities == null) {
             throw new TlsConfigurationException("a connection to " + host + " uses TLS, but no CA file is set; pass "
                     + "TlsClient.create(mode, caFile), or TlsClient.PLAINTEXT for a cluster with tls = \"off\"");
         }
-        if (engineFactory == null) {
-            var unused = authorities.loadCertificates();
-            engineFactory = provider.createClientFactory(authorities, certificate);
-        }
-        return engineFactory;
+        var unused = authorities.loadCertificates();
+        return authorities;
     }
 
     private static void logWarning(String message) {
