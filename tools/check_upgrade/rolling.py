@@ -4,6 +4,7 @@ import os
 import signal
 import subprocess
 import time
+from collections.abc import Callable
 
 from check_upgrade.build import TIMEOUT_S, Build, require, wait_until
 from cluster_control import read_pids, wipe_data_directory
@@ -24,18 +25,30 @@ class RollingCheck:
         self.layout = layout
         self.released = released
         self.current = current
+        self.status_builds: tuple[Build, ...] = (released, current)
 
     def check_upgrade(self, load_duration_s: int) -> str:
         """Return a summary of the load."""
         self.released.create_cluster(self.layout)
-        with self.released.start_command(
-            f"load --rate {REQUESTS_PER_SECOND} --duration {load_duration_s} --old-retry-rate 50 --random-ids "
-            "--history --output {directory}/history"
-        ) as load:
+        history_options = "--old-retry-rate 50 --random-ids --history --output {directory}/history"
+        summary = self.run_under_load(self.released, load_duration_s, self.replace_builds, history_options)
+        self.current.run_command("day close")
+        self.current.run_command("cluster stop --dir {directory}")
+        self.current.run_command("export-ledger --output {directory}/history")
+        self.current.run_command("verify {directory}/history")
+        self.current.run_command("reconcile")
+        return summary
+
+    def run_under_load(
+        self, build: Build, load_duration_s: int, steps: Callable[[], None], options: str = "--output {directory}/load"
+    ) -> str:
+        """Run `steps` during the load of `build`, which must break no promise. Return a summary."""
+        initial_count = self.count_acked_requests()
+        with build.start_command(f"load --rate {REQUESTS_PER_SECOND} --duration {load_duration_s} {options}") as load:
             try:
-                wait_until(lambda: self.count_acked_requests() > REQUESTS_PER_SECOND, "the load")
+                wait_until(lambda: self.count_acked_requests() > initial_count + REQUESTS_PER_SECOND, "the load")
                 start_time_s = time.monotonic()
-                self.replace_builds()
+                steps()
                 duration_s = time.monotonic() - start_time_s
                 require(duration_s < load_duration_s - 5, f"the steps took {duration_s:.0f} s; raise --load-duration")
                 output, errors = load.communicate(timeout=load_duration_s + TIMEOUT_S)
@@ -43,11 +56,6 @@ class RollingCheck:
                 load.terminate()
         require(load.returncode == 0, f"'load' exited with {load.returncode}: {output[-2000:]}{errors[-2000:]}")
         self.require_trading()
-        self.current.run_command("day close")
-        self.current.run_command("cluster stop --dir {directory}")
-        self.current.run_command("export-ledger --output {directory}/history")
-        self.current.run_command("verify {directory}/history")
-        self.current.run_command("reconcile")
         totals = next(line for line in output.splitlines() if line.startswith("Requests"))
         return f"the steps took {duration_s:.0f} s. {totals}"
 
@@ -103,9 +111,9 @@ class RollingCheck:
 
     def require_trading(self) -> None:
         """A digest mismatch or an alarm keeps the state from TRADING."""
-        for build in (self.released, self.current):
+        for build in self.status_builds:
             wait_until(lambda build=build: build.read_json("status --timeout 10")[0]["state"] == "TRADING", "TRADING")
 
     def count_acked_requests(self) -> int:
-        replicas = self.current.read_replicas()
+        replicas = self.status_builds[-1].read_replicas()
         return sum(replica["engine"]["counters"]["acked_count"] for replica in replicas if replica["role"] == "PRIMARY")
