@@ -1,5 +1,7 @@
 package com.rakestone.transport.boringssl;
 
+import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
+import com.rakestone.transport.tls.RecordCipher;
 import java.util.concurrent.CompletableFuture;
 import com.rakestone.transport.tls.TlsProvider;
 import io.netty.buffer.ByteBufAllocator;
@@ -22,8 +24,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * BoringSSL through Netty's engine. With direct buffers it allocates one small result for each record, where the JDK's
- * engine would cause a young collection every few seconds. It loads the library at its first use, and falls back to the
+ * BoringSSL through Netty's engine. With direct buffers it allocates nothing after the handshake, where the JDK's
+ * engine allocates kilobytes for each record. It loads the library at its first use, and falls back to the
  * JDK's engine if that fails. See journal/tls.md.
  */
 public final class BoringSsl implements TlsProvider {
@@ -79,6 +81,13 @@ public final class BoringSsl implements TlsProvider {
             return () -> context.newEngine(Library.ALLOCATOR);
         });
         return () -> factory.join().get();
+    }
+
+    @Override
+    public RecordCipher createCipher(SSLEngine engine) {
+        return engine instanceof ReferenceCountedOpenSslEngine nativeEngine
+                ? new NativeRecordCipher(nativeEngine)
+                : JDK.createCipher(engine);
     }
 
     @Override

@@ -1,5 +1,16 @@
 package com.rakestone.transport.boringssl;
 
+import java.time.Duration;
+import java.nio.ByteBuffer;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
+import com.rakestone.transport.tls.TrustedAuthorities;
+import com.rakestone.transport.Socket;
+import com.rakestone.transport.Listener;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import com.sun.management.ThreadMXBean;
+import com.rakestone.transport.tls.RecordCipher;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -39,6 +50,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class TlsStreamTest {
     private static final int FRAME_TYPE = 9;
     private static final FrameHandler DISCARD = (type, buffer, offset, length) -> true;
@@ -113,6 +125,11 @@ class TlsStreamTest {
         public Supplier<SSLEngine> createServerFactory(X509ExtendedKeyManager keyManager) {
             Supplier<SSLEngine> factory = delegate.createServerFactory(keyManager);
             return () -> recordEngine(factory.get());
+        }
+
+        @Override
+        public RecordCipher createCipher(SSLEngine engine) {
+            return delegate.createCipher(engine);
         }
 
         @Override
@@ -196,7 +213,6 @@ class TlsStreamTest {
     }
 
     @Test
-    @Timeout(60)
     void bytesThatDoNotFitTheReadersBufferKeepItsThreadAwake() {
         fixture.listen(BoringSsl.PROVIDER);
         Pair pair = fixture.connect(fixture.createClient(BoringSsl.PROVIDER));
@@ -277,6 +293,48 @@ class TlsStreamTest {
     }
 
     @Test
+    void nativeEngineAllocatesNothingForARecord() {
+        fixture.listen(BoringSsl.PROVIDER);
+        Pair pair = fixture.connect(fixture.createClient(BoringSsl.PROVIDER));
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        int recordCount = 10_000;
+        exchangeFrames(pair, 100);
+
+        long startByteCount = threads.getCurrentThreadAllocatedBytes();
+        exchangeFrames(pair, recordCount);
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - startByteCount).isLessThan(recordCount);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listProviders")
+    void closeNotifyEndsTheStreamAfterItsData(TlsProvider provider) throws IOException {
+        TransportContext context =
+                fixture.createServerContext(fixture.loadCertificate(), Requirement.REQUIRED, provider);
+        Listener listener = fixture.addResource(context.network().listen(fixture.address, context.poller()));
+        java.net.Socket client = fixture.addResource(new TrustedAuthorities(fixture.caFile, fixture.warnings::add)
+                .createSslContext()
+                .getSocketFactory()
+                .createSocket(TlsFixture.HOST, fixture.address.getPort()));
+        Future<?> sending = ForkJoinPool.commonPool().submit(() -> {
+            client.getOutputStream().write(new byte[20_000]);
+            client.shutdownOutput();
+            return null;
+        });
+        context.poller().await(TimeUnit.MINUTES.toMillis(1));
+        Socket socket = fixture.addResource(listener.accept());
+        socket.attach(context.poller());
+        ByteBuffer received = ByteBuffer.allocateDirect(30_000);
+
+        while (!socket.isReadable() || socket.read(received) >= 0) {
+            context.poller().await(1);
+        }
+
+        assertThat(sending).succeedsWithin(Duration.ofMinutes(1));
+        assertThat(received.position()).isEqualTo(20_000);
+    }
+
+    @Test
     void payloadIsNotOnTheWire() {
         fixture.listen(BoringSsl.PROVIDER);
         CorruptingNetwork network = new CorruptingNetwork(fixture.tcp.network());
@@ -298,6 +356,17 @@ class TlsStreamTest {
                 fixture.address);
         assertDeliveryAfterBackPressure(fixture.connect(TlsClient.PLAINTEXT));
         assertDeliveryAfterBackPressure(fixture.connect(fixture.createClient(TlsProvider.JDK)));
+    }
+
+    private void exchangeFrames(Pair pair, int frameCount) {
+        for (int index = 0; index < frameCount; index++) {
+            pair.initiated().claim(FRAME_TYPE, 100);
+            pair.initiated().flush();
+            while (pair.accepted().poll(DISCARD) == 0 && pair.accepted().isOpen()) {
+                fixture.tcp.poller().poll();
+            }
+        }
+        assertThat(pair.accepted().getCloseReason()).isNull();
     }
 
     private void assertDeliveryAfterBackPressure(Pair pair) {

@@ -9,21 +9,23 @@ import javax.net.ssl.SSLException;
 
 /** Runs an {@link SSLEngine} on a connection's buffers, and does no I/O. One thread uses it at a time. */
 final class RecordCodec {
-    private static final ByteBuffer NO_BYTES = ByteBuffer.allocateDirect(0);
-
     private final SSLEngine engine;
+    private final TlsProvider provider;
     private final RecordBuffers buffers;
-    private final ByteBuffer noBytes = NO_BYTES.duplicate();
+    private final ByteBuffer noBytes = ByteBuffer.allocate(0);
+    private RecordCipher cipher;
     private boolean hasStarted;
     private boolean isPeerClosed;
 
-    RecordCodec(SSLEngine engine, RecordBuffers buffers) {
+    RecordCodec(SSLEngine engine, TlsProvider provider, RecordBuffers buffers) {
+        this.provider = provider;
+        cipher = RecordCipher.ofEngine(engine);
         this.engine = engine;
         this.buffers = buffers;
     }
 
-    SSLEngine getEngine() {
-        return engine;
+    void releaseEngine() {
+        provider.releaseEngine(engine);
     }
 
     /** Returns whether the peer has sent close_notify. */
@@ -58,7 +60,8 @@ final class RecordCodec {
      * false if the engine must first answer a key update, for which the outbound buffer has no space.
      */
     boolean tryDecryptRecord(ByteBuffer destination) throws SSLException {
-        SSLEngineResult result = engine.unwrap(buffers.inbound, destination);
+        int startPosition = buffers.inbound.position();
+        SSLEngineResult result = cipher.unwrap(buffers.inbound, destination);
         if (result.getStatus() == Status.BUFFER_OVERFLOW) {
             result = decodeIntoPlaintextBuffer();
         }
@@ -72,7 +75,7 @@ final class RecordCodec {
         if (result.getHandshakeStatus() == HandshakeStatus.NEED_WRAP) {
             return tryEncodeRecord(noBytes);
         }
-        if (result.bytesConsumed() == 0) {
+        if (buffers.inbound.position() == startPosition) {
             throw new SSLException("a TLS record has an invalid header");
         }
         return true;
@@ -97,6 +100,7 @@ final class RecordCodec {
                     }
                 }
                 case FINISHED, NOT_HANDSHAKING -> {
+                    cipher = provider.createCipher(engine);
                     return true;
                 }
             }
@@ -117,7 +121,7 @@ final class RecordCodec {
     private boolean tryEncodeRecord(ByteBuffer source) throws SSLException {
         SSLEngineResult result;
         try {
-            result = engine.wrap(source, buffers.outbound.compact());
+            result = cipher.wrap(source, buffers.outbound.compact());
         } finally {
             buffers.outbound.flip();
         }
@@ -129,7 +133,7 @@ final class RecordCodec {
 
     private SSLEngineResult decodeIntoPlaintextBuffer() throws SSLException {
         try {
-            return engine.unwrap(buffers.inbound, buffers.plaintext.compact());
+            return cipher.unwrap(buffers.inbound, buffers.plaintext.compact());
         } finally {
             buffers.plaintext.flip();
         }

@@ -54,7 +54,7 @@ final class TlsHandshake {
         isReleased = true;
         var unused = step.whenComplete((isFinished, failure) -> {
             if (codec != null) {
-                provider.releaseEngine(codec.getEngine());
+                codec.releaseEngine();
             }
             buffers.release();
         });
@@ -65,7 +65,7 @@ final class TlsHandshake {
             return false;
         }
         if (codec == null) {
-            codec = new RecordCodec(engineFactory.get(), buffers);
+            codec = new RecordCodec(engineFactory.get(), provider, buffers);
         }
         try {
             return codec.advanceHandshake();

@@ -21,6 +21,11 @@ public interface TlsProvider {
     /** Returns a supplier of new engines in server mode. */
     Supplier<SSLEngine> createServerFactory(X509ExtendedKeyManager keyManager);
 
+    /** Returns the cipher of an engine whose handshake has finished. */
+    default RecordCipher createCipher(SSLEngine engine) {
+        return RecordCipher.ofEngine(engine);
+    }
+
     /** Frees the native memory of an engine that is no longer used. */
     void releaseEngine(SSLEngine engine);
 }
