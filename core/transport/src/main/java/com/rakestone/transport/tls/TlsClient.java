@@ -1,11 +1,11 @@
 package com.rakestone.transport.tls;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import com.rakestone.transport.Socket;
 import com.rakestone.transport.TransportContext;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
@@ -97,8 +97,8 @@ public final class TlsClient {
 
     /** Most of a cold handshake's time is the loading of classes, which its first message triggers. */
     private void encodeDiscardedHello(String host) {
-        TlsHandshake handshake =
-                new TlsHandshake(RecordBuffers.acquire(), () -> createEngine(host), provider, HandshakeThreads.OUTBOUND);
+        TlsHandshake handshake = new TlsHandshake(
+                RecordBuffers.acquire(), () -> createEngine(host), provider, HandshakeThreads.OUTBOUND);
         handshake.startStep(handshake::release);
     }
 
