@@ -3,6 +3,7 @@ package com.rakestone.transport.boringssl;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.rakestone.certificates.PemPair;
+import com.rakestone.transport.tls.RecordCipher;
 import com.rakestone.transport.tls.TlsProvider;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
@@ -54,6 +55,11 @@ final class FixedPairProvider implements TlsProvider {
     @Override
     public Supplier<SSLEngine> createServerFactory(X509ExtendedKeyManager ignoredKeyManager) {
         return () -> engine;
+    }
+
+    @Override
+    public RecordCipher createCipher(SSLEngine finishedEngine) {
+        return RecordCipher.ofEngine(finishedEngine);
     }
 
     @Override

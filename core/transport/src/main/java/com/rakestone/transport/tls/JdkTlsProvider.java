@@ -43,6 +43,11 @@ final class JdkTlsProvider implements TlsProvider {
     }
 
     @Override
+    public RecordCipher createCipher(SSLEngine engine) {
+        return RecordCipher.ofEngine(engine);
+    }
+
+    @Override
     public void releaseEngine(SSLEngine engine) {}
 
     private static SSLEngine configureEngine(SSLEngine engine, boolean isClient) {

@@ -22,9 +22,7 @@ public interface TlsProvider {
     Supplier<SSLEngine> createServerFactory(X509ExtendedKeyManager keyManager);
 
     /** Returns the cipher of an engine whose handshake has finished. */
-    default RecordCipher createCipher(SSLEngine engine) {
-        return RecordCipher.ofEngine(engine);
-    }
+    RecordCipher createCipher(SSLEngine engine);
 
     /** Frees the native memory of an engine that is no longer used. */
     void releaseEngine(SSLEngine engine);
