@@ -54,6 +54,9 @@ public final class SequencedSessionTable extends SmallTable {
     /** CONFIRMED_SLOT at CHECKPOINT_TIME_NS. */
     public static final Column CHECKPOINT_SLOT = LAYOUT.addLong("checkpoint_slot");
 
+    /** A hash of the strategy and ID of the last order that another report showed as accepted. Its acceptance may follow. */
+    public static final Column IMPLIED_ACCEPTANCE = LAYOUT.addLong("implied_acceptance");
+
     SequencedSessionTable() {
         super(LAYOUT, 0);
     }
