@@ -99,7 +99,10 @@ final class EventJoin {
     private static boolean isUnsentReplace(EventRow row) {
         Reason reason = row.event.reason;
         return row.event.type == EventType.REPLACE_REJECTED
-                && (reason == Reason.SEND_DEADLINE || reason == Reason.HALTED || reason == Reason.UNSENT);
+                && (reason == Reason.SEND_DEADLINE
+                        || reason == Reason.HALTED
+                        || reason == Reason.UNSENT
+                        || reason == Reason.UNANSWERED_REQUEST);
     }
 
     private static boolean endsUnsentRequest(EventType type, Order order) {

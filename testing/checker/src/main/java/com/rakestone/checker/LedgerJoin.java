@@ -3,6 +3,7 @@ package com.rakestone.checker;
 import com.rakestone.checker.history.Action;
 import com.rakestone.checker.history.EventRow;
 import com.rakestone.checker.history.VenueRow;
+import com.rakestone.checker.history.VenueRowType;
 import com.rakestone.checker.result.Check;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.TimeInForce;
@@ -43,7 +44,9 @@ final class LedgerJoin {
         if (position == null) {
             return false;
         }
-        reportOrder.checkDelivery(position.sessionId, position.rowNumber, row.event);
+        if (position.delivery == Delivery.IN_ORDER) {
+            reportOrder.checkDelivery(position.sessionId, position.rowNumber, row.event);
+        }
         if (report.type() == EventType.FILLED && context.run().hasArrivalTimes) {
             context.timingListener().onFill(position.timeNs, row.receiveTimeNs);
         }
@@ -53,7 +56,7 @@ final class LedgerJoin {
     /** Reads the remaining rows, reports what no event delivered, and adds this venue's streams to {@code output}. */
     void completeJoin(JoinOutput output) {
         readUntilReport(null);
-        undeliveredReports.keySet().removeIf(this::isRejectionOfSkippedOrder);
+        undeliveredReports.entrySet().removeIf(entry -> isVoidRejection(entry.getKey(), entry.getValue()));
         undeliveredReports.forEach((report, position) -> context.addViolation(
                 Check.LOST_REPORT,
                 report.clientOrderId(),
@@ -74,7 +77,8 @@ final class LedgerJoin {
                     exposure.recordReport(request, report, row.timeNs, row.timeNs);
                     checkFillOrKill(request.order, report, row.timeNs);
                 }
-                LedgerPosition position = new LedgerPosition(row.sessionId, ledger.rowNumber, row.timeNs);
+                LedgerPosition position =
+                        new LedgerPosition(row.sessionId, ledger.rowNumber, row.timeNs, classifyDelivery(row, request));
                 if (report.equals(expected)) {
                     return position;
                 }
@@ -84,18 +88,34 @@ final class LedgerJoin {
         return null;
     }
 
-    /** The strategy gets CANCELED instead. */
-    private boolean isRejectionOfSkippedOrder(Report report) {
+    private Delivery classifyDelivery(VenueRow row, @Nullable Request request) {
+        if (row.epoch != VenueRow.NO_EPOCH || request == null || request.order == null) {
+            return Delivery.IN_ORDER;
+        }
+        if (row.type == VenueRowType.CANCEL_REJECTED) {
+            Request target = context.requests().findRequest(groupId, row.origClientOrderId);
+            return target != null && target.action == Action.REPLACE && !target.hasArrived
+                    ? Delivery.DEFERRED
+                    : Delivery.IN_ORDER;
+        }
+        return row.type == VenueRowType.ACCEPTED && request.order.hasFill ? Delivery.EARLY : Delivery.IN_ORDER;
+    }
+
+    /** Returns whether the end of its order has answered a rejected cancel. Call it after the last row. */
+    private boolean isVoidRejection(Report report, LedgerPosition position) {
         Order order = context.requests().findOrder(groupId, report.clientOrderId());
-        return report.type() == EventType.CANCEL_REJECTED && order != null && order.isSkipped();
+        return report.type() == EventType.CANCEL_REJECTED
+                && order != null
+                && (order.isSkipped() || (position.delivery == Delivery.DEFERRED && order.isCanceled()));
     }
 
     private void checkFillOrKill(@Nullable Order order, Report report, long timeNs) {
-        if (order == null || order.timeInForce != TimeInForce.FOK) {
+        if (order == null) {
             return;
         }
         order.hasFill |= report.type() == EventType.FILLED;
-        if (report.type() == EventType.REPLACED || (report.type() == EventType.CANCELED && order.hasFill)) {
+        if (order.timeInForce == TimeInForce.FOK
+                && (report.type() == EventType.REPLACED || (report.type() == EventType.CANCELED && order.hasFill))) {
             context.addViolation(
                     Check.LIFECYCLE,
                     report.clientOrderId(),
@@ -129,5 +149,14 @@ final class LedgerJoin {
         return report + " from " + venue + " (time_ns=" + timeNs + ")";
     }
 
-    private record LedgerPosition(int sessionId, long rowNumber, long timeNs) {}
+    /** When a report's event is due. Only a FIX session departs from ledger order. */
+    private enum Delivery {
+        IN_ORDER,
+        /** An ACCEPTED that follows its order's first fill is delivered before that fill. */
+        EARLY,
+        /** A cancel that names a skipped replace is repeated. Its rejection is late, or void if the order ends. */
+        DEFERRED
+    }
+
+    private record LedgerPosition(int sessionId, long rowNumber, long timeNs, Delivery delivery) {}
 }

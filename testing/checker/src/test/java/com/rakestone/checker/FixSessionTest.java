@@ -7,6 +7,7 @@ import com.rakestone.checker.history.VenueRow;
 import com.rakestone.checker.history.VenueRowType;
 import com.rakestone.checker.result.Check;
 import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.Reason;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,6 +62,33 @@ class FixSessionTest {
         history.receiveEvent(order, EventType.CANCELED);
 
         assertThat(checkWithoutEpochs()).contains(Check.UNREPORTED_EVENT, Check.LOST_REPORT);
+    }
+
+    @Test
+    void acceptanceMayPrecedeAnEarlierFillOnlyWithoutEpochs() {
+        history.recordArrival(order);
+        VenueRow fill = history.recordFill(order, 1, order.price);
+        history.completeReport(order, VenueRowType.ACCEPTED);
+        history.receiveReport(order, fill);
+
+        assertThat(history.getFailedChecks()).containsExactly(Check.REPORT_ORDER);
+        assertThat(checkWithoutEpochs()).isEmpty();
+    }
+
+    @Test
+    void cancelThatNamesASkippedReplaceMustStillEndItsOrder() {
+        history.recordArrival(order);
+        history.completeReport(order, VenueRowType.ACCEPTED);
+        TraceRow replace = history.receiveAck(history.sendReplace(2, order, 50, order.price));
+        TraceRow cancel = history.receiveAck(history.sendCancel(3, replace));
+        history.recordArrival(cancel);
+        history.recordRow(cancel, VenueRowType.CANCEL_REJECTED);
+        history.receiveEvent(replace, EventType.REPLACE_REJECTED).event.reason = Reason.UNANSWERED_REQUEST;
+        assertThat(checkWithoutEpochs()).containsExactly(Check.LOST_REPORT);
+
+        history.completeReport(order, VenueRowType.CANCELED);
+
+        assertThat(checkWithoutEpochs()).isEmpty();
     }
 
     private void recordRejectedCancel(boolean isGatewayCancel) {
