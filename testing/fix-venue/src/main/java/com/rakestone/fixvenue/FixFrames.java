@@ -26,8 +26,13 @@ public final class FixFrames {
 
     /** Returns whether the complete message at {@code offset} is a new order, a cancel or a replace. */
     public static boolean isRequest(DirectBuffer buffer, int offset) {
-        int type = buffer.getByte(findBodyOffset(buffer, offset, buffer.capacity()) + "35=".length());
+        int type = getType(buffer, offset);
         return type == 'D' || type == 'F' || type == 'G';
+    }
+
+    /** Returns the first character of the MsgType of the complete message at {@code offset}. */
+    public static int getType(DirectBuffer buffer, int offset) {
+        return buffer.getByte(findBodyOffset(buffer, offset, buffer.capacity()) + "35=".length());
     }
 
     private static int findBodyOffset(DirectBuffer buffer, int offset, int limit) {

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ import quickfix.ApplicationAdapter;
 import quickfix.FieldNotFound;
 import quickfix.IncorrectTagValue;
 import quickfix.Message;
+import quickfix.Session;
 import quickfix.SessionID;
 import quickfix.UnsupportedMessageType;
 
@@ -59,7 +61,12 @@ public final class FixMarket extends ApplicationAdapter {
 
     /** Rebuilds the book from {@code ledger}. It lists no symbol until {@link #setSymbols}. */
     public FixMarket(
-            FixVenueOptions options, Ledger ledger, VenueSizes sizes, NanoClock clock, RandomGenerator random) {
+            FixVenueOptions options,
+            Ledger ledger,
+            VenueSizes sizes,
+            NanoClock clock,
+            RandomGenerator random,
+            Function<SessionID, Session> sessionLookup) {
         this.ledger = ledger;
         this.clock = clock;
         parser = new RequestParser(options.fix());
@@ -67,7 +74,7 @@ public final class FixMarket extends ApplicationAdapter {
         ReportEncoder encoder = new ReportEncoder(options.fix());
         options.sessions().forEach((sessionId, fixId) -> {
             sessionIds.put(fixId, sessionId);
-            senders.put(sessionId, new ReportSender(fixId, encoder));
+            senders.put(sessionId, new ReportSender(() -> sessionLookup.apply(fixId), encoder));
             throttles.put(sessionId, new Throttle(options.switches().maxRequestsPerSecond(), clock.nanoTime()));
         });
         // QuickFIX/J's store serves resends, so the state needs no history.

@@ -20,8 +20,7 @@ import quickfix.SessionSettings;
  */
 public record FixVenueOptions(
         LedgerHeader ledgerHeader, FixVenueSettings fix, VenueSwitches switches, Map<Integer, SessionID> sessions) {
-    /** QuickFIX/J's registry of sessions is static, so venues with equal CompIDs in one JVM need different qualifiers. */
-    public static FixVenueOptions create(ClusterConfiguration configuration, String venueName, String qualifier) {
+    public static FixVenueOptions create(ClusterConfiguration configuration, String venueName) {
         VenueConfiguration venue = configuration.getVenue(venueName);
         FixVenueSettings fix = venue.getFix();
         Map<Integer, SessionID> sessions = new TreeMap<>();
@@ -32,8 +31,7 @@ public record FixVenueOptions(
                         new SessionID(
                                 fix.getBeginString(),
                                 fix.targetCompId(),
-                                session.getFix().senderCompId(),
-                                qualifier)));
+                                session.getFix().senderCompId())));
         return new FixVenueOptions(
                 new LedgerHeader(configuration.clusterId(), venue.id(), venueName), fix, venue.simulator(), sessions);
     }

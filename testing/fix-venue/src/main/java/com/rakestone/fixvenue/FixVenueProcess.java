@@ -38,6 +38,7 @@ import quickfix.MessageStore;
 import quickfix.MessageStoreFactory;
 import quickfix.RuntimeError;
 import quickfix.SLF4JLogFactory;
+import quickfix.Session;
 import quickfix.SessionID;
 import quickfix.SessionSettings;
 import quickfix.ThreadedSocketAcceptor;
@@ -62,7 +63,7 @@ public final class FixVenueProcess implements AutoCloseable {
     /** Starts the venue called {@code venueName}. When this returns, it has recovered its ledger and is listening. */
     public static FixVenueProcess start(ClusterConfiguration configuration, String venueName) {
         VenueConfiguration venue = configuration.getVenue(venueName);
-        FixVenueOptions options = FixVenueOptions.create(configuration, venueName, SessionID.NOT_SET);
+        FixVenueOptions options = FixVenueOptions.create(configuration, venueName);
         SessionSettings storeSettings = options.createSessionSettings();
         storeSettings.setString(
                 FileStoreFactory.SETTING_FILE_STORE_PATH,
@@ -144,7 +145,8 @@ public final class FixVenueProcess implements AutoCloseable {
                 ledger,
                 VenueSizes.DEFAULTS,
                 clock,
-                new SplittableRandom(options.ledgerHeader().venueId()));
+                new SplittableRandom(options.ledgerHeader().venueId()),
+                Session::lookupSession);
         Agent watcher = new SymbolsFileWatcher(symbolsFile, clock, market::setSymbols);
         startThread("venue-background", List.of(new LedgerSyncAgent(disk, clock), watcher));
         return market;

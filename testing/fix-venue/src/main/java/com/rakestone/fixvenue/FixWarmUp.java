@@ -11,7 +11,6 @@ import java.util.List;
 import org.agrona.IoUtil;
 import quickfix.ConfigError;
 import quickfix.NoopStoreFactory;
-import quickfix.SessionID;
 
 /** Compiles QuickFIX/J's request path, by trading with a temporary venue before the real one starts. */
 public final class FixWarmUp {
@@ -23,7 +22,7 @@ public final class FixWarmUp {
 
     /** The temporary venue has its own port and its own ledger, which is deleted afterwards. */
     public static void run(ClusterConfiguration configuration, String venueName, Duration maxDuration) {
-        FixVenueOptions options = FixVenueOptions.create(configuration, venueName, SessionID.NOT_SET);
+        FixVenueOptions options = FixVenueOptions.create(configuration, venueName);
         List<SymbolDefinition> symbols = SymbolsFile.read(configuration.symbolsFile());
         if (maxDuration.isZero() || options.sessions().isEmpty() || symbols.isEmpty()) {
             return;

@@ -114,9 +114,8 @@ class FixVenueProcessTest {
 
     private void startProcesses() throws Exception {
         venue = FixVenueProcess.start(configuration, "ALPHA");
-        SessionID sessionId = FixVenueOptions.create(configuration, "ALPHA", SessionID.NOT_SET)
-                .sessions()
-                .get(1);
+        SessionID sessionId =
+                FixVenueOptions.create(configuration, "ALPHA").sessions().get(1);
         initiator = new FixInitiator(sessionId, venue.getAddress(), "ACME.N", ignored -> initiatorStore);
     }
 

@@ -23,6 +23,7 @@ import com.rakestone.venue.ledger.LedgerRow;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import quickfix.field.PossDupFlag;
 
 /** Counts how often a run reaches each rare path, from what its sockets, disks, ledgers and strategies show. */
 final class PathCounter implements ClusterListener {
@@ -45,6 +46,10 @@ final class PathCounter implements ClusterListener {
             }
         } else if (frame.hasType(WireFrame.Schema.STRATEGY, ShedRunDecoder.TEMPLATE_ID)) {
             countPath("client", "SHED_RUN");
+        } else if (frame.schema() == WireFrame.Schema.FIX) {
+            countPath(
+                    frame.source() instanceof VenueNode ? "fix_from_venue" : "fix_to_venue",
+                    (char) frame.type() + (frame.getFixField(PossDupFlag.FIELD).isEmpty() ? "" : ".RESENT"));
         } else if (frame.schema() == WireFrame.Schema.REPLICATION) {
             String name = findReplicationPath(frame);
             if (name != null) {

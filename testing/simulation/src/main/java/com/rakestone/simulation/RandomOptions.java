@@ -62,6 +62,26 @@ final class RandomOptions {
                 .toList();
     }
 
+    /** Makes every venue, or only the first, a FIX venue with a random dialect. */
+    static void drawFixVenues(RandomGenerator random, ClusterOptions options) {
+        boolean isMixed = random.nextInt(4) == 0;
+        options.builder
+                .fixSessionCount(random.nextInt(4) == 0 ? 2 : 1)
+                .fixVenues(
+                        name -> !isMixed || name.equals("ALPHA"),
+                        List.of(
+                                "version=" + Choices.pickElement(random, List.of("'4.2'", "'4.4'")),
+                                "possible_duplicates="
+                                        + Choices.pickElement(
+                                                random, List.of("resend", "resend", "gap-fill", "resend-unflagged")),
+                                "sequence_reset=" + Choices.pickElement(random, List.of("logon", "never")),
+                                "max_requests_per_second=" + (random.nextInt(8) == 0 ? random.nextInt(200, 1000) : 0),
+                                "symbols=" + (random.nextBoolean() ? "['AAA=BBB', 'BBB=B.N']" : "[]"),
+                                "trader_tag=5001",
+                                "algorithm_tag=5002",
+                                "user_tag=5003"));
+    }
+
     /** Lets thousands of orders rest. */
     static void allowBulkOrders(ClusterOptions options) {
         options.builder.venueSwitches(VenueSwitches.DEFAULTS);

@@ -26,11 +26,8 @@ final class RunHash implements ClusterListener {
 
     @Override
     public void onFrameSent(WireFrame frame) {
-        addBytes(
-                frame.source(),
-                frame.buffer(),
-                frame.offset() - Frame.HEADER_LENGTH,
-                frame.length() + Frame.HEADER_LENGTH);
+        int headerLength = frame.schema() == WireFrame.Schema.FIX ? 0 : Frame.HEADER_LENGTH;
+        addBytes(frame.source(), frame.buffer(), frame.offset() - headerLength, frame.length() + headerLength);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package com.rakestone.simulation;
 
 import com.rakestone.config.Layout;
+import com.rakestone.config.VenueProtocolName;
 import com.rakestone.simulation.cluster.ClusterListener;
 import com.rakestone.simulation.cluster.ClusterOptions;
 import com.rakestone.simulation.cluster.ReplicaGroup;
@@ -41,7 +42,7 @@ public final class SeedRun implements ClusterListener {
 
     private long trafficEndTimeNs;
 
-    private SeedRun(long seed, Layout layout) {
+    private SeedRun(long seed, Layout layout, boolean hasFixVenues) {
         RandomGenerator optionsRandom = new SplittableRandom(seed);
         phaseCount = optionsRandom.nextInt(6) == 0 ? 2 : 1;
         hasBulkCancel = optionsRandom.nextInt(100) == 0;
@@ -50,12 +51,15 @@ public final class SeedRun implements ClusterListener {
             RandomOptions.allowBulkOrders(options);
         }
         long clusterSeed = optionsRandom.nextLong();
-        hasRelaySchedule = optionsRandom.nextInt(20) == 0 && !hasBulkCancel;
+        hasRelaySchedule = optionsRandom.nextInt(20) == 0 && !hasBulkCancel && !hasFixVenues;
         hasOverload = optionsRandom.nextInt(30) == 0 && !hasBulkCancel && !hasRelaySchedule;
         if (hasOverload) {
             RandomOptions.allowOverload(options);
         }
         RandomOptions.drawValuations(optionsRandom, options);
+        if (hasFixVenues) {
+            RandomOptions.drawFixVenues(optionsRandom, options);
+        }
         cluster = new SimulatedCluster(clusterSeed, options);
         random = cluster.getRandom();
         hash = new RunHash(cluster);
@@ -76,13 +80,18 @@ public final class SeedRun implements ClusterListener {
     }
 
     public static SeedResult runSeed(long seed, Layout layout) {
-        SeedRun run = new SeedRun(seed, layout);
+        return runSeed(seed, layout, VenueProtocolName.SIMULATED);
+    }
+
+    public static SeedResult runSeed(long seed, Layout layout, VenueProtocolName protocol) {
+        boolean hasFixVenues = protocol == VenueProtocolName.FIX;
+        SeedRun run = new SeedRun(seed, layout, hasFixVenues);
         Throwable failure = null;
         try {
             run.runPhases();
             // A generator of its own, and a cluster of its own, leave the run above independent of this one.
             RandomGenerator restoreRandom = new SplittableRandom(~seed);
-            if (restoreRandom.nextInt(SEEDS_PER_RESTORE_RUN) == 0) {
+            if (restoreRandom.nextInt(SEEDS_PER_RESTORE_RUN) == 0 && !hasFixVenues) {
                 new RestoreRun(restoreRandom, layout, run.paths).runRestores();
             }
         } catch (AssertionError | RuntimeException cause) {

@@ -1,6 +1,7 @@
 package com.rakestone.simulation;
 
 import com.rakestone.config.Layout;
+import com.rakestone.config.VenueProtocolName;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -11,7 +12,11 @@ import java.util.stream.Stream;
  *
  * @param maxFailureCount no further seed starts once this many have failed
  */
-public record Simulator(Layout layout, int threadCount, int maxFailureCount) {
+public record Simulator(Layout layout, VenueProtocolName protocol, int threadCount, int maxFailureCount) {
+    public Simulator(Layout layout, int threadCount, int maxFailureCount) {
+        this(layout, VenueProtocolName.SIMULATED, threadCount, maxFailureCount);
+    }
+
     public SimulationSummary runSeeds(long firstSeed, long seedCount) {
         SimulationSummary summary = new SimulationSummary();
         AtomicLong startedCount = new AtomicLong();
@@ -21,7 +26,7 @@ public record Simulator(Layout layout, int threadCount, int maxFailureCount) {
                 if (offset >= seedCount) {
                     return;
                 }
-                summary.addResult(SeedRun.runSeed(firstSeed + offset, layout));
+                summary.addResult(SeedRun.runSeed(firstSeed + offset, layout, protocol));
             }
         };
         Executor threadPerTask = task -> new Thread(task, "simulation").start();

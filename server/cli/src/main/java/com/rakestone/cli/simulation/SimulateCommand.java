@@ -5,6 +5,7 @@ import com.rakestone.cli.Report;
 import com.rakestone.cli.ReportingCommand;
 import com.rakestone.cli.Table;
 import com.rakestone.config.Layout;
+import com.rakestone.config.VenueProtocolName;
 import com.rakestone.protocol.Arguments;
 import com.rakestone.simulation.SimulationSummary;
 import com.rakestone.simulation.Simulator;
@@ -28,6 +29,9 @@ public final class SimulateCommand extends ReportingCommand {
     @Option(names = "--layout", description = "shared, per-account or per-venue.")
     Layout layout = Layout.SHARED;
 
+    @Option(names = "--venue-protocol", description = "simulated, or fix for QuickFIX/J's session layer at the venues.")
+    VenueProtocolName venueProtocol = VenueProtocolName.SIMULATED;
+
     @Option(names = "--threads", paramLabel = "N", description = "The number of seeds that run at once.")
     int threadCount = Runtime.getRuntime().availableProcessors();
 
@@ -41,7 +45,8 @@ public final class SimulateCommand extends ReportingCommand {
     protected int buildReport(Report report) {
         validateOptions();
         SimulationLogging.configureLogging(isTraced);
-        SimulationSummary summary = new Simulator(layout, (int) Math.min(threadCount, seedCount), maxFailureCount)
+        SimulationSummary summary = new Simulator(
+                        layout, venueProtocol, (int) Math.min(threadCount, seedCount), maxFailureCount)
                 .runSeeds(firstSeed, seedCount);
         if (isTraced) {
             summary.getFailuresBySeed().values().forEach(failure -> failure.printStackTrace(getErrorOutput()));

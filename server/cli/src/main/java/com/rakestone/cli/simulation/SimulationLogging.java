@@ -14,6 +14,9 @@ final class SimulationLogging {
     static void configureLogging(boolean isTraced) {
         Logger root = (Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME);
         root.setLevel(isTraced ? Level.INFO : Level.OFF);
+        if (isTraced) {
+            ((Logger) LoggerFactory.getLogger("com.rakestone.simulation")).setLevel(Level.DEBUG);
+        }
         if (isTraced && root.getAppender("STDERR") instanceof OutputStreamAppender<ILoggingEvent> appender) {
             PatternLayoutEncoder encoder = new PatternLayoutEncoder();
             encoder.setContext(root.getLoggerContext());

@@ -1,5 +1,6 @@
 package com.rakestone.simulation.cluster;
 
+import com.rakestone.fixvenue.FixFrames;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.RelayNoticeDecoder;
 import com.rakestone.protocol.sbe.RelayRequestDecoder;
@@ -68,6 +69,9 @@ final class FrameObserver implements StreamObserver {
     /** Returns the offset of the first incomplete frame. */
     private int publishFrames(
             int startOffset, int endOffset, long firstStartTimeNs, BiConsumer<ClusterListener, WireFrame> callback) {
+        if (schema == WireFrame.Schema.FIX) {
+            return publishFixMessages(startOffset, endOffset, firstStartTimeNs, callback);
+        }
         int offset = startOffset;
         while (offset + Frame.HEADER_LENGTH <= endOffset
                 && offset + Frame.getFrameLength(stream, offset) <= endOffset) {
@@ -94,6 +98,29 @@ final class FrameObserver implements StreamObserver {
         return offset;
     }
 
+    private int publishFixMessages(
+            int startOffset, int endOffset, long firstStartTimeNs, BiConsumer<ClusterListener, WireFrame> callback) {
+        int offset = startOffset;
+        for (int length = FixFrames.getMessageLength(stream, offset, endOffset);
+                length != FixFrames.INCOMPLETE;
+                length = FixFrames.getMessageLength(stream, offset, endOffset)) {
+            long startTimeNs = offset == startOffset ? firstStartTimeNs : clock.nanoTime();
+            WireFrame frame = new WireFrame(
+                    source,
+                    destination,
+                    schema,
+                    FixFrames.getType(stream, offset),
+                    stream,
+                    offset,
+                    length,
+                    startTimeNs,
+                    false);
+            listeners.forEach(listener -> callback.accept(listener, frame));
+            offset += length;
+        }
+        return offset;
+    }
+
     /** Between two replicas, a tunnel starts at the primary for a venue, and ends at it for a strategy. */
     private void updateSchema(int frameType) {
         boolean isRequest = frameType == RelayRequestDecoder.TEMPLATE_ID;
@@ -111,8 +138,9 @@ final class FrameObserver implements StreamObserver {
                     ? WireFrame.Schema.REPLICATION
                     : WireFrame.Schema.BETWEEN_GROUPS;
         }
-        return source instanceof VenueNode || destination instanceof VenueNode
-                ? WireFrame.Schema.VENUE
-                : WireFrame.Schema.STRATEGY;
+        if ((source instanceof VenueNode ? source : destination) instanceof VenueNode venue) {
+            return venue.isFix() ? WireFrame.Schema.FIX : WireFrame.Schema.VENUE;
+        }
+        return WireFrame.Schema.STRATEGY;
     }
 }

@@ -10,6 +10,7 @@ import com.rakestone.gateway.GatewayIdentity;
 import com.rakestone.gateway.GatewayOptions;
 import com.rakestone.gateway.StageAgent;
 import com.rakestone.gateway.StageThreads;
+import com.rakestone.gateway.adapters.fix.FixProtocol;
 import com.rakestone.gateway.adapters.simulated.SimulatedAdapter;
 import com.rakestone.gateway.admin.InitialData;
 import com.rakestone.gateway.pipeline.Stage;
@@ -260,7 +261,10 @@ public final class GatewayNode extends Node {
                 disk.getFiles(),
                 disk.getFiles(),
                 syncMarker,
-                protocol -> SimulatedAdapter.PROTOCOL,
+                protocol -> switch (protocol) {
+                    case SIMULATED -> SimulatedAdapter.PROTOCOL;
+                    case FIX -> FixProtocol.create(cluster.getConfiguration(), getGroupId());
+                },
                 () -> new InitialData(
                         cluster.getSymbols(),
                         cluster.getInitialLimits(),

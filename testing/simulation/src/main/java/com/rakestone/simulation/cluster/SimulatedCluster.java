@@ -4,7 +4,9 @@ import com.rakestone.config.Address;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.GroupConfiguration;
 import com.rakestone.config.Routes;
+import com.rakestone.config.SessionConfiguration;
 import com.rakestone.config.VenueConfiguration;
+import com.rakestone.engine.api.OutboundQueue;
 import com.rakestone.gateway.GatewayIdentity;
 import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.SymbolDefinition;
@@ -197,7 +199,22 @@ public final class SimulatedCluster {
 
     public boolean isSettled() {
         return strategies.stream().allMatch(strategy -> strategy.isIdle() || !strategy.isRunning())
-                && groups.stream().allMatch(ReplicaGroup::isSettled);
+                && groups.stream().allMatch(ReplicaGroup::isSettled)
+                && configuration.sessions().stream()
+                        .allMatch(session -> session.fix().isEmpty() || isFixSessionOpen(session));
+    }
+
+    public boolean hasFixVenue() {
+        return venues.stream().anyMatch(VenueNode::isFix);
+    }
+
+    /** An idle FIX session can be without its logon for seconds before the gateway reports it as down. */
+    private boolean isFixSessionOpen(SessionConfiguration session) {
+        GatewayNode primary = getGroup(session.group()).findPrimary().orElseThrow();
+        return primary.getEngine().getOutboundQueue(session.id()).getPhase() == OutboundQueue.Phase.OPEN
+                && venues.stream()
+                        .flatMap(venue -> venue.findLoggedOnHost(session.id()).stream())
+                        .anyMatch(primary.getHost()::equals);
     }
 
     public Link getLink(Node source, Node destination) {

@@ -16,36 +16,53 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quickfix.MessageStore;
+import quickfix.SessionID;
 
 /** A venue's host. It reads the ledger as the venue writes it. */
 public final class VenueNode extends Node {
     private final MemoryDisk disk = new MemoryDisk(4096);
     private final List<LedgerRow> rows = new ArrayList<>();
     private final int id;
-    private VenueOptions options;
+    private final Map<SessionID, MessageStore> fixStores = new HashMap<>();
+    private VenueConfiguration configuration;
     private @Nullable VenueRun run;
+    private @Nullable FixAcceptor fixAcceptor;
     private boolean isRestored;
 
-    private record VenueRun(VenueAgent agent, LedgerReader ledger) {}
+    /** @param dutyCycle returns the work count */
+    private record VenueRun(IntSupplier dutyCycle, LedgerReader ledger) {}
 
     VenueNode(SimulatedCluster cluster, VenueConfiguration venue) {
         super(cluster, venue.name());
         id = venue.id();
-        options = createOptions(cluster, venue);
+        configuration = venue;
     }
 
     /** Restarts a running venue, with its ledger, if {@code venue} has another address. */
     void reloadConfiguration(VenueConfiguration venue) {
-        VenueOptions oldOptions = options;
-        options = createOptions(cluster, venue);
-        if (isRunning()
-                && !options.tradePort().address().equals(oldOptions.tradePort().address())) {
+        boolean hasMoved = !venue.address().equals(configuration.address());
+        configuration = venue;
+        if (isRunning() && hasMoved) {
             restart();
         }
+    }
+
+    public boolean isFix() {
+        return configuration.isFix();
+    }
+
+    /** Returns the host that holds the logon of a FIX session. */
+    public Optional<String> findLoggedOnHost(int sessionId) {
+        return Optional.ofNullable(fixAcceptor).flatMap(acceptor -> acceptor.findLoggedOnHost(sessionId));
     }
 
     private static VenueOptions createOptions(SimulatedCluster cluster, VenueConfiguration venue) {
@@ -74,7 +91,7 @@ public final class VenueNode extends Node {
     }
 
     public String getName() {
-        return options.name();
+        return configuration.name();
     }
 
     /** Returns the ledger's rows of one type. */
@@ -117,7 +134,7 @@ public final class VenueNode extends Node {
 
     /** Does what {@code venue cancel-all --direct} does. The cluster runs until the venue has answered. */
     public void cancelOrdersDirectly() {
-        VenueOptions.Port port = options.cancelPort();
+        VenueOptions.Port port = createOptions(cluster, configuration).cancelPort();
         try {
             DirectCancelClient.cancelAll(
                     cluster.getOperator().getTransport(),
@@ -138,16 +155,34 @@ public final class VenueNode extends Node {
     @Override
     void startProcess() {
         disk.cancelScheduledFaults();
-        VenueAgent agent =
-                new VenueAgent(options, createTransport(), disk, cluster.getRandom(), cluster.getWallClockTimeNs());
-        agent.updateSymbols(ClusterOptions.SYMBOLS);
+        IntSupplier dutyCycle = isFix() ? startFixAcceptor()::runStep : startAgent()::doWork;
         LedgerReader ledger = LedgerReader.open(disk);
         rows.forEach(knownRow -> ledger.readRow());
-        run = new VenueRun(agent, ledger);
+        run = new VenueRun(dutyCycle, ledger);
+    }
+
+    private VenueAgent startAgent() {
+        VenueAgent agent = new VenueAgent(
+                createOptions(cluster, configuration),
+                createTransport(),
+                disk,
+                cluster.getRandom(),
+                cluster.getWallClockTimeNs());
+        agent.updateSymbols(ClusterOptions.SYMBOLS);
+        return agent;
+    }
+
+    private FixAcceptor startFixAcceptor() {
+        fixAcceptor = new FixAcceptor(cluster, configuration, createTransport(), disk, fixStores);
+        return fixAcceptor;
     }
 
     @Override
     void discardProcess() {
+        if (fixAcceptor != null) {
+            fixAcceptor.storeDelayedReports();
+            fixAcceptor = null;
+        }
         disk.crashProcess();
         run = null;
     }
@@ -155,7 +190,7 @@ public final class VenueNode extends Node {
     @Override
     int runStep() {
         try {
-            if (run == null || run.agent().doWork() == 0) {
+            if (run == null || run.dutyCycle().getAsInt() == 0) {
                 return 0;
             }
         } catch (SimulatedCrashException crash) {

@@ -1,7 +1,10 @@
 package com.rakestone.simulation.cluster;
 
+import com.rakestone.protocol.FixOrderId;
+import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.agrona.sbe.MessageDecoderFlyweight;
+import quickfix.MessageUtils;
 
 /**
  * One frame between two nodes. {@code offset} and {@code length} are those of its body.
@@ -23,12 +26,29 @@ public record WireFrame(
     public enum Schema {
         STRATEGY,
         VENUE,
+        /** The body is a whole FIX message, and the type is the first character of its MsgType. */
+        FIX,
         REPLICATION,
         BETWEEN_GROUPS
     }
 
     public boolean hasType(Schema expectedSchema, int expectedType) {
         return schema == expectedSchema && type == expectedType;
+    }
+
+    /** Returns the value of {@code tag} in a FIX message, or an empty string. */
+    public String getFixField(int tag) {
+        return Objects.requireNonNullElse(
+                MessageUtils.getStringField(buffer.getStringWithoutLengthAscii(offset, length), tag), "");
+    }
+
+    /** Decodes a ClOrdID or an OrigClOrdID. */
+    public FixOrderId getFixOrderId(int tag) {
+        FixOrderId id = new FixOrderId();
+        if (!id.tryParse(getFixField(tag))) {
+            throw new AssertionError("GARBLED_MESSAGE: " + source + " sent '" + getFixField(tag) + "' in tag " + tag);
+        }
+        return id;
     }
 
     public <T extends MessageDecoderFlyweight> T decodeBody(T decoder) {

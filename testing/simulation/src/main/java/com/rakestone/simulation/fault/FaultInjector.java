@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -33,6 +34,10 @@ public final class FaultInjector implements ClusterListener {
                     ProcessFault.values(), NetworkFault.values(), DiskFault.values())
             .flatMap(Stream::of)
             .toList();
+
+    /** After any other fault, a FIX venue may keep the old connection's logon until its heartbeat timeout. */
+    private static final Set<Fault> FIX_SERVICE_FAULTS =
+            Set.of(ProcessFault.KILL, ProcessFault.CLEAN_STOP, ProcessFault.CLOCK_JUMP, NetworkFault.CONNECTION_RESET);
 
     private static final Logger LOG = LoggerFactory.getLogger(FaultInjector.class);
     private static final long MILLISECOND_NS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -102,7 +107,12 @@ public final class FaultInjector implements ClusterListener {
     /** Injects one fault during which service is promised, and repairs it after {@code duration}. */
     public void injectSingleFault(Duration duration) {
         Fault fault = Choices.pickElement(
-                random, FAULTS.stream().filter(Fault::isServicePromised).toList());
+                random,
+                FAULTS.stream()
+                        .filter(candidate -> cluster.hasFixVenue()
+                                ? FIX_SERVICE_FAULTS.contains(candidate)
+                                : candidate.isServicePromised())
+                        .toList());
         injectFault(fault, pickTarget(), cluster.getTimeNs() + duration.toNanos());
     }
 
@@ -134,7 +144,8 @@ public final class FaultInjector implements ClusterListener {
         }
         if (repeatsLogons
                 && logonTarget == null
-                && frame.hasType(WireFrame.Schema.VENUE, VenueLogonAcceptedDecoder.TEMPLATE_ID)
+                && (frame.hasType(WireFrame.Schema.VENUE, VenueLogonAcceptedDecoder.TEMPLATE_ID)
+                        || frame.hasType(WireFrame.Schema.FIX, 'A'))
                 && frame.destination() instanceof GatewayNode primary) {
             logonTarget = new FaultTarget(cluster, model, primary, frame.source());
             logonResetTimeNs = cluster.getTimeNs() + Choices.drawLogUniform(random, 1, 60) * MILLISECOND_NS;
@@ -185,7 +196,8 @@ public final class FaultInjector implements ClusterListener {
     }
 
     private static boolean isVenueOrder(WireFrame frame) {
-        return frame.hasType(WireFrame.Schema.VENUE, VenueNewOrderDecoder.TEMPLATE_ID);
+        return frame.hasType(WireFrame.Schema.VENUE, VenueNewOrderDecoder.TEMPLATE_ID)
+                || frame.hasType(WireFrame.Schema.FIX, 'D');
     }
 
     private boolean injectRandomFault(FaultTarget target) {

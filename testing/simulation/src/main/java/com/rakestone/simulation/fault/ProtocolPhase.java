@@ -46,6 +46,7 @@ enum ProtocolPhase {
                             VenueStatusReplyDecoder.TEMPLATE_ID -> RECONCILIATION;
                     default -> null;
                 };
+            case FIX -> frame.type() == 'A' || frame.type() == '2' ? RECONCILIATION : null;
             default -> null;
         };
     }

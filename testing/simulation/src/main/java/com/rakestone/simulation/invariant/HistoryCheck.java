@@ -181,8 +181,11 @@ public final class HistoryCheck implements Invariant {
         return rowCount == initialRowCount;
     }
 
+    /** A FIX session numbers its reports differently. Once it is settled, a report in flight soon changes the row count. */
     private boolean hasJournaledEveryReport(ReplicaGroup group) {
         return group.findPrimary().orElseThrow().getEngine().getSummary().sessions().stream()
+                .filter(session ->
+                        !cluster.getConfiguration().getVenue(session.venue()).isFix())
                 .allMatch(session -> session.lastReportSequence() == reportSequencesBySession.get(session.sessionId()));
     }
 

@@ -3,7 +3,9 @@ package com.rakestone.simulation.invariant;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.rakestone.config.StrategyConfiguration;
+import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.Prices;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.ClockOffsetEntryDecoder;
 import com.rakestone.protocol.sbe.DeadlineOrderEntryDecoder;
@@ -17,6 +19,9 @@ import com.rakestone.simulation.cluster.GatewayNode;
 import com.rakestone.simulation.cluster.SimulatedCluster;
 import com.rakestone.simulation.cluster.WireFrame;
 import com.rakestone.storage.journal.Batch;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -28,6 +33,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
+import quickfix.field.ClOrdID;
+import quickfix.field.MsgSeqNum;
+import quickfix.field.OrderQty;
+import quickfix.field.OrigClOrdID;
+import quickfix.field.Price;
+import quickfix.field.SendingTime;
 
 /**
  * From version 3, no primary writes a new order or replace to a venue after its send deadline or during a halt, unless it
@@ -35,6 +46,7 @@ import org.agrona.DirectBuffer;
  */
 final class StaleRequests implements Invariant {
     private static final int DEFAULT_DEADLINE_MS = 3000;
+    private static final DateTimeFormatter FIX_TIME = DateTimeFormatter.ofPattern("yyyyMMdd-HH:mm:ss.SSS");
 
     /** The default wait for an allocation, and the tick that ends it. */
     private static final long MAX_ADMISSION_WAIT_NS = MILLISECONDS.toNanos(250);
@@ -61,6 +73,7 @@ final class StaleRequests implements Invariant {
 
     private final Map<RequestId, Set<Version>> sentVersionsByOrderId = new HashMap<>();
     private final Map<EpochId, Long> journaledOffsetsByEpoch = new HashMap<>();
+    private final Map<String, Long> orderIdsByFixReplace = new HashMap<>();
     private final Batch sentBatch = new Batch();
 
     StaleRequests(SimulatedCluster cluster, HaltCheck halts) {
@@ -97,7 +110,32 @@ final class StaleRequests implements Invariant {
                     new RequestId(gateway.getGroupId(), replace.strategyId(), replace.clientOrderId()),
                     replace.orderId(),
                     new Version(replace.requestNumber(), replace.quantity(), replace.price()));
+        } else if (frame.hasType(WireFrame.Schema.FIX, 'D') || frame.hasType(WireFrame.Schema.FIX, 'G')) {
+            checkFixRequest(gateway, frame);
         }
+    }
+
+    /** A FIX message counts as sent at its SendingTime: up to 32 KiB of encoded messages wait behind a full socket. */
+    private void checkFixRequest(GatewayNode gateway, WireFrame frame) {
+        FixOrderId id = frame.getFixOrderId(ClOrdID.FIELD);
+        long orderId = id.getClientOrderId();
+        if (frame.type() == 'G') {
+            long targetId = frame.getFixOrderId(OrigClOrdID.FIELD).getClientOrderId();
+            orderId = orderIdsByFixReplace.getOrDefault(frame.getFixField(OrigClOrdID.FIELD), targetId);
+            orderIdsByFixReplace.put(frame.getFixField(ClOrdID.FIELD), orderId);
+        }
+        long sendingTimeNs = MILLISECONDS.toNanos(LocalDateTime.parse(frame.getFixField(SendingTime.FIELD), FIX_TIME)
+                .toInstant(ZoneOffset.UTC)
+                .toEpochMilli());
+        checkRequest(
+                gateway,
+                Math.min(frame.startTimeNs(), cluster.getTimeNs() - (gateway.getWallClockTimeNs() - sendingTimeNs)),
+                new RequestId(gateway.getGroupId(), id.getStrategyId(), id.getClientOrderId()),
+                orderId,
+                new Version(
+                        Long.parseLong(frame.getFixField(MsgSeqNum.FIELD)),
+                        Long.parseLong(frame.getFixField(OrderQty.FIELD)),
+                        Prices.parse(frame.getFixField(Price.FIELD))));
     }
 
     /** The rest of a partly written frame cannot be withheld, so a request counts as sent at {@code startTimeNs}. */

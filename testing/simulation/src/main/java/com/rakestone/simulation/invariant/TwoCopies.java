@@ -1,7 +1,9 @@
 package com.rakestone.simulation.invariant;
 
 import com.rakestone.config.Durability;
+import com.rakestone.fixvenue.FixFrames;
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.CancelAllEntryDecoder;
 import com.rakestone.protocol.sbe.CancelEntryDecoder;
@@ -33,6 +35,7 @@ import java.util.Map;
 import java.util.Set;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.LongHashSet;
+import quickfix.field.ClOrdID;
 
 /**
  * Promise 1: when an event or a venue request is written to a socket, two replicas have held its journal entry. A copy
@@ -112,6 +115,12 @@ final class TwoCopies implements Invariant {
                     frame.buffer().getLong(frame.offset() + VenueNewOrderDecoder.clientOrderIdEncodingOffset());
             if (clientOrderId != 0 && !copiedClientOrderIds.contains(clientOrderId)) {
                 throw createViolation(frame, "client order ID " + clientOrderId);
+            }
+        } else if (frame.schema() == WireFrame.Schema.FIX && FixFrames.isRequest(frame.buffer(), frame.offset())) {
+            FixOrderId id = frame.getFixOrderId(ClOrdID.FIELD);
+            if (id.getStrategyId() != FixOrderId.GATEWAY_STRATEGY_ID
+                    && !copiedClientOrderIds.contains(id.getClientOrderId())) {
+                throw createViolation(frame, "client order ID " + id.getClientOrderId());
             }
         }
     }

@@ -51,8 +51,9 @@ final class VenueArrivals implements Invariant {
         }
         RequestId id =
                 new RequestId(row.getTradingDay(), row.getStrategyId(), row.getClientOrderId(), row.getSessionId());
-        boolean isRepeatedNumber =
-                requestNumbersBySession.put(row.getSessionId(), row.getRequestNumber()) >= row.getRequestNumber();
+        // At a FIX venue the request number is the MsgSeqNum, which QuickFIX/J checks and a new day restarts.
+        boolean isRepeatedNumber = !venue.isFix()
+                && requestNumbersBySession.put(row.getSessionId(), row.getRequestNumber()) >= row.getRequestNumber();
         if (isRepeatedNumber || (id.clientOrderId() != 0 && !arrivedIds.add(id))) {
             throw new AssertionError("DUPLICATE_ARRIVAL: " + venue + " received " + id + " with request number "
                     + row.getRequestNumber() + " again or out of order");

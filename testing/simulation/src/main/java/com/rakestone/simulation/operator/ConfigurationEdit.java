@@ -53,7 +53,8 @@ public enum ConfigurationEdit {
                         old.group(),
                         old.accounts().stream()
                                 .map(account -> exchangeNames(account, "ACCOUNT1", "ACCOUNT2"))
-                                .toList()));
+                                .toList(),
+                        old.fix()));
         }
         return editor.buildConfiguration();
     }
@@ -61,6 +62,11 @@ public enum ConfigurationEdit {
     /** Returns whether the edit must be accepted while every group is on the same trading day, in the same state. */
     boolean isAllowedMidDay() {
         return this == ADD_STRATEGY || this == ADD_VENUE || this == CHANGE_VENUE_ADDRESS;
+    }
+
+    /** A FIX venue and a gateway read the CompIDs of their sessions only when they start. */
+    boolean keepsSessionIds() {
+        return this == ADD_STRATEGY || this == CHANGE_VENUE_ADDRESS || this == MOVE_ACCOUNTS;
     }
 
     private static ClusterConfiguration changeAddress(ClusterConfiguration configuration, Address old) {

@@ -1,5 +1,6 @@
 package com.rakestone.simulation.operator;
 
+import com.rakestone.config.FixVenueSettings;
 import com.rakestone.engine.api.Command;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.replication.Membership;
@@ -111,10 +112,27 @@ public final class RandomOperator {
         days.awaitClosedDay();
     }
 
+    /**
+     * A FIX venue has no cancel port, and must keep its sequence numbers. A reset discards the venue's unsent reports, so
+     * its orders must not outlive their day.
+     */
+    private boolean isSupportedByFix(Operation operation, VenueNode venue) {
+        return switch (operation) {
+            case DIRECT_CANCEL, LEDGER_LOSS -> false;
+            case DAY_CLOSE_WITH_DEAD_VENUE ->
+                cluster.getConfiguration().getVenue(venue.getId()).getFix().sequenceReset()
+                        == FixVenueSettings.SequenceReset.NEVER;
+            default -> true;
+        };
+    }
+
     private void runOperation(Operation operation) {
         Operator operator = cluster.getOperator();
         ReplicaGroup group = Choices.pickElement(random, cluster.getGroups());
         VenueNode venue = Choices.pickElement(random, cluster.getVenues());
+        if (venue.isFix() && !isSupportedByFix(operation, venue)) {
+            return;
+        }
         LOG.info("Operator: {} (group={}, venue={})", operation, group.id(), venue);
         counter.accept(operation.name());
         switch (operation) {

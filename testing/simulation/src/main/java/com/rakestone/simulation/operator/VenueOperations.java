@@ -72,6 +72,9 @@ final class VenueOperations {
         days.closeDay();
         if (executeForVenue(venue, new Command.DetachSessions(venue.getId()), "SESSION_DETACHED")) {
             invariants.getResets().recordDetach(venue);
+            if (venue.isFix()) {
+                days.forbidReopening();
+            }
         }
     }
 

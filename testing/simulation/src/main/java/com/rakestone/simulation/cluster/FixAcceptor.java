@@ -1,0 +1,135 @@
+package com.rakestone.simulation.cluster;
+
+import com.rakestone.config.VenueConfiguration;
+import com.rakestone.fixvenue.FixMarket;
+import com.rakestone.fixvenue.FixVenueOptions;
+import com.rakestone.storage.disk.Disk;
+import com.rakestone.transport.IntervalTimer;
+import com.rakestone.transport.Listener;
+import com.rakestone.transport.Socket;
+import com.rakestone.transport.TransportContext;
+import com.rakestone.venue.VenueSizes;
+import com.rakestone.venue.ledger.Ledger;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import quickfix.ConfigError;
+import quickfix.DefaultMessageFactory;
+import quickfix.DefaultSessionFactory;
+import quickfix.MemoryStoreFactory;
+import quickfix.MessageFactory;
+import quickfix.MessageStore;
+import quickfix.MessageUtils;
+import quickfix.Session;
+import quickfix.SessionFactory;
+import quickfix.SessionID;
+
+/** One process of a FIX venue: QuickFIX/J's own session classes, run in steps on the simulated network and clock. */
+final class FixAcceptor {
+    private static final MessageFactory MESSAGE_FACTORY = new DefaultMessageFactory();
+
+    /** QuickFIX/J checks its heartbeat timeouts this often. */
+    private static final long TIMER_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private final Map<SessionID, Session> sessions = new LinkedHashMap<>();
+    private final List<FixConnection> connections = new ArrayList<>();
+    private final SimulatedCluster cluster;
+    private final FixVenueOptions options;
+    private final Ledger ledger;
+    private final FixMarket market;
+    private final Listener listener;
+    private final IntervalTimer timer;
+
+    /** {@code stores} outlive the process, as the numbers and messages of a venue must. */
+    FixAcceptor(
+            SimulatedCluster cluster,
+            VenueConfiguration venue,
+            TransportContext transport,
+            Disk disk,
+            Map<SessionID, MessageStore> stores) {
+        this.cluster = cluster;
+        options = FixVenueOptions.create(cluster.getConfiguration(), venue.name());
+        VenueSizes sizes = cluster.getOptions().getVenueSizes();
+        ledger = new Ledger(disk, options.ledgerHeader(), sizes.bufferCapacity());
+        market = new FixMarket(options, ledger, sizes, transport.clock(), cluster.getRandom(), this::getSession);
+        market.setSymbols(ClusterOptions.SYMBOLS);
+        listener = transport.network().listen(venue.address().toSocketAddress(), transport.poller());
+        timer = new IntervalTimer(TIMER_INTERVAL_NS, cluster.getTimeNs());
+        SessionFactory factory = new DefaultSessionFactory(
+                market, id -> stores.computeIfAbsent(id, new MemoryStoreFactory()::create), null, MESSAGE_FACTORY);
+        FixClock.callInSimulatedTime(cluster, () -> {
+            options.sessions().values().forEach(id -> sessions.put(id, createSession(factory, id)));
+            market.endPreviousLogons();
+            return sessions;
+        });
+    }
+
+    /** Returns the work count. */
+    int runStep() {
+        return FixClock.callInSimulatedTime(cluster, this::pollConnections);
+    }
+
+    /** A report that the latency switch delays would be on the network, so a crash leaves it in the store. */
+    void storeDelayedReports() {
+        FixClock.callInSimulatedTime(cluster, () -> {
+            market.stopTrading();
+            return market;
+        });
+    }
+
+    /** Returns the host that holds the session's logon. */
+    Optional<String> findLoggedOnHost(int sessionId) {
+        return Optional.ofNullable(sessions.get(options.sessions().get(sessionId)))
+                .filter(Session::isLoggedOn)
+                .map(Session::getRemoteAddress);
+    }
+
+    private int pollConnections() {
+        long ledgerOffset = ledger.getBlockOffset();
+        for (Socket socket = listener.accept(); socket != null; socket = listener.accept()) {
+            connections.add(new FixConnection(socket, logon -> sessions.get(MessageUtils.getReverseSessionID(logon))));
+        }
+        int workCount = 0;
+        for (FixConnection connection : connections) {
+            workCount += connection.receiveMessages();
+        }
+        if (timer.pollTick(cluster.getTimeNs())) {
+            sessions.values().forEach(FixAcceptor::checkTimeouts);
+        }
+        market.advanceTime();
+        for (FixConnection connection : connections) {
+            workCount += connection.flushOutput();
+        }
+        connections.removeIf(FixConnection::isClosed);
+        return workCount + (ledger.getBlockOffset() == ledgerOffset ? 0 : 1);
+    }
+
+    private Session getSession(SessionID id) {
+        return Objects.requireNonNull(sessions.get(id));
+    }
+
+    private Session createSession(SessionFactory factory, SessionID id) {
+        try {
+            Session session = factory.create(id, options.createSessionSettings());
+            // With a memory store and no log, this only leaves the static registry, which all seeds would share.
+            session.close();
+            return session;
+        } catch (ConfigError | IOException cause) {
+            throw new IllegalStateException("cannot create session " + id, cause);
+        }
+    }
+
+    private static void checkTimeouts(Session session) {
+        try {
+            session.next();
+        } catch (IOException cause) {
+            throw new UncheckedIOException(cause);
+        }
+    }
+}
