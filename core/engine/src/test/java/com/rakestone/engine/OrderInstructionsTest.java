@@ -10,6 +10,8 @@ import com.rakestone.protocol.InvalidOrders;
 import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.OrderInstructions.Field;
 import com.rakestone.protocol.OrderTerms;
+import com.rakestone.protocol.OutboundMessage;
+import com.rakestone.protocol.RequestRecord;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.sbe.EventType;
@@ -40,6 +42,21 @@ class OrderInstructionsTest {
         restored.loadSnapshot(new ByteArrayInputStream(Snapshots.takeSnapshot(fixture.engine)));
         assertThat(restored.getDigest()).isEqualTo(fixture.engine.getDigest());
         assertThat(decodeVenueInstructions(restored, 1)).isEqualTo(TAGS);
+    }
+
+    @Test
+    void sequencedReplaceRepeatsTheInstructions() {
+        SequencedLink link = new SequencedLink(fixture);
+        link.logOn();
+        applyOrder(encodeOrder(1));
+        fixture.replaceOrder(buy(2, 5, 20), 1);
+
+        OutboundMessage replace = link.takeOutput().get(1);
+        byte[] bytes = new byte[OrderInstructions.LENGTH];
+        RequestRecord.copyInstructions(replace.getWords(), replace.getOffset(), bytes, 0);
+
+        assertThat(replace.getType()).isEqualTo(OutboundMessage.Type.REPLACE);
+        assertThat(OrderInstructions.copyOf(bytes, 0)).isEqualTo(TAGS);
     }
 
     @Test

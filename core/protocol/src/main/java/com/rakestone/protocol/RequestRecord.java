@@ -57,7 +57,7 @@ public final class RequestRecord {
         }
     }
 
-    /** The words there are valid only in a NEW request for which {@link OrderTerms#hasInstructions} holds. */
+    /** The words there are valid only if {@link OrderTerms#hasInstructions} holds, in a NEW request or a sequenced REPLACE. */
     public static int getInstructionsOffset(long[] words, int offset) {
         return words.length / 2 + offset;
     }

@@ -82,6 +82,18 @@ class FixConfigurationTest {
     }
 
     @Test
+    void documentedExampleIsValid() {
+        Path file = directory.resolve("cluster.toml");
+        ClusterConfigurationTest.build(new ClusterBuilder().venueNames(List.of("ALPHA")), directory)
+                .write(file);
+        String example =
+                TextFiles.read(Path.of("../../docs/operating/fix-venues.md")).split("```(toml)?", -1)[1];
+        TextFiles.write(file, TextFiles.read(file) + example);
+
+        assertThat(ClusterConfiguration.read(file).getVenue("BRAVO").isFix()).isTrue();
+    }
+
+    @Test
     void watchdogIsRefusedWhereAKillLosesData() {
         ClusterConfiguration configuration =
                 readEditedFile("", "").withOverrides(List.of("gateway.watchdog_timeout_ms=250"));

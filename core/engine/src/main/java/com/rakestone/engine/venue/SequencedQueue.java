@@ -8,6 +8,7 @@ import com.rakestone.engine.state.OutboundSlotTable;
 import com.rakestone.engine.state.RequestTable;
 import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.state.State;
+import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.RequestRecord;
 
@@ -92,11 +93,24 @@ public final class SequencedQueue implements OutboundQueue {
             return;
         }
         requests.copyRequest(number, target.getWords(), target.getOffset());
+        if (target.getType() == OutboundMessage.Type.REPLACE) {
+            copyInstructions(request, target.getWords(), target.getOffset());
+        }
         if (slots.isSet(row, OutboundSlotTable.IS_RETRY)) {
             RequestRecord.clearClientOrderId(target.getWords(), target.getOffset());
         }
         if (isResent && target.getType() != OutboundMessage.Type.CANCEL && isCanceled(request)) {
             RequestRecord.markWithheld(target.getWords(), target.getOffset());
+        }
+    }
+
+    /** A replace restates the whole order, so the venue would drop an instruction that it omits. */
+    private void copyInstructions(int request, long[] words, int offset) {
+        if (OrderTerms.hasInstructions(RequestRecord.getAttributes(words, offset))) {
+            state.orders.instructions.copyInstructions(
+                    state.requests.getInt(request, RequestTable.ORDER),
+                    words,
+                    RequestRecord.getInstructionsOffset(words, offset));
         }
     }
 

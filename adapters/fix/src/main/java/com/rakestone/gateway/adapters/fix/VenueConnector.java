@@ -119,7 +119,7 @@ final class VenueConnector implements AutoCloseable {
         if (isProbe != isProbeDue) {
             // A probe's socket has no TLS, so it must never carry a logon.
             isProbe = isProbeDue;
-            close();
+            restartAttempts(nowNs);
         }
         try {
             if (connectingSocket == null && address != null && nowNs - attemptStartTimeNs >= retryIntervalNs) {

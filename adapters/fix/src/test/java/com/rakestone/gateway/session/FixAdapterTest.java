@@ -1,0 +1,179 @@
+package com.rakestone.gateway.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rakestone.config.Address;
+import com.rakestone.config.ClusterBuilder;
+import com.rakestone.config.ClusterConfiguration;
+import com.rakestone.config.VenueProtocolName;
+import com.rakestone.gateway.adapters.fix.FixProtocol;
+import com.rakestone.gateway.pipeline.PipelineFixture;
+import com.rakestone.protocol.sbe.InboundMessageEntryDecoder;
+import com.rakestone.protocol.sbe.InboundType;
+import com.rakestone.protocol.sbe.SessionControlEntryDecoder;
+import com.rakestone.protocol.sbe.SessionControlType;
+import com.rakestone.transport.Listener;
+import com.rakestone.transport.Socket;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+/** One adapter on a simulated network, with no state machine behind it, so nothing supplies a message to send. */
+class FixAdapterTest {
+    private static final long EPOCH = 3;
+
+    private final PipelineFixture environment = new PipelineFixture();
+    private final Listener listener = listen();
+    private final List<Socket> venueSockets = new ArrayList<>();
+    private final List<PipelineFixture.Message> entries = new ArrayList<>();
+    private final VenueAdapter adapter = createAdapter(1);
+
+    @Test
+    void standbyProbesWithoutSendingAByte() throws IOException {
+        runCycles(adapter, 2_500);
+
+        assertThat(venueSockets).hasSize(3);
+        for (Socket socket : venueSockets) {
+            assertThat(socket.read(ByteBuffer.allocate(1))).isEqualTo(-1);
+        }
+        assertThat(adapter.isDirectlyReachable()).isTrue();
+        assertThat(entries).isEmpty();
+    }
+
+    @Test
+    void primaryLosesAFailedVenueOnlyAfterAStandbyHas() {
+        VenueAdapter primary = createAdapter(1);
+        primary.setServingEpoch(EPOCH);
+        runCycles(adapter, 1_001);
+        runCycles(primary, 1);
+        listener.close();
+        venueSockets.forEach(Socket::close);
+
+        runCycles(adapter, 1_001);
+        runCycles(primary, 1);
+        assertThat(List.of(adapter.isDirectlyReachable(), primary.isDirectlyReachable()))
+                .containsExactly(false, true);
+
+        runCycles(primary, 2_500);
+        assertThat(primary.isDirectlyReachable()).isFalse();
+        assertThat(primary.getLastFailure()).contains("Connection refused");
+    }
+
+    @Test
+    void garbledInputIsJournaledAndTheSessionReconnects() throws IOException {
+        adapter.setServingEpoch(EPOCH);
+        runCycles(adapter, 10);
+
+        venueSockets.get(0).write(StandardCharsets.US_ASCII.encode("HTTP/1.1 400 Bad Request"));
+        runCycles(adapter, 100);
+
+        assertThat(PipelineFixture.filterByType(entries, InboundMessageEntryDecoder.TEMPLATE_ID))
+                .extracting(entry ->
+                        entry.decodeWith(new InboundMessageEntryDecoder()).type())
+                .containsExactly(InboundType.GARBLED);
+        assertThat(listConnectionEvents())
+                .containsExactly(SessionControlType.CONNECT, SessionControlType.DISCONNECT, SessionControlType.CONNECT);
+        assertThat(adapter.getLastFailure()).contains("does not start with 8=FIX.4.4");
+    }
+
+    @Test
+    void silentConnectionIsReplaced() {
+        adapter.setServingEpoch(EPOCH);
+
+        runCycles(adapter, 2_900);
+        assertThat(venueSockets).hasSize(1);
+
+        runCycles(adapter, 300);
+        assertThat(venueSockets).hasSize(2);
+        assertThat(adapter.getLastFailure()).isEqualTo("the venue sent no message for 3 s");
+    }
+
+    @Test
+    void refusedLogonsBackOffToOneASecond() {
+        adapter.setServingEpoch(EPOCH);
+
+        assertThat(countRefusedLogons(1_000)).isBetween(15, 20);
+        countRefusedLogons(20_000);
+        assertThat(countRefusedLogons(5_000)).isEqualTo(5);
+    }
+
+    @Test
+    void sessionThatTheFileLacksConnectsNowhereAndSaysWhy() {
+        VenueAdapter unconfigured = createAdapter(2);
+        unconfigured.setServingEpoch(EPOCH);
+
+        runCycles(unconfigured, 100);
+
+        assertThat(venueSockets).isEmpty();
+        assertThat(unconfigured.getLastFailure()).contains("[sessions.fix] table for session 2", "restart");
+    }
+
+    private int countRefusedLogons(int durationMs) {
+        int logonCount = 0;
+        for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
+            runCycles(adapter, 1);
+            logonCount += venueSockets.size();
+            venueSockets.forEach(Socket::close);
+            venueSockets.clear();
+        }
+        return logonCount;
+    }
+
+    private List<SessionControlType> listConnectionEvents() {
+        return PipelineFixture.filterByType(entries, SessionControlEntryDecoder.TEMPLATE_ID).stream()
+                .map(entry -> entry.decodeWith(new SessionControlEntryDecoder()).type())
+                .filter(type -> type != SessionControlType.TIMER)
+                .toList();
+    }
+
+    private void runCycles(VenueAdapter target, int durationMs) {
+        environment.runCycles(durationMs, () -> {
+            target.pollConnection(environment.getTimeNs());
+            target.sendRequests(environment.getTimeNs());
+            target.receiveReports(Integer.MAX_VALUE);
+            entries.addAll(PipelineFixture.drainEntries(environment.channels.sequencer().venueEntries));
+            Optional.ofNullable(listener.accept()).ifPresent(venueSockets::add);
+        });
+    }
+
+    private Listener listen() {
+        return environment.transport.network().listen(PipelineFixture.ADDRESS, environment.transport.poller());
+    }
+
+    private VenueAdapter createAdapter(int sessionId) {
+        AtomicInteger port = new AtomicInteger(1);
+        ClusterConfiguration configuration = new ClusterBuilder()
+                .venueNames(List.of("ALPHA"))
+                .fixVenues(name -> true, List.of("tls=off"))
+                .build(1, Path.of("cluster"), () -> Address.ofLoopback(port.getAndIncrement()));
+        VenueProtocol protocol = FixProtocol.create(configuration, 1);
+        SessionContext context = new SessionContext(
+                environment.transport,
+                environment::getTimeNs,
+                PipelineFixture.BUFFER_SIZES,
+                environment.channels.sequencer().venueEntries,
+                1,
+                1,
+                List.of(),
+                epoch -> {});
+        SessionChannel channel = new SessionChannel();
+        channel.mayConnect = true;
+        SessionEndpoint endpoint = new SessionEndpoint(
+                sessionId,
+                "ALPHA",
+                VenueProtocolName.FIX,
+                PipelineFixture.ADDRESS,
+                PipelineFixture.SECRET.deriveCredential(
+                        configuration.getVenue(1).getTradePrincipal()));
+        SessionJournal journal =
+                new SessionJournal(sessionId, context, protocol, () -> {}, channel, new AtomicLong()::incrementAndGet);
+        return protocol.adapterFactory().createAdapter(context, endpoint, journal);
+    }
+}
