@@ -4,6 +4,7 @@ import com.rakestone.config.ClusterBuilder;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.KeyDirectory;
 import com.rakestone.config.Layout;
+import com.rakestone.config.VenueProtocolName;
 import com.rakestone.supervisor.ClusterDirectory;
 import com.rakestone.supervisor.FileTrees;
 import com.rakestone.supervisor.LoopbackPorts;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -26,7 +28,8 @@ public final class StartupTraining {
     private StartupTraining() {}
 
     public static void main(String[] arguments) throws IOException {
-        WarmUp.start(Duration.ofMillis(500), Layout.SHARED, () -> false).join();
+        WarmUp.start(Duration.ofMillis(500), Layout.SHARED, Set.of(VenueProtocolName.SIMULATED), () -> false)
+                .join();
         Path directory = Files.createTempDirectory("rakestone-training");
         try {
             Path file = ClusterDirectory.getConfigurationFile(directory);

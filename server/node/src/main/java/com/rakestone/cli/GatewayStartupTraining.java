@@ -2,8 +2,10 @@ package com.rakestone.cli;
 
 import com.rakestone.cli.node.NodeLibraries;
 import com.rakestone.config.Layout;
+import com.rakestone.config.VenueProtocolName;
 import com.rakestone.warmup.WarmUp;
 import java.time.Duration;
+import java.util.Set;
 
 /** Loads the classes that a restarting gateway needs. The launcher runs it to create a class data archive. */
 public final class GatewayStartupTraining {
@@ -13,7 +15,8 @@ public final class GatewayStartupTraining {
         NodeLibraries.loadAsync().join();
         // From JDK 25, the archive keeps the profiles of the methods that this makes hot.
         WarmUp.startReplay().join();
-        WarmUp.start(Duration.ofSeconds(1), Layout.SHARED, () -> false).join();
+        WarmUp.start(Duration.ofSeconds(1), Layout.SHARED, Set.of(VenueProtocolName.values()), () -> false)
+                .join();
         GatewayMain.main(new String[] {"gateway", "--help"});
     }
 }

@@ -1,8 +1,10 @@
 package com.rakestone.warmup;
 
 import com.rakestone.config.Layout;
+import com.rakestone.config.VenueProtocolName;
 import com.rakestone.transport.IntervalTimer;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -26,13 +28,14 @@ public final class WarmUp {
 
     /**
      * Trades on a daemon thread for a total of {@code duration} after the first accepted order, but not while
-     * {@code isSuspended} is true. {@code layout} is that of the real cluster.
+     * {@code isSuspended} is true. {@code layout} and {@code protocols} are those of the real cluster.
      */
-    public static CompletableFuture<Void> start(Duration duration, Layout layout, BooleanSupplier isSuspended) {
+    public static CompletableFuture<Void> start(
+            Duration duration, Layout layout, Set<VenueProtocolName> protocols, BooleanSupplier isSuspended) {
         if (duration.isZero()) {
             return CompletableFuture.completedFuture(null);
         }
-        return CompletableFuture.runAsync(() -> runFor(duration, layout, isSuspended), WarmUp::startThread);
+        return CompletableFuture.runAsync(() -> runFor(duration, layout, protocols, isSuspended), WarmUp::startThread);
     }
 
     /** Applies entries to a private state machine on a daemon thread, which takes about 0.5 s in a cold JVM. */
@@ -47,7 +50,8 @@ public final class WarmUp {
     }
 
     /** A suspension can last all day, so it closes the private cluster. Returns the number of accepted orders. */
-    static long runFor(Duration duration, Layout layout, BooleanSupplier isSuspended) {
+    static long runFor(
+            Duration duration, Layout layout, Set<VenueProtocolName> protocols, BooleanSupplier isSuspended) {
         long remainingNs = duration.toNanos();
         long orderCount = 0;
         while (remainingNs > 0) {
@@ -55,7 +59,7 @@ public final class WarmUp {
                 LockSupport.parkNanos(SUSPENSION_POLL_INTERVAL_NS);
                 continue;
             }
-            try (WarmUpCluster cluster = new WarmUpCluster(layout)) {
+            try (WarmUpCluster cluster = new WarmUpCluster(layout, protocols)) {
                 awaitFirstOrder(cluster, isSuspended);
                 long deadlineNs = System.nanoTime() + remainingNs;
                 runUntil(cluster, () -> System.nanoTime() - deadlineNs >= 0 || isSuspended.getAsBoolean());

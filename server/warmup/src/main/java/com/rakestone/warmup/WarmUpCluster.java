@@ -6,9 +6,11 @@ import com.rakestone.config.ClusterBuilder;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.GroupConfiguration;
 import com.rakestone.config.Layout;
+import com.rakestone.config.SessionConfiguration;
 import com.rakestone.config.StrategyClients;
 import com.rakestone.config.StrategyConfiguration;
 import com.rakestone.config.VenueConfiguration;
+import com.rakestone.config.VenueProtocolName;
 import com.rakestone.gateway.GatewayIdentity;
 import com.rakestone.gateway.StageThreads;
 import com.rakestone.gateway.pipeline.Stage;
@@ -26,6 +28,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -40,15 +43,23 @@ final class WarmUpCluster implements StageThreads, AutoCloseable {
     private final TransportContext transport;
     private final List<WarmUpGateway> gateways = new ArrayList<>();
     private final List<VenueAgent> venues = new ArrayList<>();
+    private final List<WarmUpFixVenue> fixVenues = new ArrayList<>();
     private final List<WarmUpStrategy> strategies = new ArrayList<>();
     private int faultCount;
 
-    WarmUpCluster(Layout layout) {
+    WarmUpCluster(Layout layout, Set<VenueProtocolName> protocols) {
         Network network = new LoopbackNetwork();
         transport = new TransportContext(network, network.createPoller(), SystemNanoClock.INSTANCE, new SecureRandom());
         ClusterSecret secret = ClusterSecret.generate(CLUSTER_ID, transport.random());
-        ClusterConfiguration configuration = createConfiguration(layout);
-        configuration.venues().forEach(venue -> venues.add(createVenue(venue, secret)));
+        ClusterConfiguration configuration = createConfiguration(layout, protocols);
+        for (SessionConfiguration session : configuration.sessions()) {
+            VenueConfiguration venue = configuration.getVenue(session.venue());
+            if (venue.isFix()) {
+                fixVenues.add(new WarmUpFixVenue(venue, session, transport));
+            } else {
+                venues.add(createVenue(venue, secret));
+            }
+        }
         for (GroupConfiguration group : configuration.groups()) {
             for (int replicaId = 0; replicaId < GroupConfiguration.REPLICA_COUNT; replicaId++) {
                 gateways.add(
@@ -78,6 +89,7 @@ final class WarmUpCluster implements StageThreads, AutoCloseable {
         strategies.forEach(WarmUpStrategy::runDutyCycle);
         gateways.forEach(WarmUpGateway::runDutyCycle);
         venues.forEach(VenueAgent::doWork);
+        fixVenues.forEach(WarmUpFixVenue::runDutyCycle);
     }
 
     /** Ends the primary's epoch in each of the three ways in turn. */
@@ -105,15 +117,20 @@ final class WarmUpCluster implements StageThreads, AutoCloseable {
         CloseHelper.closeAll(strategies);
         CloseHelper.closeAll(gateways);
         venues.forEach(VenueAgent::onClose);
+        CloseHelper.closeAll(fixVenues);
         transport.poller().close();
     }
 
-    private static ClusterConfiguration createConfiguration(Layout layout) {
+    private static ClusterConfiguration createConfiguration(Layout layout, Set<VenueProtocolName> protocols) {
         AtomicInteger port = new AtomicInteger();
         return new ClusterBuilder()
                 .layout(layout)
                 .groupCount(1)
                 .venueNames(WarmUpMarket.VENUES)
+                .fixVenues(
+                        name -> protocols.contains(VenueProtocolName.FIX)
+                                && (protocols.size() == 1 || name.equals(WarmUpMarket.VENUES.get(0))),
+                        List.of("sequence_reset=never", "probe_interval_ms=0"))
                 .strategies(IntStream.rangeClosed(1, STRATEGY_COUNT)
                         .mapToObj(id -> new StrategyConfiguration(id, WarmUpMarket.ACCOUNTS, 1))
                         .toList())

@@ -1,5 +1,6 @@
 package com.rakestone.warmup;
 
+import com.rakestone.config.VenueProtocolName;
 import com.rakestone.eventstore.EventStoreOptions;
 import com.rakestone.gateway.Gateway;
 import com.rakestone.gateway.GatewayEnvironment;
@@ -7,7 +8,9 @@ import com.rakestone.gateway.GatewayIdentity;
 import com.rakestone.gateway.GatewayOptions;
 import com.rakestone.gateway.StageAgent;
 import com.rakestone.gateway.StageThreads;
+import com.rakestone.gateway.adapters.fix.FixProtocol;
 import com.rakestone.gateway.adapters.simulated.SimulatedAdapter;
+import com.rakestone.gateway.session.VenueProtocol;
 import com.rakestone.gateway.state.HeapBudget;
 import com.rakestone.gateway.state.StateOptions;
 import com.rakestone.replication.Replica;
@@ -45,13 +48,14 @@ final class WarmUpGateway implements AutoCloseable {
     WarmUpGateway(GatewayIdentity identity, StageThreads threads) {
         this.identity = identity;
         Disk disk = new MemoryDisk(SECTOR_LENGTH);
+        VenueProtocol fixProtocol = FixProtocol.create(identity.configuration(), identity.groupId());
         environment = new GatewayEnvironment(
                 threads,
                 new SystemEpochNanoClock(),
                 disk,
                 disk,
                 SyncMarker.inMemory(identity.toReplicaIdentity()),
-                protocol -> SimulatedAdapter.PROTOCOL,
+                protocol -> protocol == VenueProtocolName.FIX ? fixProtocol : SimulatedAdapter.PROTOCOL,
                 WarmUpMarket::createInitialData,
                 List::of);
         Storage.format(disk, identity.toReplicaIdentity(), createOptions().storage());

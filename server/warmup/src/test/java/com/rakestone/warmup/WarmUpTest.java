@@ -3,7 +3,9 @@ package com.rakestone.warmup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.config.Layout;
+import com.rakestone.config.VenueProtocolName;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -11,16 +13,19 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WarmUpTest {
+    private static final Set<VenueProtocolName> SIMULATED_ONLY = Set.of(VenueProtocolName.SIMULATED);
+
     private long acceptedAtLastFault;
     private long acceptedSinceLastFault;
 
     @Test
     void suspendedTimeDoesNotCountTowardsDuration() {
         AtomicBoolean isSuspended = new AtomicBoolean(true);
-        CompletableFuture<Void> warmUp = WarmUp.start(Duration.ofMillis(1), Layout.SHARED, isSuspended::get);
+        CompletableFuture<Void> warmUp =
+                WarmUp.start(Duration.ofMillis(1), Layout.SHARED, SIMULATED_ONLY, isSuspended::get);
 
         assertThat(warmUp).failsWithin(Duration.ofMillis(400)).withThrowableOfType(TimeoutException.class);
         isSuspended.set(false);
@@ -29,15 +34,15 @@ class WarmUpTest {
 
     @Test
     void clusterStartDoesNotCountTowardsDuration() {
-        assertThat(WarmUp.runFor(Duration.ofMillis(1), Layout.SHARED, () -> false))
+        assertThat(WarmUp.runFor(Duration.ofMillis(1), Layout.SHARED, SIMULATED_ONLY, () -> false))
                 .isPositive();
     }
 
     @ParameterizedTest
-    @EnumSource(Layout.class)
+    @CsvSource({"SHARED, SIMULATED", "PER_VENUE, SIMULATED", "PER_ACCOUNT, SIMULATED", "SHARED, FIX"})
     @Timeout(value = 2, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-    void clusterStillTradesAfterEachKindOfTakeover(Layout layout) {
-        try (WarmUpCluster cluster = new WarmUpCluster(layout)) {
+    void clusterStillTradesAfterEachKindOfTakeover(Layout layout, VenueProtocolName protocol) {
+        try (WarmUpCluster cluster = new WarmUpCluster(layout, Set.of(protocol))) {
             WarmUp.runUntil(cluster, () -> {
                 if (cluster.getFaultCount() <= 3) {
                     acceptedAtLastFault = cluster.getAcceptedOrderCount();

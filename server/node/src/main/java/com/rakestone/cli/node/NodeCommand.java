@@ -7,12 +7,14 @@ import com.rakestone.cli.ErrorReporter;
 import com.rakestone.cli.ExitCodes;
 import com.rakestone.config.Address;
 import com.rakestone.config.NodeTuning;
+import com.rakestone.config.VenueConfiguration;
 import com.rakestone.storage.disk.StorageException;
 import com.rakestone.warmup.WarmUp;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Mixin;
@@ -87,7 +89,13 @@ abstract class NodeCommand extends BaseCommand {
     }
 
     private CompletableFuture<@Nullable Void> startWarmUp(Duration duration, BooleanSupplier isSuspended) {
-        return logFailure(WarmUp.start(duration, configuration.get().deriveLayout(), isSuspended));
+        return logFailure(WarmUp.start(
+                duration,
+                configuration.get().deriveLayout(),
+                configuration.get().venues().stream()
+                        .map(VenueConfiguration::protocol)
+                        .collect(Collectors.toSet()),
+                isSuspended));
     }
 
     private static CompletableFuture<@Nullable Void> logFailure(CompletableFuture<Void> warmUp) {
