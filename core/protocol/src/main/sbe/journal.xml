@@ -572,6 +572,7 @@
     <field name="sessionId" id="5" type="uint16"/>
     <field name="type" id="6" type="SessionControlType"/>
     <field name="resetPolicy" id="7" type="SequenceResetPolicy"/>
+    <field name="mainSessionId" id="8" type="uint16" description="0 unless the session is a spare"/>
   </sbe:message>
 
   <!-- From version 3. A message from the venue of a sequenced session. InboundMessage describes the fields. -->

@@ -22,15 +22,17 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** The primary's end of sequenced session 1: it journals connections and inbound messages, and reads the output. */
+/** The primary's end of a sequenced session: it journals connections and inbound messages, and reads the output. */
 final class SequencedLink {
     static final int SESSION_ID = 1;
     static final int REPORT_TIMEOUT_MS = 2000;
 
     final EngineFixture fixture;
+    final int sessionId;
     final OutboundQueue queue;
     SequenceResetPolicy resetPolicy = SequenceResetPolicy.NEVER;
     int maxRequestsPerSecond;
+    int mainSessionId;
     int tradingDay = EngineFixture.FIRST_DAY;
 
     /** The number of the next message of {@link #receive}. */
@@ -40,8 +42,13 @@ final class SequencedLink {
     private long logonNumber;
 
     SequencedLink(EngineFixture fixture) {
+        this(fixture, SESSION_ID);
+    }
+
+    SequencedLink(EngineFixture fixture, int sessionId) {
+        this.sessionId = sessionId;
         this.fixture = fixture;
-        queue = fixture.engine.getOutboundQueue(SESSION_ID);
+        queue = fixture.engine.getOutboundQueue(sessionId);
     }
 
     /** Returns text such as {@code 3 NEW_ORDER 7} or {@code 4 CANCEL 8 of 7 resent}. */
@@ -82,9 +89,10 @@ final class SequencedLink {
                 .heartbeatIntervalMs(1000)
                 .reportTimeoutMs(REPORT_TIMEOUT_MS)
                 .maxRequestsPerSecond(maxRequestsPerSecond)
-                .sessionId(SESSION_ID)
+                .sessionId(sessionId)
                 .type(type)
-                .resetPolicy(resetPolicy));
+                .resetPolicy(resetPolicy)
+                .mainSessionId(mainSessionId));
     }
 
     List<Event> fireTimer(long elapsedMs) {
@@ -103,7 +111,7 @@ final class SequencedLink {
                 message.convertToGapFill();
                 fixture.applyEntry(new OrderWithheldEntryEncoder()
                         .wrap(fixture.body, 0)
-                        .sessionId(SESSION_ID)
+                        .sessionId(sessionId)
                         .requestNumber(RequestRecord.getNumber(message.getWords(), 0)));
             }
         }
@@ -118,7 +126,7 @@ final class SequencedLink {
         int bodyLength = InboundMessageCodec.computeBodyLength(message);
         UnsafeBuffer frame = new UnsafeBuffer(new byte[Frame.HEADER_LENGTH + bodyLength]);
         int bodyOffset = Frame.putHeader(frame, 0, InboundMessageEntryEncoder.TEMPLATE_ID, bodyLength);
-        new InboundMessageCodec().encodeBody(SESSION_ID, message, frame, bodyOffset);
+        new InboundMessageCodec().encodeBody(sessionId, message, frame, bodyOffset);
         return fixture.applyFrame(frame.byteArray());
     }
 

@@ -47,8 +47,13 @@ public abstract class CommonClusterOptions {
             description = "The FIX sessions of each group at each venue (default: 1, or as many as the rate needs).")
     protected int fixSessionCount;
 
+    @Option(
+            names = "--fix-spares",
+            description = "Give each FIX session a spare, which takes new orders while its logon is blocked.")
+    protected boolean hasFixSpares;
+
     protected VenueProtocolOptions createVenueProtocolOptions() {
-        return new VenueProtocolOptions(venueProtocol, fixSettings, fixSessionCount);
+        return new VenueProtocolOptions(venueProtocol, fixSettings, fixSessionCount, hasFixSpares);
     }
 
     /** Returns the assignments to cluster.toml. */

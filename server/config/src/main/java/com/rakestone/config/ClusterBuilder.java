@@ -30,6 +30,7 @@ public final class ClusterBuilder {
     private Predicate<String> isFixVenue = name -> false;
     private List<String> fixOverrides = List.of();
     private int fixSessionCount = 1;
+    private boolean hasFixSpares;
     private final List<String> overrides = new ArrayList<>();
 
     /** Returns strategies 1 to {@code count}. Strategy N trades the account {@code ACCOUNTN}. */
@@ -74,6 +75,12 @@ public final class ClusterBuilder {
     public ClusterBuilder fixVenues(Predicate<String> isFixVenue, List<String> assignments) {
         this.isFixVenue = isFixVenue;
         fixOverrides = List.copyOf(assignments);
+        return this;
+    }
+
+    /** Gives each FIX session a spare. */
+    public ClusterBuilder fixSpares(boolean isEnabled) {
+        hasFixSpares = isEnabled;
         return this;
     }
 
@@ -184,6 +191,11 @@ public final class ClusterBuilder {
                     int sessionId = sessions.size() + 1;
                     sessions.add(new SessionConfiguration(sessionId, venue, groupId, sessionAccounts)
                             .withFix(new FixSessionSettings("FIRM" + sessionId)));
+                    if (hasFixSpares) {
+                        sessions.add(new SessionConfiguration(sessionId + 1, venue, groupId, List.of())
+                                .withFix(new FixSessionSettings(
+                                        "FIRM" + (sessionId + 1), Optional.empty(), Optional.of(sessionId))));
+                    }
                 }
             }
         }

@@ -87,6 +87,7 @@ final class ConfigurationRules {
                         identities.add(List.of(session.venue(), senderCompId)),
                         keyPath + ".sender_comp_id",
                         senderCompId + " is used twice at venue " + session.venue());
+                checkSpare(session, keyPath + ".spare_for", sessions.subList(0, index), sessions);
             } else {
                 require(
                         session.fix().isEmpty(),
@@ -101,6 +102,35 @@ final class ConfigurationRules {
                 gateway.watchdogTimeoutMs() == 0 || durability == Durability.DISK,
                 "gateway.watchdog_timeout_ms",
                 gateway.watchdogTimeoutMs() + " needs durability = \"disk\", because a kill loses unsynced entries");
+    }
+
+    private static void checkSpare(
+            SessionConfiguration spare,
+            String keyPath,
+            List<SessionConfiguration> earlierSessions,
+            List<SessionConfiguration> sessions) {
+        if (spare.getMainSessionId().isEmpty()) {
+            return;
+        }
+        int mainId = spare.getMainSessionId().orElseThrow();
+        require(
+                sessions.stream()
+                        .anyMatch(main -> main.id() == mainId
+                                && main.getMainSessionId().isEmpty()
+                                && main.group() == spare.group()
+                                && main.venue().equals(spare.venue())),
+                keyPath,
+                mainId + " is not the ID of a session of group " + spare.group() + " at venue " + spare.venue()
+                        + " that is not a spare itself");
+        require(
+                earlierSessions.stream()
+                        .noneMatch(other -> other.getMainSessionId().equals(spare.getMainSessionId())),
+                keyPath,
+                "session " + mainId + " already has a spare");
+        require(
+                spare.accounts().isEmpty(),
+                keyPath,
+                "a spare takes the accounts of session " + mainId + ", and must list none");
     }
 
     static void checkAdminKeys(List<AdminKeyConfiguration> adminKeys) {

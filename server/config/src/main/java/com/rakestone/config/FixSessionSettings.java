@@ -10,8 +10,9 @@ import java.util.Optional;
  * The {@code [sessions.fix]} table: the identity of one FIX session.
  *
  * @param credentialsFile has one {@code TAG=VALUE} on each line, such as {@code 554=password}, for the Logon
+ * @param spareFor the session whose new orders this one takes while that session cannot log on
  */
-public record FixSessionSettings(String senderCompId, Optional<Path> credentialsFile) {
+public record FixSessionSettings(String senderCompId, Optional<Path> credentialsFile, Optional<Integer> spareFor) {
     private static final int MAX_CREDENTIAL_COUNT = 16;
 
     public FixSessionSettings {
@@ -20,7 +21,7 @@ public record FixSessionSettings(String senderCompId, Optional<Path> credentials
     }
 
     public FixSessionSettings(String senderCompId) {
-        this(senderCompId, Optional.empty());
+        this(senderCompId, Optional.empty(), Optional.empty());
     }
 
     /** Reads the credentials file, or throws an {@link InvalidInputException} that names the line but not its value. */

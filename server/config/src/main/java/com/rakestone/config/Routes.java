@@ -16,6 +16,9 @@ public final class Routes {
     Routes(List<SessionConfiguration> sessions) {
         for (int index = 0; index < sessions.size(); index++) {
             SessionConfiguration session = sessions.get(index);
+            if (session.getMainSessionId().isPresent()) {
+                continue;
+            }
             for (String account : session.accounts().isEmpty() ? List.of(UNLISTED_ACCOUNT) : session.accounts()) {
                 addRoute(account, session, "sessions[" + index + "].accounts");
             }

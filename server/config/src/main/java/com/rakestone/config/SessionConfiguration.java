@@ -31,6 +31,11 @@ public record SessionConfiguration(
         return fix.orElseThrow(() -> new InvalidInputException("session " + id + " has no [sessions.fix] table"));
     }
 
+    /** Is empty unless this is a spare session, which has no route. */
+    public Optional<Integer> getMainSessionId() {
+        return fix.flatMap(FixSessionSettings::spareFor);
+    }
+
     public SessionConfiguration withFix(FixSessionSettings settings) {
         return new SessionConfiguration(id, venue, group, accounts, Optional.of(settings));
     }

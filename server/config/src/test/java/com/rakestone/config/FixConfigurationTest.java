@@ -60,6 +60,8 @@ class FixConfigurationTest {
             "SYM1=ABC"       | "A=X", "B=X"    | symbols: 'B=X' repeats a name
             protocol = "fix" | ''              | venues[4].fix: this table needs protocol
             venue = "ECHO"   | venue = "ALPHA" | sessions[4].fix: venue ALPHA does not have protocol
+            credentials_file = "echo.credentials" | spare_for = 9 | sessions[4].fix.spare_for: 9 is not the ID of a session
+            credentials_file = "echo.credentials" | spare_for = 1 | 1 is not the ID of a session of group 1 at venue ECHO
             """)
     void invalidSettingIsNamed(String original, String replacement, String expectedMessage) {
         assertThatThrownBy(() -> readEditedFile(original, replacement))
@@ -100,6 +102,18 @@ class FixConfigurationTest {
 
         assertThatThrownBy(() -> configuration.withOverrides(List.of("durability=memory")))
                 .hasMessageContaining("watchdog_timeout_ms: 250 needs durability");
+    }
+
+    @Test
+    void spareSessionGetsNoRoute() {
+        ClusterConfiguration configuration = ClusterConfigurationTest.build(
+                new ClusterBuilder().fixVenues(name -> true, List.of()).fixSpares(true), directory);
+        configuration.write(directory.resolve("copy.toml"));
+
+        assertThat(ClusterConfiguration.read(directory.resolve("copy.toml"))).isEqualTo(configuration);
+        assertThat(new Routes(configuration.sessions()).getSessions("ACCOUNT1"))
+                .extracting(SessionConfiguration::id)
+                .containsExactly(1, 3, 5, 7);
     }
 
     private ClusterConfiguration readEditedFile(String original, String replacement) {

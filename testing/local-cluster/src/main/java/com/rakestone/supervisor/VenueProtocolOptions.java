@@ -11,7 +11,8 @@ import java.util.List;
  * @param fixOverrides assignments to each venue's {@code fix} table
  * @param fixSessionCount the sessions of each group at each venue; 0 selects the command's default
  */
-public record VenueProtocolOptions(VenueProtocolName protocol, List<String> fixOverrides, int fixSessionCount) {
+public record VenueProtocolOptions(
+        VenueProtocolName protocol, List<String> fixOverrides, int fixSessionCount, boolean hasFixSpares) {
     private static final int MAX_FIX_SESSION_COUNT = 16;
 
     public VenueProtocolOptions {
@@ -19,8 +20,8 @@ public record VenueProtocolOptions(VenueProtocolName protocol, List<String> fixO
             throw new InvalidInputException(
                     "--fix-sessions " + fixSessionCount + " is not from 1 to " + MAX_FIX_SESSION_COUNT);
         }
-        if (protocol != VenueProtocolName.FIX && (fixSessionCount != 0 || !fixOverrides.isEmpty())) {
-            throw new InvalidInputException("--set-fix and --fix-sessions need --venue-protocol fix");
+        if (protocol != VenueProtocolName.FIX && (fixSessionCount != 0 || hasFixSpares || !fixOverrides.isEmpty())) {
+            throw new InvalidInputException("--set-fix, --fix-sessions and --fix-spares need --venue-protocol fix");
         }
     }
 
@@ -30,6 +31,7 @@ public record VenueProtocolOptions(VenueProtocolName protocol, List<String> fixO
 
     public void configureBuilder(ClusterBuilder builder, long defaultFixSessionCount) {
         builder.fixVenues(name -> isFix(), fixOverrides)
+                .fixSpares(hasFixSpares)
                 .fixSessionCount(
                         fixSessionCount == 0
                                 ? (int) Math.min(defaultFixSessionCount, MAX_FIX_SESSION_COUNT)

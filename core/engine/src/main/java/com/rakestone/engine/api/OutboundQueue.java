@@ -7,8 +7,11 @@ import com.rakestone.protocol.OutboundMessage;
  * outbound message number with its content. An {@link OutboundCursor} reads them.
  */
 public interface OutboundQueue {
-    /** Returns whether a connect would get a Logon. */
+    /** Is false after a numbering break, and while the session stands by. */
     boolean mayConnect();
+
+    /** Returns whether this is a spare session that is not needed now. */
+    boolean isStandingBy();
 
     /** Returns whether the latest applied connect has these numbers. The other methods describe that connection. */
     boolean isLatestConnection(long epoch, long logonNumber);

@@ -52,7 +52,7 @@ public final class OrderLifecycle {
         state.indexOpenOrder(order);
         images.excludeOrder(order);
         excludeFromBulkCancel(candidate.strategyId, order);
-        countOpenOrder(candidate.strategyId, 1);
+        countOpenOrder(candidate.strategyId, candidate.sessionId, 1);
         exposure.addReservation(
                 candidate.accountId,
                 candidate.position,
@@ -130,6 +130,22 @@ public final class OrderLifecycle {
         queueRequest(order, RequestTable.CANCEL, clientOrderId);
     }
 
+    /** Moves an unsent request to the end of a spare session's queue. A NEW request takes its order with it. */
+    public void moveRequest(int request, int sessionId, int spareId) {
+        int order = requests.getInt(request, RequestTable.ORDER);
+        int kind = requests.getInt(request, RequestTable.KIND);
+        long argument = requests.get(request, RequestTable.ARGUMENT);
+        if (kind == RequestTable.NEW) {
+            orders.set(order, OrderTable.SESSION_ID, spareId);
+            state.sessions.add(spareId, SessionTable.SPARE_ORDER_COUNT, orders.get(order, OrderTable.IS_OPEN));
+        } else if (kind == RequestTable.CANCEL) {
+            state.sessions.add(sessionId, SessionTable.UNANSWERED_CANCEL_COUNT, -1);
+            state.sessions.add(spareId, SessionTable.UNANSWERED_CANCEL_COUNT, 1);
+        }
+        requests.removeRequest(request);
+        requests.enqueueRequest(spareId, kind, order, argument);
+    }
+
     /** Returns the cancels that kills have queued in this process. It is not replicated state. */
     public long getKillCancelCount() {
         return killCancelCount;
@@ -184,7 +200,7 @@ public final class OrderLifecycle {
         long[] words = orders.getWords();
         long offset = ORDERS.getOffset(order);
         long quantity = OrderTable.RESERVED_QUANTITY.get(words, offset);
-        countOpenOrder(OrderTable.STRATEGY_ID.getInt(words, offset), -1);
+        countOpenOrder(OrderTable.STRATEGY_ID.getInt(words, offset), OrderTable.SESSION_ID.getInt(words, offset), -1);
         state.orderScopes.removeOrder(order);
         state.ownBooks.removeOrder(OrderTable.ACCOUNT_ID.getInt(words, offset), order);
         exposure.addReservation(
@@ -265,7 +281,10 @@ public final class OrderLifecycle {
         state.ownBooks.updateOrder(orders.getInt(order, OrderTable.ACCOUNT_ID), order);
     }
 
-    private void countOpenOrder(int strategyId, int increment) {
+    private void countOpenOrder(int strategyId, int sessionId, int increment) {
+        if (SessionTable.MAIN_SESSION_ID.isSet(state.sessions.getWords(), SESSIONS.getOffset(sessionId))) {
+            state.sessions.add(sessionId, SessionTable.SPARE_ORDER_COUNT, increment);
+        }
         StrategyTable.OPEN_ORDER_COUNT.add(strategies.getWords(), STRATEGIES.getOffset(strategyId), increment);
         group.add(GroupTable.OPEN_ORDER_COUNT, increment);
     }

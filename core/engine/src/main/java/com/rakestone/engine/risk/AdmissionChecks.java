@@ -88,7 +88,9 @@ public final class AdmissionChecks {
         if (SessionTable.HAS_BREAK.isSet(words, session) || group.isSet(GroupTable.HAS_BREAK)) {
             return outcome.deny(Reason.VENUE_BREAK);
         }
-        if (SessionTable.IS_DOWN.isSet(words, session) && !isTreatedAsCancel(candidate)) {
+        if (SessionTable.IS_DOWN.isSet(words, session)
+                && !isTreatedAsCancel(candidate)
+                && !(candidate.order == NO_ROW && state.hasOpenSpare(candidate.sessionId))) {
             return outcome.deny(Reason.SESSION_DOWN);
         }
         long unansweredCount = SessionTable.UNANSWERED_COUNT.get(words, session);

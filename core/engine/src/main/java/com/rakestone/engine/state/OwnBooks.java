@@ -31,16 +31,19 @@ public final class OwnBooks {
     private final State state;
     private final AccountTable accounts;
     private final OrderTable orders;
+    private final SessionTable sessions;
 
     OwnBooks(State state) {
         this.state = state;
         accounts = state.accounts;
         orders = state.orders;
+        sessions = state.sessions;
     }
 
     /** Returns the price of the account's best order on the other side if the candidate crosses it; otherwise 0. */
     public long findCrossedPrice(Candidate candidate) {
-        int book = roots.findRow(candidate.sessionId, toKey(candidate.position, !candidate.isSell()));
+        int book = roots.findRow(
+                sessions.getRoutedSessionId(candidate.sessionId), toKey(candidate.position, !candidate.isSell()));
         long priority = heaps.getPriority(roots.getInt(book, ROOT));
         return priority + candidate.selectBySide(candidate.price, -candidate.price) >= 0 ? Math.abs(priority) : 0;
     }
@@ -111,7 +114,7 @@ public final class OwnBooks {
             return;
         }
         int book = roots.findOrInsertRow(
-                orders.getInt(order, OrderTable.SESSION_ID),
+                sessions.getRoutedSessionId(orders.getInt(order, OrderTable.SESSION_ID)),
                 toKey(orders.getInt(order, OrderTable.POSITION), orders.isSell(order)));
         int root = roots.getInt(book, ROOT);
         if (oldPriority != 0) {

@@ -35,6 +35,11 @@ public final class SequencedSessionTable extends SmallTable {
     /** The trading day on which a request last got a slot. */
     public static final Column LAST_REQUEST_DAY = LAYOUT.addBits("last_request_day", Integer.SIZE);
 
+    /** The waiting requests up to this number have been considered for the spare session. */
+    public static final Column LAST_MOVE_CHECK_NUMBER = LAYOUT.addLong("last_move_check_number");
+    /** A spare session that is not needed, and does not connect. */
+    public static final Column IS_STANDING_BY = LAYOUT.addFlag("is_standing_by");
+
     // The latest connection.
     public static final Column CONNECTION_EPOCH = LAYOUT.addLong("connection_epoch");
     public static final Column LOGON_NUMBER = LAYOUT.addLong("logon_number");
@@ -45,6 +50,9 @@ public final class SequencedSessionTable extends SmallTable {
     public static final Column GAP_END_NUMBER = LAYOUT.addLong("gap_end_number");
 
     // The timers.
+    /** When the session last stopped being open. */
+    public static final Column LAST_OPEN_TIME_NS = LAYOUT.addLong("last_open_time_ns");
+
     public static final Column LAST_SLOT_TIME_NS = LAYOUT.addLong("last_slot_time_ns");
     public static final Column RETRY_TIME_NS = LAYOUT.addLong("retry_time_ns");
     /** NEXT_INBOUND_NUMBER at RETRY_TIME_NS. */
@@ -53,9 +61,6 @@ public final class SequencedSessionTable extends SmallTable {
     public static final Column CHECKPOINT_TIME_NS = LAYOUT.addLong("checkpoint_time_ns");
     /** CONFIRMED_SLOT at CHECKPOINT_TIME_NS. */
     public static final Column CHECKPOINT_SLOT = LAYOUT.addLong("checkpoint_slot");
-
-    /** A hash of the strategy and ID of the last order that another report showed as accepted. Its acceptance may follow. */
-    public static final Column IMPLIED_ACCEPTANCE = LAYOUT.addLong("implied_acceptance");
 
     SequencedSessionTable() {
         super(LAYOUT, 0);

@@ -61,6 +61,14 @@ public final class SessionTable extends TopologyTable {
     /** The state machine numbers the session's messages; see {@link SequencedSessionTable}. It is never cleared. */
     public static final Column IS_SEQUENCED = LAYOUT.addFlag("is_sequenced");
 
+    /** In a spare session: the session whose new orders it can take. */
+    public static final Column MAIN_SESSION_ID = LAYOUT.addBits("main_session_id", Short.SIZE);
+
+    public static final Column SPARE_SESSION_ID = LAYOUT.addBits("spare_session_id", Short.SIZE);
+
+    /** The open orders of a spare session. */
+    public static final Column SPARE_ORDER_COUNT = LAYOUT.addBits("spare_order_count", Integer.SIZE);
+
     public final SessionAddressTable addresses = new SessionAddressTable();
 
     SessionTable() {
@@ -70,6 +78,11 @@ public final class SessionTable extends TopologyTable {
     /** A retired session has left the topology. It stays logged on to receive busts, and gets no request. */
     public boolean isRetired(int sessionId) {
         return isSet(sessionId, RETIREMENT_DAY);
+    }
+
+    /** Returns the session that the routes name for the orders of {@code sessionId}. */
+    public int getRoutedSessionId(int sessionId) {
+        return isSet(sessionId, MAIN_SESSION_ID) ? getInt(sessionId, MAIN_SESSION_ID) : sessionId;
     }
 
     public boolean isSequenced(int sessionId) {

@@ -2,6 +2,7 @@ package com.rakestone.engine.state;
 
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.EngineSummary;
+import com.rakestone.engine.api.OutboundQueue;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.TableSet;
@@ -161,6 +162,18 @@ public final class State {
             accounts.setFlag(accountId, cause, true);
             review.setFlag(ReviewTable.IS_PENDING, true);
         }
+    }
+
+    /** Returns whether {@code sessionId} has a spare session that can send new orders now. */
+    public boolean hasOpenSpare(int sessionId) {
+        int spareId = sessions.getInt(sessionId, SessionTable.SPARE_SESSION_ID);
+        return sessions.isSequenced(spareId)
+                && sessions.isSequenced(sessionId)
+                && sequencedSessions.getPhase(spareId) == OutboundQueue.Phase.OPEN
+                && !sessions.isRetired(spareId)
+                && !sessions.isSet(spareId, SessionTable.IS_DOWN)
+                && !sessions.isSet(spareId, SessionTable.HAS_BREAK)
+                && !sessions.isSet(spareId, SessionTable.IS_CLOSING);
     }
 
     public int getSymbolId(int order) {

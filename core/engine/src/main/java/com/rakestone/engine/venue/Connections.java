@@ -72,6 +72,7 @@ final class Connections {
             startReportTimeout(sessionId);
             restore.checkSession(sessionId, 0);
             sessionHandler.markSessionUp(sessionId);
+            sessionHandler.announceSpare(sessionId);
         }
     }
 
@@ -84,12 +85,14 @@ final class Connections {
     }
 
     void logOut(int sessionId) {
+        recordEndOfOpenPhase(sessionId);
         slots.assignSlot(sessionId, OutboundMessage.Type.LOGOUT, 0);
         layers.setPhase(sessionId, Phase.LOGOUT_SENT);
     }
 
     /** An unanswered Logon keeps no row, so a venue that refuses logons for hours costs no memory. */
     void endConnection(int sessionId) {
+        recordEndOfOpenPhase(sessionId);
         if (layers.getPhase(sessionId) == Phase.LOGON_SENT) {
             services.state().outboundSlots.removeSlot(sessionId, layers.get(sessionId, LOGON_SLOT));
         }
@@ -102,5 +105,11 @@ final class Connections {
         layers.setFlag(sessionId, HAS_NUMBERING_BREAK, true);
         services.alarms().endBreak(sessionId);
         services.alarms().raiseBreak(sessionId, cause, number, problem);
+    }
+
+    private void recordEndOfOpenPhase(int sessionId) {
+        if (layers.getPhase(sessionId) == Phase.OPEN) {
+            layers.set(sessionId, SequencedSessionTable.LAST_OPEN_TIME_NS, context.journalTimeNs);
+        }
     }
 }

@@ -31,8 +31,13 @@ public final class SequencedQueue implements OutboundQueue {
     @Override
     public boolean mayConnect() {
         return state.sessions.isSequenced(sessionId)
-                ? !layers.isSet(sessionId, SequencedSessionTable.HAS_NUMBERING_BREAK)
+                ? !layers.isSet(sessionId, SequencedSessionTable.HAS_NUMBERING_BREAK) && !isStandingBy()
                 : state.sessions.mayBecomeSequenced(sessionId);
+    }
+
+    @Override
+    public boolean isStandingBy() {
+        return state.sessions.isSequenced(sessionId) && layers.isSet(sessionId, SequencedSessionTable.IS_STANDING_BY);
     }
 
     @Override
@@ -99,7 +104,7 @@ public final class SequencedQueue implements OutboundQueue {
         if (slots.isSet(row, OutboundSlotTable.IS_RETRY)) {
             RequestRecord.clearClientOrderId(target.getWords(), target.getOffset());
         }
-        if (isResent && target.getType() != OutboundMessage.Type.CANCEL && isCanceled(request)) {
+        if (isResent && target.getType() == OutboundMessage.Type.NEW_ORDER && isCanceled(request)) {
             RequestRecord.markWithheld(target.getWords(), target.getOffset());
         }
     }

@@ -12,7 +12,6 @@ import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
-import com.rakestone.engine.table.Hashes;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.BreakCause;
@@ -140,14 +139,9 @@ final class SequencedReports {
     }
 
     private void acceptOrder(int order) {
-        int newOrder = sentRequests.findNewOrder(order);
-        if (newOrder == NO_ROW || !orders.isSet(order, OrderTable.IS_OPEN)) {
-            return;
+        if (orders.isSet(order, OrderTable.IS_OPEN)) {
+            bookAnswer(sentRequests.findNewOrder(order), EventType.ACCEPTED, Reason.NONE);
         }
-        if (message.type != InboundType.ACCEPTED) {
-            state.sequencedSessions.set(report.sessionId, SequencedSessionTable.IMPLIED_ACCEPTANCE, hashOrderId());
-        }
-        bookAnswer(newOrder, EventType.ACCEPTED, Reason.NONE);
     }
 
     private void markPending(int newOrder) {
@@ -299,17 +293,13 @@ final class SequencedReports {
         return orders.getInt(order, OrderTable.SESSION_ID) == report.sessionId ? order : NO_ROW;
     }
 
-    /** Returns whether the venue first answers a new order to which this journal has given no slot. */
+    /** Returns whether the venue answers a new order to which this journal has given no slot. */
     private boolean isUnknownRequest(int order) {
         return state.sessions.isSet(report.sessionId, SessionTable.FIRST_UNKNOWN_NUMBER)
                 && (message.type == InboundType.ACCEPTED || message.type == InboundType.REJECTED)
-                && sentRequests.findNewOrder(order) == NO_ROW
-                && hashOrderId()
-                        != state.sequencedSessions.get(report.sessionId, SequencedSessionTable.IMPLIED_ACCEPTANCE);
-    }
-
-    private long hashOrderId() {
-        return Hashes.combineHash(Hashes.combineHash(message.tradingDay, message.strategyId), message.clientOrderId);
+                && (order == NO_ROW
+                        ? message.tradingDay == state.group.getTradingDay() && !isUsedId()
+                        : slots.isAwaitingSlot(report.sessionId, order));
     }
 
     private boolean isUsedId() {

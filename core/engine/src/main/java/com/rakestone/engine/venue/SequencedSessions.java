@@ -27,6 +27,7 @@ public final class SequencedSessions {
     private final Connections connections;
     private final InboundSequence inbound;
     private final SequencedTimers timers;
+    private final SpareSessions spares;
 
     public SequencedSessions(
             EngineServices services, SessionHandler sessionHandler, ReportEntries reports, JournalRestore restore) {
@@ -38,6 +39,7 @@ public final class SequencedSessions {
         lostRequests = new LostRequests(services, slots);
         connections = new Connections(services, sessionHandler, restore);
         inbound = new InboundSequence(services, message, reports, restore, connections);
+        spares = new SpareSessions(services, connections);
         timers = new SequencedTimers(services, sessionHandler, restore, connections);
     }
 
@@ -50,12 +52,14 @@ public final class SequencedSessions {
         layers.set(sessionId, SequencedSessionTable.HEARTBEAT_INTERVAL_MS, Math.max(0, entry.heartbeatIntervalMs()));
         layers.set(sessionId, SequencedSessionTable.REPORT_TIMEOUT_MS, Math.max(0, entry.reportTimeoutMs()));
         sessions.set(sessionId, SessionTable.MAX_REQUESTS_PER_SECOND, Math.max(0, entry.maxRequestsPerSecond()));
+        spares.pairSessions(sessionId, entry.mainSessionId());
         switch (entry.type()) {
             case CONNECT -> connections.startConnection(sessionId, entry.logonNumber());
             case TIMER -> timers.applyTimer(sessionId);
             default -> connections.endConnection(sessionId);
         }
-        slots.assignRequestSlots(sessionId);
+        spares.updateStandby(sessionId);
+        sendWaitingRequests(sessionId);
     }
 
     /** The entry's body must be valid. */
@@ -63,7 +67,7 @@ public final class SequencedSessions {
         int sessionId = codec.decodeBody(buffer, bodyOffset, message);
         if (sessionHandler.checkConnectionEntry(sessionId) && sessions.isSequenced(sessionId)) {
             inbound.applyMessage(sessionId);
-            slots.assignRequestSlots(sessionId);
+            sendWaitingRequests(sessionId);
         }
     }
 
@@ -84,8 +88,13 @@ public final class SequencedSessions {
     public void assignNewRequestSlots() {
         IntArrayList sessionIds = state.requests.getEnqueuedSequencedSessions();
         while (!sessionIds.isEmpty()) {
-            slots.assignRequestSlots(sessionIds.popInt());
+            sendWaitingRequests(sessionIds.popInt());
         }
+    }
+
+    private void sendWaitingRequests(int sessionId) {
+        slots.assignRequestSlots(sessionId);
+        spares.moveWaitingOrders(sessionId);
     }
 
     private boolean tryMakeSequenced(SessionControlEntryDecoder entry) {

@@ -75,7 +75,10 @@ public final class SessionHandler {
     public void applyDown(int sessionId) {
         if (checkConnectionEntry(sessionId) && !sessions.isSet(sessionId, IS_DOWN)) {
             sessions.setFlag(sessionId, IS_DOWN, true);
-            notifier.notifyDisconnection(sessionId);
+            int routedId = sessions.getRoutedSessionId(sessionId);
+            if (sessions.isSet(routedId, IS_DOWN) && !state.hasOpenSpare(routedId)) {
+                notifier.notifyDisconnection(routedId);
+            }
             alarms.raiseSessionDown(sessionId);
         }
     }
@@ -114,6 +117,14 @@ public final class SessionHandler {
         if (sessions.isSet(sessionId, IS_DOWN) && !sessions.isSet(sessionId, SessionTable.IS_DETACHED)) {
             sessions.setFlag(sessionId, IS_DOWN, false);
             notifier.notifyReconnection(sessionId);
+        }
+    }
+
+    /** Strategies see a venue as up while a spare session takes the new orders of one that is down. */
+    void announceSpare(int sessionId) {
+        int mainId = sessions.getInt(sessionId, SessionTable.MAIN_SESSION_ID);
+        if (state.hasOpenSpare(mainId) && sessions.isSet(mainId, IS_DOWN)) {
+            notifier.notifyReconnection(mainId);
         }
     }
 

@@ -93,6 +93,19 @@ final class Slots {
         }
     }
 
+    /** Returns whether the NEW request of {@code order} has no slot yet. It scans the waiting requests. */
+    boolean isAwaitingSlot(int sessionId, int order) {
+        for (long number = state.requests.findNextNumber(sessionId, layers.get(sessionId, LAST_ASSIGNED_NUMBER));
+                number != VenueQueue.NO_REQUEST;
+                number = state.requests.findNextNumber(sessionId, number)) {
+            int request = state.requests.findRow(sessionId, number);
+            if (state.requests.getInt(request, RequestTable.ORDER) == order) {
+                return state.requests.getInt(request, RequestTable.KIND) == RequestTable.NEW;
+            }
+        }
+        return false;
+    }
+
     long getUnconfirmedCount(int sessionId) {
         return layers.get(sessionId, NEXT_SLOT) - layers.get(sessionId, CONFIRMED_SLOT) - 1;
     }
@@ -166,7 +179,7 @@ final class Slots {
     }
 
     /** After a cold start or a break, a lost part of the journal may have given a waiting request a slot. */
-    private boolean isSlotHistoryComplete(int sessionId) {
+    boolean isSlotHistoryComplete(int sessionId) {
         return !state.sessions.isSet(sessionId, SessionTable.HAS_BREAK)
                 && !state.sessions.isSet(sessionId, SessionTable.FIRST_UNKNOWN_NUMBER);
     }

@@ -153,6 +153,7 @@ public final class SequencedSession {
                 .maxRequestsPerSecond(settings.maxRequestsPerSecond())
                 .sessionId(journal.getSessionId())
                 .type(type)
-                .resetPolicy(settings.resetPolicy());
+                .resetPolicy(settings.resetPolicy())
+                .mainSessionId(settings.mainSessionId());
     }
 }

@@ -8,10 +8,12 @@ import com.rakestone.protocol.sbe.SequenceResetPolicy;
  * @param reportTimeoutMs how long a request may stay unanswered after the venue has consumed its number
  * @param maxRequestsPerSecond 0 for no throttle
  * @param resendsOrders false for a venue that rejects resent orders and replaces, which are then gap-filled
+ * @param mainSessionId the session that this one is the spare of, or 0
  */
 public record SequencedSessionSettings(
         int heartbeatIntervalMs,
         int reportTimeoutMs,
         int maxRequestsPerSecond,
         SequenceResetPolicy resetPolicy,
-        boolean resendsOrders) {}
+        boolean resendsOrders,
+        int mainSessionId) {}

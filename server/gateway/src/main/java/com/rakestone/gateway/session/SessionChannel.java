@@ -11,6 +11,7 @@ final class SessionChannel {
     final AtomicLong lastReportSequence = new AtomicLong();
     volatile ReferenceSnapshot referenceData = ReferenceSnapshot.EMPTY;
     volatile boolean mayConnect;
+    volatile boolean isStandingBy;
 
     /** Set by the venue stage. The engine stage fills it. */
     volatile @Nullable RequestStream stream;

@@ -70,6 +70,10 @@ final class SessionFeed {
         if (channel.mayConnect != outboundQueue.mayConnect()) {
             channel.mayConnect = outboundQueue.mayConnect();
         }
+        if (channel.isStandingBy != outboundQueue.isStandingBy()) {
+            channel.isStandingBy = outboundQueue.isStandingBy();
+            venueWakeup.run();
+        }
         OutboundStream stream = channel.outboundStream;
         if (stream == null) {
             return false;

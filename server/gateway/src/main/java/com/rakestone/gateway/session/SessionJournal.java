@@ -155,6 +155,10 @@ public final class SessionJournal {
         messageCodec.encodeBody(sessionId, message, entries.getBuffer(), offset);
     }
 
+    boolean isStandingBy() {
+        return channel.isStandingBy;
+    }
+
     boolean mayConnect() {
         return channel.mayConnect;
     }

@@ -53,7 +53,12 @@ final class VenueSession implements AutoCloseable {
 
     /** Returns whether a takeover has nothing more to wait for on this session. */
     boolean isSendingOrDown() {
-        return journal.getState().isDown() || adapter.getPhase() == VenueAdapter.Phase.SENDING;
+        return journal.getState().isDown() || isReady();
+    }
+
+    /** A spare session that stands by is as ready as it should be. */
+    private boolean isReady() {
+        return adapter.getPhase() == VenueAdapter.Phase.SENDING || (isServing && journal.isStandingBy());
     }
 
     SessionEndpoint getEndpoint() {
@@ -61,7 +66,7 @@ final class VenueSession implements AutoCloseable {
     }
 
     SessionStatus getStatus() {
-        boolean isSending = adapter.isReachable() && adapter.getPhase() == VenueAdapter.Phase.SENDING;
+        boolean isSending = adapter.isReachable() && isReady();
         return new SessionStatus(endpoint.sessionId(), endpoint.venueName(), adapter.isReachable(), isSending);
     }
 
@@ -72,7 +77,7 @@ final class VenueSession implements AutoCloseable {
 
     private void checkSessionDown() {
         boolean hasRecorded = adapter.getPhase() != VenueAdapter.Phase.CONNECTING;
-        if (journal.getState().isDown() || (hasRecorded && adapter.isReachable())) {
+        if (journal.getState().isDown() || journal.isStandingBy() || (hasRecorded && adapter.isReachable())) {
             downTickCount = 0;
         } else if (++downTickCount >= TICKS_PER_DOWN_TIMEOUT) {
             downTickCount = 0;

@@ -18,7 +18,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The local configuration of one FIX session, with the contents of its files. */
-record SessionProfile(FixVenueSettings venue, String senderCompId, List<FixField> credentials, TlsClient tls) {
+record SessionProfile(
+        FixVenueSettings venue, String senderCompId, List<FixField> credentials, TlsClient tls, int mainSessionId) {
     private static final Logger LOG = LoggerFactory.getLogger(SessionProfile.class);
 
     static SessionProfile load(ClusterConfiguration configuration, SessionConfiguration session) {
@@ -27,7 +28,8 @@ record SessionProfile(FixVenueSettings venue, String senderCompId, List<FixField
                 venue.getFix(),
                 session.getFix().senderCompId(),
                 session.getFix().loadCredentials(),
-                loadTls(venue, configuration.getTlsFiles().getCaFile()));
+                loadTls(venue, configuration.getTlsFiles().getCaFile()),
+                session.getMainSessionId().orElse(0));
     }
 
     SequencedSessionSettings toSessionSettings() {
@@ -40,7 +42,8 @@ record SessionProfile(FixVenueSettings venue, String senderCompId, List<FixField
                     case LOGON -> SequenceResetPolicy.LOGON_FLAG;
                     case NEVER -> SequenceResetPolicy.NEVER;
                 },
-                venue.possibleDuplicates() != FixVenueSettings.PossibleDuplicates.GAP_FILL);
+                venue.possibleDuplicates() != FixVenueSettings.PossibleDuplicates.GAP_FILL,
+                mainSessionId);
     }
 
     private static TlsClient loadTls(VenueConfiguration venue, Path clusterCaFile) {

@@ -40,7 +40,8 @@ final class CodecFixture {
                 FixVenueSettings.create("VENUE").withOverrides(List.of(assignments)),
                 "FIRM",
                 List.of(FixField.parse("554=secret")),
-                TlsClient.PLAINTEXT);
+                TlsClient.PLAINTEXT,
+                0);
     }
 
     /** Replaces each {@code #N} by the ClOrdID of client order ID N. */

@@ -1,0 +1,126 @@
+package com.rakestone.engine.venue;
+
+import static com.rakestone.engine.state.SequencedSessionTable.IS_STANDING_BY;
+import static com.rakestone.engine.state.SequencedSessionTable.LAST_MOVE_CHECK_NUMBER;
+import static com.rakestone.engine.state.SequencedSessionTable.LAST_OPEN_TIME_NS;
+
+import com.rakestone.engine.api.OutboundQueue.Phase;
+import com.rakestone.engine.api.VenueQueue;
+import com.rakestone.engine.order.EngineServices;
+import com.rakestone.engine.state.OrderTable;
+import com.rakestone.engine.state.RequestTable;
+import com.rakestone.engine.state.SequencedSessionTable;
+import com.rakestone.engine.state.SessionTable;
+import com.rakestone.engine.state.State;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A spare session takes the orders that have no slot while its main session cannot log on, as when a frozen primary
+ * holds the venue's only connection. It is logged on only while it is needed, or that primary would hold it too.
+ */
+final class SpareSessions {
+    /** A takeover after a crash logs on within this time. */
+    private static final long BLOCKED_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** An idle spare logs on this often, to fetch trade cancels and to show that it works. */
+    private static final long CHECK_INTERVAL_NS = TimeUnit.SECONDS.toNanos(60);
+
+    private final EngineServices services;
+    private final State state;
+    private final SessionTable sessions;
+    private final SequencedSessionTable layers;
+    private final Connections connections;
+    private final Slots slots;
+
+    SpareSessions(EngineServices services, Connections connections) {
+        this.services = services;
+        this.connections = connections;
+        state = services.state();
+        sessions = state.sessions;
+        layers = state.sequencedSessions;
+        slots = new Slots(services);
+    }
+
+    /** Self-trade checks file a spare's orders under its main session, so a spare keeps that session for life. */
+    void pairSessions(int spareId, int mainId) {
+        if (mainId == 0 || mainId == sessions.get(spareId, SessionTable.MAIN_SESSION_ID)) {
+            return;
+        }
+        if (sessions.isSet(spareId, SessionTable.MAIN_SESSION_ID)
+                || layers.isSet(spareId, SequencedSessionTable.LAST_REQUEST_DAY)
+                || sessions.isSet(spareId, SessionTable.UNANSWERED_COUNT)
+                || mainId == spareId
+                || !sessions.isConfigured(mainId)
+                || sessions.isSet(mainId, SessionTable.MAIN_SESSION_ID)
+                || sessions.get(mainId, SessionTable.VENUE_ID) != sessions.get(spareId, SessionTable.VENUE_ID)) {
+            services.alarms()
+                    .raiseMalformedEntry(sessions.describeSession(spareId) + " cannot become the spare of session "
+                            + mainId + "; a spare needs an unused session ID at the same venue");
+            return;
+        }
+        sessions.set(spareId, SessionTable.MAIN_SESSION_ID, mainId);
+        sessions.set(mainId, SessionTable.SPARE_SESSION_ID, spareId);
+    }
+
+    /** Wakes or logs out the spare that {@code sessionId} is or has, if any. */
+    void updateStandby(int sessionId) {
+        int spareId = getSpareId(sessionId);
+        if (!sessions.isSequenced(spareId)) {
+            return;
+        }
+        boolean isNeeded = isNeeded(spareId);
+        Phase phase = layers.getPhase(spareId);
+        if (!isNeeded && phase == Phase.OPEN) {
+            connections.logOut(spareId);
+        }
+        layers.setFlag(spareId, IS_STANDING_BY, !isNeeded && phase != Phase.LOGON_SENT && phase != Phase.RECOVERING);
+    }
+
+    /** Moves the waiting orders of the pair that {@code sessionId} belongs to, if only its spare can send. */
+    void moveWaitingOrders(int sessionId) {
+        int spareId = getSpareId(sessionId);
+        int mainId = sessions.getInt(spareId, SessionTable.MAIN_SESSION_ID);
+        if (!state.hasOpenSpare(mainId)
+                || layers.getPhase(mainId) == Phase.OPEN
+                || !slots.isSlotHistoryComplete(mainId)) {
+            return;
+        }
+        long lastNumber = Math.max(
+                layers.get(mainId, LAST_MOVE_CHECK_NUMBER),
+                layers.get(mainId, SequencedSessionTable.LAST_ASSIGNED_NUMBER));
+        for (long number = state.requests.findNextNumber(mainId, lastNumber);
+                number != VenueQueue.NO_REQUEST;
+                number = state.requests.findNextNumber(mainId, number)) {
+            layers.set(mainId, LAST_MOVE_CHECK_NUMBER, number);
+            int request = state.requests.findRow(mainId, number);
+            int order = state.requests.getInt(request, RequestTable.ORDER);
+            if (state.requests.getInt(request, RequestTable.KIND) == RequestTable.NEW
+                    || state.orders.getInt(order, OrderTable.SESSION_ID) == spareId) {
+                services.lifecycle().moveRequest(request, mainId, spareId);
+            }
+        }
+    }
+
+    private int getSpareId(int sessionId) {
+        return sessions.isSet(sessionId, SessionTable.MAIN_SESSION_ID)
+                ? sessionId
+                : sessions.getInt(sessionId, SessionTable.SPARE_SESSION_ID);
+    }
+
+    private boolean isNeeded(int spareId) {
+        long idleTimeNs = services.context().journalTimeNs - layers.get(spareId, LAST_OPEN_TIME_NS);
+        return isBlocked(sessions.getInt(spareId, SessionTable.MAIN_SESSION_ID))
+                || sessions.isSet(spareId, SessionTable.UNANSWERED_COUNT)
+                || sessions.isSet(spareId, SessionTable.SPARE_ORDER_COUNT)
+                || sessions.isSet(spareId, SessionTable.IS_DOWN)
+                || !slots.isSlotHistoryComplete(spareId)
+                || !layers.isSet(spareId, SequencedSessionTable.CONFIRMED_SLOT)
+                || (layers.getPhase(spareId) != Phase.OPEN && idleTimeNs >= CHECK_INTERVAL_NS);
+    }
+
+    private boolean isBlocked(int mainId) {
+        return sessions.isSequenced(mainId)
+                && layers.getPhase(mainId) != Phase.OPEN
+                && services.context().journalTimeNs - layers.get(mainId, LAST_OPEN_TIME_NS) >= BLOCKED_TIMEOUT_NS;
+    }
+}

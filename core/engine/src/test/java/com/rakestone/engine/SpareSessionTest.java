@@ -1,0 +1,148 @@
+package com.rakestone.engine;
+
+import static com.rakestone.engine.EventAssertions.assertAcked;
+import static com.rakestone.engine.EventAssertions.assertDenied;
+import static com.rakestone.engine.EventAssertions.assertEvents;
+import static com.rakestone.engine.TestOrder.buy;
+import static com.rakestone.engine.TestOrder.sell;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rakestone.engine.api.Alarm;
+import com.rakestone.engine.api.Capacities;
+import com.rakestone.engine.api.Topology;
+import com.rakestone.protocol.Event;
+import com.rakestone.protocol.reference.LimitType;
+import com.rakestone.protocol.sbe.InboundType;
+import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.protocol.sbe.SessionControlType;
+import com.rakestone.protocol.sbe.SessionDownEntryEncoder;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Session 5 is the spare of session 1. Each test starts after its first logon, with order 1 sent on session 1. */
+class SpareSessionTest {
+    static final int SPARE_ID = 5;
+
+    private final EngineFixture fixture = new EngineFixture(createTopology());
+    private final SequencedLink main = new SequencedLink(fixture);
+    private final SequencedLink spare = new SequencedLink(fixture, SPARE_ID);
+
+    static Topology createTopology() {
+        Topology base = EngineFixture.createTopology(Capacities.DEFAULTS);
+        return new Topology(
+                base.rulesVersion(),
+                base.capacities(),
+                Stream.concat(base.sessions().stream(), Stream.of(new Topology.Session(SPARE_ID, 1, "VENUE1")))
+                        .toList(),
+                base.routes(),
+                base.strategies(),
+                base.sharing());
+    }
+
+    @BeforeEach
+    void logOnBothSessions() {
+        spare.mainSessionId = main.sessionId;
+        main.logOn();
+        spare.logOn();
+        spare.fireTimer(200);
+        assertThat(spare.takeMessages()).containsExactly("3 LOGOUT");
+        spare.applyControl(SessionControlType.DISCONNECT);
+        fixture.submitOrder(buy(1, 10, 20));
+    }
+
+    @Test
+    void spareConnectsOnlyForABlockedLogonOrItsPeriodicCheck() {
+        fixture.failOver();
+        main.fireTimer(50);
+        assertThat(spare.queue.mayConnect()).isFalse();
+        main.fireTimer(50);
+        assertThat(spare.queue.mayConnect()).isTrue();
+
+        main.logOn();
+        spare.fireTimer(200);
+        assertThat(spare.queue.isStandingBy()).isTrue();
+        spare.fireTimer(60_000);
+        assertThat(spare.queue.mayConnect()).isTrue();
+    }
+
+    @Test
+    void onlyOrdersWithoutASlotMoveAndTheirRequestsFollow() {
+        fixture.failOver();
+        fixture.cancelOrder(2, 1);
+        fixture.submitOrder(buy(3, 10, 20));
+        fixture.replaceOrder(buy(4, 5, 20), 3);
+        spare.connect();
+        spare.receive(InboundType.LOGON, 0);
+        spare.takeMessages();
+        spare.confirmSlots();
+        fixture.submitOrder(buy(5, 10, 20));
+        assertThat(spare.takeMessages()).containsExactly("6 NEW_ORDER 3", "7 REPLACE 4 of 3", "8 NEW_ORDER 5");
+
+        main.connect();
+        main.receive(InboundType.LOGON, 0);
+        main.takeMessages();
+        main.confirmSlots();
+        fixture.submitOrder(buy(6, 10, 20));
+        fixture.cancelOrder(7, 5);
+        assertThat(main.takeMessages()).containsExactly("6 CANCEL 2 of 1", "7 NEW_ORDER 6");
+        assertThat(spare.takeMessages()).containsExactly("9 CANCEL 7 of 5");
+    }
+
+    @Test
+    void spareStaysLoggedOnUntilItsLastOrderEnds() {
+        openOrderOnSpare(buy(2, 10, 20));
+        main.logOn();
+        spare.fireTimer(200);
+        assertThat(spare.queue.isStandingBy()).isFalse();
+
+        spare.receiveExecution(InboundType.FILLED, 2, 71, 0, 10);
+        spare.fireTimer(200);
+        assertThat(spare.queue.isStandingBy()).isTrue();
+    }
+
+    @Test
+    void venueIsDownForStrategiesOnlyWhileBothSessionsAre() {
+        fixture.failOver();
+        assertEvents(markDown(main), "SESSION_DOWN 0", "SESSION_DOWN 0");
+        spare.connect();
+        spare.receive(InboundType.LOGON, 0);
+        assertEvents(spare.receive(InboundType.HEARTBEAT, 5), "SESSION_UP 0", "SESSION_UP 0");
+        assertAcked(fixture.submitOrder(buy(2, 10, 20)));
+        assertDenied(fixture.replaceOrder(buy(3, 20, 20), 1), Reason.SESSION_DOWN);
+
+        spare.applyControl(SessionControlType.DISCONNECT);
+        assertEvents(markDown(spare), "SESSION_DOWN 0", "SESSION_DOWN 0");
+        assertDenied(fixture.submitOrder(buy(4, 10, 20)), Reason.SESSION_DOWN);
+    }
+
+    @Test
+    void selfTradeCheckCoversBothSessions() {
+        openOrderOnSpare(sell(2, 10, 25));
+        fixture.setLimit(LimitType.PREVENT_SELF_TRADES, 1);
+        fixture.finishPendingWork();
+        assertDenied(fixture.submitOrder(buy(3, 10, 25)), Reason.SELF_TRADE);
+        assertDenied(fixture.replaceOrder(sell(4, 10, 20), 2), Reason.SELF_TRADE);
+    }
+
+    @Test
+    void sessionThatHasTradedCannotBecomeASpare() {
+        main.mainSessionId = SPARE_ID;
+        main.fireTimer(200);
+        assertThat(fixture.getActiveAlarms()).containsExactly(Alarm.Kind.MALFORMED_ENTRY);
+        assertThat(main.queue.isStandingBy()).isFalse();
+    }
+
+    private void openOrderOnSpare(TestOrder order) {
+        fixture.failOver();
+        spare.logOn();
+        fixture.submitOrder(order);
+        assertEvents(spare.receive(InboundType.ACCEPTED, order.id()), "ACCEPTED " + order.id());
+    }
+
+    private List<Event> markDown(SequencedLink link) {
+        return fixture.applyEntry(
+                new SessionDownEntryEncoder().wrap(fixture.body, 0).sessionId(link.sessionId));
+    }
+}
