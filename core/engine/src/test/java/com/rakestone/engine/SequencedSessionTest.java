@@ -25,6 +25,7 @@ import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.ColdStartEntryEncoder;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.protocol.sbe.RestoreEntryEncoder;
 import com.rakestone.protocol.sbe.SequenceResetPolicy;
 import com.rakestone.protocol.sbe.SessionControlType;
 import com.rakestone.protocol.sbe.SessionDownEntryEncoder;
@@ -268,6 +269,67 @@ class SequencedSessionTest {
     }
 
     @Test
+    void reportsOfThePreviousDayAreRecoveredBeforeTheResetFlag() {
+        link.resetPolicy = SequenceResetPolicy.LOGON_FLAG;
+        tradeOneOrder();
+        link.applyControl(SessionControlType.DISCONNECT);
+        openNextDay();
+        link.connect();
+        link.receive(LOGON, 0);
+        link.fireTimer(0);
+        assertThat(link.takeMessages()).containsExactly("4 LOGON", "5 TEST_REQUEST");
+        link.tradingDay = EngineFixture.FIRST_DAY;
+        assertEvents(link.receiveExecution(InboundType.BUSTED, 1, 72, 71, 5), "BUSTED -1 PREVIOUS_DAY");
+        link.confirmSlots();
+        link.fireTimer(0);
+        link.connect();
+        assertThat(link.takeMessages()).containsExactly("1 LOGON 1");
+    }
+
+    @Test
+    void venueThatRefusesTheFirstLogonOfADayGetsTheResetFlag() {
+        link.resetPolicy = SequenceResetPolicy.LOGON_FLAG;
+        tradeOneOrder();
+        openNextDay();
+        link.connect();
+        link.receive(LOGOUT, 0);
+        link.connect();
+        assertThat(link.takeMessages()).containsExactly("1 LOGON 1");
+    }
+
+    @Test
+    void restoreOfLastNightsBackupReplaysTheNewNumberingWithoutResettingIt() {
+        restoreAfterOneFill();
+        link.nextInboundNumber = 2;
+        link.receive(LOGON, 0);
+        link.receive(RESEND_REQUEST, 2);
+        link.connect();
+        link.receive(LOGON, 0);
+        assertThat(link.takeMessages()).containsExactly("2 LOGON", "3 RESEND_REQUEST 1");
+
+        link.tradingDay = SECOND_DAY;
+        link.nextInboundNumber = 1;
+        assertEvents(link.receiveExecution(InboundType.FILLED, 1, 71, 0, 3), "FILLED 1");
+        link.receive(GAP_FILL, 5);
+        link.nextInboundNumber = 5;
+        link.confirmSlots();
+        link.fireTimer(200);
+        assertThat(link.queue.getPhase()).isEqualTo(Phase.OPEN);
+        assertThat(fixture.engine.getTradingDay()).isEqualTo(SECOND_DAY);
+    }
+
+    @Test
+    void restoreSkipsTheReportsThatTheBackupHas() {
+        restoreAfterOneFill();
+        link.receive(LOGON, 0);
+        link.receiveResent(1, GAP_FILL, 3);
+        link.nextInboundNumber = 3;
+        // Another execution ID stands for a fill that is too old to be recognized by its ID.
+        assertEvents(link.receiveExecution(InboundType.FILLED, 1, 99, 0, 10));
+        assertEvents(link.receiveExecution(InboundType.BUSTED, 1, 72, 71, 0), "BUSTED 1");
+    }
+
+    @Test
     void scheduledResetIsAcceptedBetweenDays() {
         link.resetPolicy = SequenceResetPolicy.VENUE_SCHEDULE;
         tradeOneOrder();
@@ -386,6 +448,18 @@ class SequencedSessionTest {
         link.logOn();
         fixture.submitOrder(buy(1, 10, 20));
         link.receive(InboundType.REJECTED, 1);
+    }
+
+    /** The backup has a closed day whose inbound numbers 1 to 3 end with a fill. */
+    private void restoreAfterOneFill() {
+        link.resetPolicy = SequenceResetPolicy.LOGON_FLAG;
+        link.logOn();
+        fixture.submitOrder(buy(1, 10, 20));
+        link.receiveExecution(InboundType.FILLED, 1, 71, 0, 10);
+        closeDay();
+        fixture.startEpoch();
+        fixture.applyEntry(new RestoreEntryEncoder().wrap(fixture.body, 0));
+        link.connect();
     }
 
     private void closeDay() {

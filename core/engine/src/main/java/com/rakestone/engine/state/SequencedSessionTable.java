@@ -23,16 +23,23 @@ public final class SequencedSessionTable extends SmallTable {
     public static final Column NEXT_INBOUND_NUMBER = LAYOUT.addLong("next_inbound_number");
     /** A slot below this one may have been written twice. */
     public static final Column RESEND_END_SLOT = LAYOUT.addLong("resend_end_slot");
-    /** The trading day on which the numbers last restarted. */
+    /** The trading day of the last Logon with ResetSeqNumFlag. */
     public static final Column NUMBERING_DAY = LAYOUT.addBits("numbering_day", Integer.SIZE);
     /** The next Logon has ResetSeqNumFlag. Its reply ends this. */
     public static final Column IS_RESET_PENDING = LAYOUT.addFlag("is_reset_pending");
     /** The two sides' numbers contradict each other, so no Logon is sent until a resync. */
     public static final Column HAS_NUMBERING_BREAK = LAYOUT.addFlag("has_numbering_break");
 
+    /** The journal generation whose restore has restarted NEXT_INBOUND_NUMBER. */
+    public static final Column REPLAY_GENERATION = LAYOUT.addLong("replay_generation");
+    /** In that replay, the backup has the reports below this number that are of REPLAY_DAY or earlier. */
+    public static final Column REPLAY_END_NUMBER = LAYOUT.addLong("replay_end_number");
+
+    public static final Column REPLAY_DAY = LAYOUT.addBits("replay_day", Integer.SIZE);
+
     /** The requests above this number have no slot, so no primary has sent them. */
     public static final Column LAST_ASSIGNED_NUMBER = LAYOUT.addLong("last_assigned_number");
-    /** The trading day on which a request last got a slot. */
+    /** The latest trading day with a slot for a request, or with a report. */
     public static final Column LAST_REQUEST_DAY = LAYOUT.addBits("last_request_day", Integer.SIZE);
 
     /** The waiting requests up to this number have been considered for the spare session. */

@@ -8,14 +8,17 @@ import static com.rakestone.engine.state.SequencedSessionTable.NEXT_INBOUND_NUMB
 import com.rakestone.engine.api.OutboundQueue.Phase;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.EntryContext;
+import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.sbe.BreakCause;
+import com.rakestone.protocol.sbe.SequenceResetPolicy;
 
 /** The transitions between the phases of a sequenced session's connection. */
 final class Connections {
     private final EngineServices services;
     private final EntryContext context;
+    private final GroupTable group;
     private final SequencedSessionTable layers;
     private final SessionHandler sessionHandler;
     private final JournalRestore restore;
@@ -26,6 +29,7 @@ final class Connections {
         this.sessionHandler = sessionHandler;
         this.restore = restore;
         context = services.context();
+        group = services.state().group;
         layers = services.state().sequencedSessions;
         slots = new Slots(services);
     }
@@ -38,9 +42,11 @@ final class Connections {
         if (layers.isSet(sessionId, HAS_NUMBERING_BREAK)) {
             return;
         }
-        if (slots.isDailyResetDue(sessionId) || layers.isSet(sessionId, IS_RESET_PENDING)) {
+        if (layers.isSet(sessionId, IS_RESET_PENDING)) {
             slots.restartNumbering(sessionId);
-            layers.setFlag(sessionId, IS_RESET_PENDING, true);
+            layers.set(sessionId, SequencedSessionTable.NUMBERING_DAY, group.getTradingDay());
+        } else if (isReplayDue(sessionId)) {
+            startReplay(sessionId);
         }
         layers.set(sessionId, SequencedSessionTable.RESEND_COUNT, 0);
         layers.set(sessionId, SequencedSessionTable.GAP_END_NUMBER, 0);
@@ -105,6 +111,24 @@ final class Connections {
         layers.setFlag(sessionId, HAS_NUMBERING_BREAK, true);
         services.alarms().endBreak(sessionId);
         services.alarms().raiseBreak(sessionId, cause, number, problem);
+    }
+
+    /** The venue may have restarted its numbers since a restored backup, and no number shows whether it has. */
+    private boolean isReplayDue(int sessionId) {
+        return group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)
+                && !layers.hasResetPolicy(sessionId, SequenceResetPolicy.NEVER)
+                && layers.get(sessionId, SequencedSessionTable.REPLAY_GENERATION)
+                        != group.get(GroupTable.JOURNAL_GENERATION);
+    }
+
+    private void startReplay(int sessionId) {
+        layers.set(sessionId, SequencedSessionTable.REPLAY_GENERATION, group.get(GroupTable.JOURNAL_GENERATION));
+        layers.set(sessionId, SequencedSessionTable.REPLAY_END_NUMBER, layers.get(sessionId, NEXT_INBOUND_NUMBER));
+        layers.set(
+                sessionId,
+                SequencedSessionTable.REPLAY_DAY,
+                layers.get(sessionId, SequencedSessionTable.LAST_REQUEST_DAY));
+        layers.set(sessionId, NEXT_INBOUND_NUMBER, 1);
     }
 
     private void recordEndOfOpenPhase(int sessionId) {

@@ -10,6 +10,7 @@ import com.rakestone.engine.api.OutboundQueue.Phase;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.SequencedSessionTable;
+import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OutboundMessage;
@@ -113,11 +114,23 @@ final class InboundSequence {
                                 message.sequenceNumber,
                                 message.text.toString());
             default -> {
-                if (message.isReport()) {
+                if (message.isReport() && !pollRepeatedReport(sessionId)) {
                     reports.applyReport(sessionId);
                 }
             }
         }
+    }
+
+    /** Returns whether a restore's replay repeats a report of the backup. A later day's report shows a new numbering. */
+    private boolean pollRepeatedReport(int sessionId) {
+        if (message.sequenceNumber >= layers.get(sessionId, SequencedSessionTable.REPLAY_END_NUMBER)) {
+            return false;
+        }
+        boolean isRepeated = message.tradingDay <= layers.get(sessionId, SequencedSessionTable.REPLAY_DAY);
+        if (!isRepeated) {
+            layers.set(sessionId, SequencedSessionTable.REPLAY_END_NUMBER, 0);
+        }
+        return isRepeated;
     }
 
     /** The venue has read every slot up to the TestRequest, and all that it sent before is applied. */
@@ -143,6 +156,12 @@ final class InboundSequence {
     /** Returns false if the venue has forgotten a message that it had consumed. Its resend could execute twice. */
     private boolean tryStartResend(int sessionId) {
         long confirmedSlot = layers.get(sessionId, SequencedSessionTable.CONFIRMED_SLOT);
+        if (message.argument <= confirmedSlot && message.argument > 0 && isRestoring(sessionId)) {
+            // The venue has restarted its numbers since the backup. No slot is kept, so nothing is resent.
+            connections.endConnection(sessionId);
+            slots.continueAt(sessionId, message.argument);
+            return false;
+        }
         if (message.argument <= confirmedSlot) {
             applyRewind(
                     sessionId, "the venue requests " + message.argument + " again, and had confirmed " + confirmedSlot);
@@ -171,7 +190,7 @@ final class InboundSequence {
     }
 
     private void applyRewind(int sessionId, String problem) {
-        if (layers.hasResetPolicy(sessionId, SequenceResetPolicy.VENUE_SCHEDULE)
+        if (!layers.hasResetPolicy(sessionId, SequenceResetPolicy.NEVER)
                 && layers.getPhase(sessionId) != Phase.OPEN
                 && slots.isBetweenTradingDays(sessionId)) {
             connections.endConnection(sessionId);
@@ -192,7 +211,18 @@ final class InboundSequence {
         connections.endConnection(sessionId);
         if (message.argument >= layers.get(sessionId, NEXT_SLOT) && message.argument <= MAX_NUMBER) {
             applyUnknownSlots(sessionId);
+        } else if (slots.isDailyResetDue(sessionId)
+                && slots.isSlotHistoryComplete(sessionId)
+                && !state.sessions.isSet(sessionId, SessionTable.IS_DETACHED)) {
+            // The venue may insist on ResetSeqNumFlag, and every order of the previous day has ended.
+            layers.setFlag(sessionId, SequencedSessionTable.IS_RESET_PENDING, true);
         }
+    }
+
+    private boolean isRestoring(int sessionId) {
+        return state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)
+                && !layers.hasResetPolicy(sessionId, SequenceResetPolicy.NEVER)
+                && layers.getPhase(sessionId) == Phase.RECOVERING;
     }
 
     /** The venue has consumed numbers that this journal never assigned. A restore continues after them. */

@@ -66,8 +66,10 @@ final class SequencedReports {
             restore.checkSession(sessionId, Long.MAX_VALUE);
         }
         restore.inspectReport(report);
-        // After a restore, the report may have started another day.
-        order = state.group.getTradingDay() == message.tradingDay ? order : NO_ROW;
+        // After a restore, the report may have started its day, whose numbers must not be reset again.
+        if (state.group.getTradingDay() == message.tradingDay) {
+            state.sequencedSessions.set(sessionId, SequencedSessionTable.LAST_REQUEST_DAY, message.tradingDay);
+        }
         if (order != NO_ROW && impliesAcceptance(message.type)) {
             acceptOrder(order);
         }

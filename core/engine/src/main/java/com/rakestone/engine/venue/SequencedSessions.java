@@ -1,6 +1,7 @@
 package com.rakestone.engine.venue;
 
 import com.rakestone.engine.order.EngineServices;
+import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
@@ -113,7 +114,8 @@ public final class SequencedSessions {
         layers.setFlag(
                 sessionId,
                 SequencedSessionTable.IS_RESET_PENDING,
-                entry.resetPolicy() == SequenceResetPolicy.LOGON_FLAG);
+                entry.resetPolicy() == SequenceResetPolicy.LOGON_FLAG
+                        && !state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED));
         return true;
     }
 }

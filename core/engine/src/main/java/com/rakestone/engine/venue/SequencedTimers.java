@@ -53,7 +53,9 @@ final class SequencedTimers {
 
     void applyTimer(int sessionId) {
         slots.dropStaleRequests(sessionId);
-        if (layers.isLoggedOn(sessionId) && slots.isDailyResetDue(sessionId)) {
+        if (layers.getPhase(sessionId) == Phase.OPEN && slots.isDailyResetDue(sessionId)) {
+            // A reset discards the reports that the venue holds, so it follows a complete recovery.
+            layers.setFlag(sessionId, SequencedSessionTable.IS_RESET_PENDING, true);
             connections.logOut(sessionId);
         }
         if (layers.isLoggedOn(sessionId)) {

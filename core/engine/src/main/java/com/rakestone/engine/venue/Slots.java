@@ -127,7 +127,7 @@ final class Slots {
     void restartNumbering(int sessionId) {
         continueAt(sessionId, 1);
         layers.set(sessionId, SequencedSessionTable.NEXT_INBOUND_NUMBER, 1);
-        layers.set(sessionId, SequencedSessionTable.NUMBERING_DAY, state.group.getTradingDay());
+        layers.set(sessionId, SequencedSessionTable.REPLAY_END_NUMBER, 0);
     }
 
     /** Forgets every slot, so that none is resent. Their requests stay unanswered. */

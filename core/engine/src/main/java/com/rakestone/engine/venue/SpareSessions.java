@@ -114,6 +114,8 @@ final class SpareSessions {
                 || sessions.isSet(spareId, SessionTable.SPARE_ORDER_COUNT)
                 || sessions.isSet(spareId, SessionTable.IS_DOWN)
                 || !slots.isSlotHistoryComplete(spareId)
+                || slots.isDailyResetDue(spareId)
+                || layers.isSet(spareId, SequencedSessionTable.IS_RESET_PENDING)
                 || !layers.isSet(spareId, SequencedSessionTable.CONFIRMED_SLOT)
                 || (layers.getPhase(spareId) != Phase.OPEN && idleTimeNs >= CHECK_INTERVAL_NS);
     }
