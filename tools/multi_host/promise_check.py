@@ -15,6 +15,9 @@ NEXT_DAY_DURATION_S = 25
 """`load` runs within one trading day, so it ends this long before the run does."""
 
 LOAD_DRAIN_S = 3
+SILENT_ACTIONS = ("PAUSE", "ISOLATE_FROM_VENUE", "ISOLATE_EACH_FROM_VENUE")
+"""After these, a FIX venue keeps the old logon until its timeout."""
+
 VENUE_SWITCHES = {"partial_fill_probability": 0.3, "reject_probability": 0.02, "bust_probability": 0.01}
 
 
@@ -34,6 +37,12 @@ def run_check(plan: Plan, start_time_s: int, cluster_directory: Path, output_dir
         f"--roll-day-at={start_time_s + plan.load_duration_s + LOAD_DRAIN_S}",
         f"--outages-file={output_directory / OUTAGES_FILE}",
         f"--output-directory={record_directory}",
+        *(
+            f"--silent-fault-at={start_time_s + fault.time_s}"
+            for fault in plan.faults
+            if fault.action in SILENT_ACTIONS
+        ),
+        f"--host-faults-from={start_time_s + max((f.time_s + f.duration_s for f in plan.faults), default=0)}",
     ]
     environment = os.environ | {"PYTHONPATH": str(root / "python/src")}
     with log_path.open("w") as log, subprocess.Popen(command, env=environment, stdout=log, stderr=log) as process:

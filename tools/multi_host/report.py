@@ -66,9 +66,10 @@ class RunReport:
         self._cpu = {record["host"]: compute_cpu_percentages(record["cpu_ticks"]) for record in records.values()}
         self._loads = [json.loads(path.read_text()) for path in self._find_files("load/report.json")]
         self._outages = [
-            (start_time - start_time_s, end_time - start_time_s)
+            (name, start_time - start_time_s, end_time - start_time_s)
             for path in self._find_files(OUTAGES_FILE)
-            for start_time, end_time in json.loads(path.read_text())
+            for name, intervals in json.loads(path.read_text()).items()
+            for start_time, end_time in intervals
         ]
         self._failures = [f"{record['host']}: {error}" for record in records.values() for error in record["errors"]]
 
@@ -106,10 +107,10 @@ class RunReport:
         print(" ", *(f"{key}={value}" for key, value in {**totals, "max_wait_ms": max_wait_ms, **denials}.items()))
         outage_reasons = set(OUTAGE_REASONS)
         if self._outages:
-            max_wait_ms = self._compute_max_wait_with_quorum_ms()
-            outage_reasons.remove("ORDER_TOO_OLD")  # Such a denial also counts as a wait of over one second.
-            intervals = ", ".join(f"{start_s:.1f} to {end_s:.1f} s" for start_s, end_s in self._outages)
-            print(f"  max_wait_ms={max_wait_ms}, except while a group had no quorum: {intervals}")
+            max_wait_ms = self._compute_max_wait_outside_outages_ms()
+            outage_reasons -= {"ORDER_TOO_OLD", "SESSION_DOWN"}  # These denials also count as waits.
+            intervals = ", ".join(f"{name} {start_s:.1f} to {end_s:.1f} s" for name, start_s, end_s in self._outages)
+            print(f"  max_wait_ms={max_wait_ms}, except in these outages: {intervals}")
         if max_wait_ms > limit_ms:
             self._failures.append(f"max_wait_ms {max_wait_ms} exceeds {limit_ms}")
         if unserved_count := totals["unanswered"] + sum(denials[reason] for reason in outage_reasons):
@@ -117,12 +118,14 @@ class RunReport:
         counts = [record["takeover_counts"] or [0] for record in self._records.values()]
         print(f"  takeovers={sum(each[-1] - each[0] for each in counts)}")
 
-    def _compute_max_wait_with_quorum_ms(self) -> float:
+    def _compute_max_wait_outside_outages_ms(self) -> float:
         waits_us = [
             point["wait_us"]["max"]
             for load in self._loads
             for second, point in enumerate(load["series"])
-            if not any(start_s - OUTAGE_DETECTION_S < second + 1 and second < end_s for start_s, end_s in self._outages)
+            if not any(
+                start_s - OUTAGE_DETECTION_S < second + 1 and second < end_s for _, start_s, end_s in self._outages
+            )
         ]
         return float(max(waits_us, default=0)) / 1000
 

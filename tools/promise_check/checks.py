@@ -221,7 +221,9 @@ def list_waits(history: History) -> Iterator[tuple[int, Request]]:
         if attempts and row.type in ARRIVAL_METHODS:
             # If a client instance ended without the answer, the wait starts when the next instance resends.
             request = next((request for request in attempts if request.answer), attempts[-1])
-            waits.append((max(request.send_time_ns, get_listen_time_ns(history, row.venue)), row.time_ns, request))
+            start_time_ns = max(request.send_time_ns, get_listen_time_ns(history, row.venue))
+            if history.record.has_sessions(start_time_ns, row.time_ns):
+                waits.append((start_time_ns, row.time_ns, request))
     for start_time_ns, end_time_ns, request in waits:
         if history.record.has_quorum(start_time_ns, end_time_ns):
             yield end_time_ns - start_time_ns, request
@@ -240,8 +242,11 @@ def check_refusals(history: History) -> Iterator[str]:
     for request in history.strategy.requests:
         if request.method == "submit_order" and request.answer and request.answer.sequence:
             venue = request.arguments["venue"]
-            is_exempt = request.send_time_ns < get_listen_time_ns(history, venue) or not history.record.has_quorum(
-                request.send_time_ns, request.answer_time_ns
+            interval = (request.send_time_ns, request.answer_time_ns)
+            is_exempt = (
+                request.send_time_ns < get_listen_time_ns(history, venue)
+                or not history.record.has_quorum(*interval)
+                or (request.answer.reason is Reason.SESSION_DOWN and not history.record.has_sessions(*interval))
             )
             if is_exempt or request.answer.reason.name not in REFUSAL_REASONS:
                 start_times.pop(venue, None)

@@ -43,6 +43,9 @@ class Cluster:
         self.environment = create_environment(directory)
         self.configuration_lock = threading.Lock()
 
+    def has_fix_venues(self) -> bool:
+        return "fix" in read_configuration(self.directory)["venues"][0]
+
     def run_command(self, command: str, *paths: Path, exit_codes: tuple[int, ...] = (0,)) -> dict[str, Any]:
         """Repeat `command` while its outcome is unknown, and return its JSON output."""
         deadline_s = time.monotonic() + COMMAND_TIMEOUT_S
@@ -77,10 +80,17 @@ class Cluster:
     def wipe_replica(self, group_id: int, replica_id: int) -> None:
         wipe_data_directory(self.directory / f"data/gateway-{group_id}-{replica_id}")
 
+    def restart_gateways(self) -> None:
+        for replica_id in range(3):
+            for pid in read_pids(self.directory, f"gateway-*-{replica_id}"):
+                os.kill(pid, signal.SIGTERM)
+            time.sleep(2)
+            self.start_nodes()
+
     def add_venue(self, name: str) -> int:
         """Add and start a venue with the first venue's groups and accounts. Return the time from which it listens."""
         configuration = read_configuration(self.directory)
-        is_fix = "fix" in configuration["venues"][0]
+        is_fix = self.has_fix_venues()
         venue_id = len(configuration["venues"]) + 1
         text = f'\n[[venues]]\nid = {venue_id}\nname = "{name}"\ndata_directory = "data/venue-{venue_id}"\n'
         with socket.create_server(("127.0.0.1", 0)) as trade, socket.create_server(("127.0.0.1", 0)) as cancel:
@@ -100,8 +110,10 @@ class Cluster:
             with self.configuration_path.open("a") as file:
                 file.write(text)
             self.run_command("keys issue")
-            self.run_command("config apply")
             with ThreadPoolExecutor() as threads:
                 listen_time_ns = threads.submit(wait_for_listener, address)
+                if is_fix:
+                    self.restart_gateways()
+                self.run_command("config apply")
                 self.start_nodes()
                 return listen_time_ns.result()

@@ -8,6 +8,9 @@ from rakestone import Event
 SECOND_NS = 10**9
 PRICE_SCALE = 10_000
 BAND_TOP_PRICE = 110 * PRICE_SCALE
+FIX_LOGON_TIMEOUT_NS = 5 * SECOND_NS
+"""The longest time for which a FIX venue keeps the logon of a primary that has not closed its connection."""
+
 ADDED_VENUE = "ADDED"
 SYMBOLS = ("SYM1", "SYM2", "SYM3")
 
@@ -79,12 +82,16 @@ class LedgerRow(NamedTuple):
 
 @dataclass
 class Record:
-    """`quorum_outages` are the time intervals in which the one-second limit does not apply."""
+    """`quorum_outages` are the time intervals in which the one-second limit does not apply.
+
+    In `session_outages`, a FIX venue may hold an old logon, and the limit applies only to acks and denials.
+    """
 
     strategies: list[StrategyRecord] = field(default_factory=list)
     settings: list[Setting] = field(default_factory=list)
     halts: list[Halt] = field(default_factory=list)
     quorum_outages: list[tuple[int, int]] = field(default_factory=list)
+    session_outages: list[tuple[int, int]] = field(default_factory=list)
     faults: list[tuple[int, str]] = field(default_factory=list)
     ledger: list[LedgerRow] = field(default_factory=list)
     background_arrival_count: int = 0
@@ -95,3 +102,12 @@ class Record:
 
     def has_quorum(self, start_time_ns: int, end_time_ns: int) -> bool:
         return not any(start <= end_time_ns and start_time_ns <= end for start, end in self.quorum_outages)
+
+    def has_sessions(self, start_time_ns: int, end_time_ns: int) -> bool:
+        """A wait that outlasts a session outage is not exempt."""
+        return not any(
+            start - SECOND_NS <= start_time_ns and start <= end_time_ns <= end for start, end in self.session_outages
+        )
+
+    def add_session_outage(self, start_time_ns: int) -> None:
+        self.session_outages.append((start_time_ns, start_time_ns + FIX_LOGON_TIMEOUT_NS + SECOND_NS))
