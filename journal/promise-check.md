@@ -312,6 +312,23 @@ Waits are exempt only from the time that two replicas of a group refuse connecti
 | 200ef8a | `shared`, upgrade | 9103 | 468,404; 12,690,332 | 149 | | 8.3; 25.9 | Passed. The venues' host's steal was not kept. |
 | 200ef8a | `per-account` | 9104 | 316,998; 8,124,115 | 178 | 6.3 | 2.3; 15.9 | Passed |
 | dba7edb | `shared`, TLS | 9105 | 325,933; 8,347,059 | 449 | 7.5 | 3.7; 19.8 | Passed |
+| 14f766d | `shared`, TLS, FIX, half the rate | 9106 | 290,838; 3,470,765 | **19,348** | 8.4 | 2.5; 17.9 | **Failed**: [waits and late orders](#a-fix-sessions-slow-recovery). Promises 1 to 4 held. |
+
+With FIX venues, arrivals and `SESSION_DOWN` denials are also exempt for 6 s after a freeze, a broken path to a venue or a power loss; the recording strategies' acks are not.
+The FIX links are plaintext, because the acceptor has no TLS.
+
+On one shared machine, `tools/promise-check` passed with `--tls` in `shared` (d59fa8e, longest wait 176 ms) and with `--venue-protocol fix` in `per-venue` (14f766d, 210 ms).
+Its first FIX run did not end: it added a venue without the rolling restart that a FIX venue needs.
+
+### A FIX session's slow recovery
+
+The path to one venue was broken for 3 s, at second 72. The new logon succeeded at once afterwards, but requests then arrived at about 2% of their
+normal rate for 16.5 s. Cancels waited up to 19.3 s, and 13 recorded orders arrived over 4 s after their submission. The venue had about 1,900 messages queued when the next fault came.
+
+The gateway answers a ResendRequest with GapFills for the expired orders, between the cancels that it resends. For each GapFill, QuickFIX/J 2.3.1 counts from 1 to the new sequence number
+(`SessionState.dequeueMessagesUpTo`), so the cost grows all day. This cause is from its bytecode, and was not profiled. Simulated runs have small sequence numbers.
+
+The venues also started cold, and were up to 4 s behind before the first fault. That fault, a partition from the peers, caused `SESSION_DOWN` denials and 12.3 s of reconciliation.
 
 ## Fault tests changed since 0.2.0
 
@@ -333,7 +350,7 @@ These changed between a68c664 and 200ef8a.
 
 | Test | Verdict |
 |---|---|
-| `HaltCheck` | **Weaker** than the rule. It excuses a replace during a halt that is smaller than any acked version, so a halt that admitted 100, 50, 80 would pass. The engine compares with the newest version. It now also follows chains of replaces, which is stricter. |
+| `HaltCheck` | **Weaker** than the rule: it excused a replace during a halt that was smaller than any acked version, so a halt that admitted 100, 50, 80 passed. Since 6a87d77 it compares with the newest version, as the engine does. |
 | `StaleRequests` (7b36d0e) | Slightly weaker. A request must now be late in elapsed time too, which matches the promise for a forward clock jump. That deadline starts when the batch is first sent or synced, so a pause before then extends it. |
 | `RiskOperations` (7b36d0e) | As strict: a limit counts from the first command that may have set it. |
 | `SeedRun`, after a flood | Weaker, for phase 0 of 1 seed in 30: the exemption of overlapping faults lasts while the flooder receives at least 30 events in 60 ms. It covers every strategy, although only the flooder has the backlog. No safety check is affected. |
@@ -347,3 +364,13 @@ These changed between a68c664 and 200ef8a.
 | `BulkCancelScenarioTest`, `StaleRequestTest` | As strict: only version 2 holds requests behind a cancel-all, and version 3 has its own case. |
 | `FrameObserver` | As strict: a request counts as sent at its first byte, and a relay's copy is not checked twice. |
 | `tools/check-upgrade` | As strict: it accepts exit code 1 from 0.2.0, but still demands the message. |
+
+These changed with TLS, FIX and the firm's limits in every layout.
+
+| Test | Verdict |
+|---|---|
+| `ArrivalCheck`, `LedgerJoin`, `EventJoin`, `VenueArrivals` | As strict for simulated venues: each allowance needs a FIX row or reason. With FIX, a cancel may reach the venue without its order, which must then never arrive, and two kinds of report may leave ledger order. A repeated ID still fails. |
+| `StaleRequests`, with FIX | Weaker than for simulated venues: a request counts as sent at the gateway's own SendingTime, not at its first byte on the wire. |
+| `HistoryCheck`, `SeedRun` | As strict for simulated venues. FIX seeds have no restore run and no relay schedule. |
+| `ExposureCheck`, `FirmLimitCheck` | As strict with one group. With accounts that span groups, the firm's open notional is checked in the ledgers, and only on days whose positions the history shows exactly. |
+| `MonitoringServerTest`, `tools/check-upgrade`, the Python client's failover test | As strict, and they now also run with TLS. |
