@@ -326,7 +326,9 @@ The path to one venue was broken for 3 s, at second 72. The new logon succeeded 
 normal rate for 16.5 s. Cancels waited up to 19.3 s, and 13 recorded orders arrived over 4 s after their submission. The venue had about 1,900 messages queued when the next fault came.
 
 The gateway answers a ResendRequest with GapFills for the expired orders, between the cancels that it resends. For each GapFill, QuickFIX/J 2.3.1 counts from 1 to the new sequence number
-(`SessionState.dequeueMessagesUpTo`), so the cost grows all day. This cause is from its bytecode, and was not profiled. Simulated runs have small sequence numbers.
+(`SessionState.dequeueMessagesUpTo`), so the cost grows all day. Simulated runs and short benchmarks have small sequence numbers.
+`bench` reproduced it on a saturated machine, at 24,000 requests/s with `ISOLATE_FROM_VENUE` for 4 s at second 75: the longest wait was 51 s, and five of six stack samples of the
+venue's session thread were in its GapFill handler.
 
 The venues also started cold, and were up to 4 s behind before the first fault. That fault, a partition from the peers, caused `SESSION_DOWN` denials and 12.3 s of reconciliation.
 
