@@ -53,11 +53,21 @@ public abstract class CommonClusterOptions {
     protected boolean hasFixSpares;
 
     protected VenueProtocolOptions createVenueProtocolOptions() {
-        return new VenueProtocolOptions(venueProtocol, fixSettings, fixSessionCount, hasFixSpares);
+        return new VenueProtocolOptions(
+                venueProtocol,
+                venueProtocol == VenueProtocolName.FIX ? addTlsSetting(fixSettings) : fixSettings,
+                fixSessionCount,
+                hasFixSpares);
     }
 
     /** Returns the assignments to cluster.toml. */
     protected List<String> listOverrides() {
-        return usesTls ? Stream.concat(Stream.of("tls=on"), settings.stream()).toList() : settings;
+        return addTlsSetting(settings);
+    }
+
+    private List<String> addTlsSetting(List<String> assignments) {
+        return usesTls
+                ? Stream.concat(Stream.of("tls=on"), assignments.stream()).toList()
+                : assignments;
     }
 }

@@ -77,6 +77,22 @@ public final class NodeTls {
         client.prepareFor(peerAddresses.stream().map(Address::toSocketAddress).toList());
     }
 
+    /** Loads the certificate of a simulated venue's trading port, if that uses TLS. A FIX venue has its own setting. */
+    public static Optional<TlsCertificate> loadVenueCertificate(
+            ClusterConfiguration configuration, VenueConfiguration venue, Consumer<String> warningHandler) {
+        TlsMode mode = venue.isFix() ? venue.getFix().tls() : configuration.tls();
+        TlsFiles files = configuration.getTlsFiles();
+        String name = TlsFiles.getVenueName(venue.id());
+        return Optional.of(venue.address().host())
+                .filter(mode::isEnabledFor)
+                .map(host -> TlsCertificate.loadForServer(
+                        files.getCertificateFile(name),
+                        files.getKeyFile(name),
+                        List.of(host),
+                        new TrustedAuthorities(files.getCaFile(), warningHandler),
+                        warningHandler));
+    }
+
     /** Returns a context whose listeners and connections use TLS where the configuration says so. */
     public TransportContext wrapContext(TransportContext context) {
         return server.map(loaded -> loaded.wrapContext(context, client)).orElseGet(() -> client.wrapContext(context));

@@ -2,11 +2,14 @@ package com.rakestone.fixvenue;
 
 import com.rakestone.config.Address;
 import com.rakestone.config.ClusterConfiguration;
+import com.rakestone.config.NodeTls;
 import com.rakestone.config.VenueConfiguration;
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.disk.FileSystemDisk;
 import com.rakestone.transport.AgentThread;
 import com.rakestone.transport.TransportContext;
+import com.rakestone.transport.tls.TlsCertificate;
+import com.rakestone.transport.tls.TlsProvider;
 import com.rakestone.venue.SymbolsFileWatcher;
 import com.rakestone.venue.VenueSizes;
 import com.rakestone.venue.ledger.Ledger;
@@ -20,6 +23,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -27,6 +31,8 @@ import org.agrona.CloseHelper;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.SystemNanoClock;
+import org.apache.mina.core.session.IoSession;
+import org.apache.mina.filter.ssl.SslFilter;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -72,6 +78,7 @@ public final class FixVenueProcess implements AutoCloseable {
                 options,
                 FileSystemDisk.create(venue.getDataDirectory()),
                 venue.address().toBindAddress(venue.bindHost()),
+                NodeTls.loadVenueCertificate(configuration, venue, LOG::warn),
                 venue.simulator().fixMemoryStore()
                         ? FixVenueProcess::createMemoryStore
                         : new FileStoreFactory(storeSettings),
@@ -83,19 +90,20 @@ public final class FixVenueProcess implements AutoCloseable {
     /** Starts a venue on a free loopback port, with its messages in memory. */
     static FixVenueProcess startTemporary(FixVenueOptions options, Disk disk, Path symbolsFile) {
         InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-        return start(options, disk, address, FixVenueProcess::createMemoryStore, symbolsFile);
+        return start(options, disk, address, Optional.empty(), FixVenueProcess::createMemoryStore, symbolsFile);
     }
 
     private static FixVenueProcess start(
             FixVenueOptions options,
             Disk disk,
             InetSocketAddress address,
+            Optional<TlsCertificate> certificate,
             MessageStoreFactory stores,
             Path symbolsFile) {
         FixVenueProcess process = new FixVenueProcess();
         try {
             FixMarket market = process.openMarket(options, disk, symbolsFile);
-            process.startAcceptor(options, address, stores, market);
+            process.startAcceptor(options, address, certificate, stores, market);
             market.endPreviousLogons();
             process.resources.push(market::stopTrading);
             process.startThread("venue-market", List.of(new MarketAgent(market)));
@@ -159,7 +167,11 @@ public final class FixVenueProcess implements AutoCloseable {
     }
 
     private void startAcceptor(
-            FixVenueOptions options, InetSocketAddress address, MessageStoreFactory stores, FixMarket market) {
+            FixVenueOptions options,
+            InetSocketAddress address,
+            Optional<TlsCertificate> certificate,
+            MessageStoreFactory stores,
+            FixMarket market) {
         SessionSettings settings = options.createSessionSettings();
         settings.setString(Acceptor.SETTING_SOCKET_ACCEPT_ADDRESS, address.getHostString());
         settings.setLong(Acceptor.SETTING_SOCKET_ACCEPT_PORT, address.getPort());
@@ -168,6 +180,9 @@ public final class FixVenueProcess implements AutoCloseable {
         try {
             ThreadedSocketAcceptor started = new ThreadedSocketAcceptor(
                     market, stores, settings, new SLF4JLogFactory(settings), new DefaultMessageFactory());
+            certificate
+                    .map(FixVenueProcess::createTlsFilter)
+                    .ifPresent(filter -> started.setIoFilterChainBuilder(chain -> chain.addFirst("tls", filter)));
             started.start();
             resources.push(started::stop);
             acceptor = started;
@@ -175,6 +190,19 @@ public final class FixVenueProcess implements AutoCloseable {
             String problem = "cannot accept FIX sessions on " + address.getHostString() + ":" + address.getPort();
             throw new UncheckedIOException(problem, new IOException(cause.getMessage(), cause));
         }
+    }
+
+    /** QuickFIX/J's own TLS settings take only a key store file, which it reads once. */
+    private static SslFilter createTlsFilter(TlsCertificate certificate) {
+        SslFilter filter = new SslFilter(certificate.createSslContext()) {
+            /** Sends no close_notify: this MINA version throws when TLS 1.3 needs two records to close. */
+            @Override
+            public void filterClose(NextFilter nextFilter, IoSession session) {
+                nextFilter.filterClose(session);
+            }
+        };
+        filter.setEnabledProtocols(new String[] {TlsProvider.PROTOCOL});
+        return filter;
     }
 
     private static MessageStore createMemoryStore(SessionID sessionId) {

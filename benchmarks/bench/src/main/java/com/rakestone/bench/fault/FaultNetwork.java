@@ -15,7 +15,7 @@ import com.rakestone.protocol.sbe.VenueCancelOrderEncoder;
 import com.rakestone.protocol.sbe.VenueEndOfDayEncoder;
 import com.rakestone.protocol.sbe.VenueNewOrderEncoder;
 import com.rakestone.protocol.sbe.VenueReplaceOrderEncoder;
-import com.rakestone.transport.tls.TlsProvider;
+import com.rakestone.transport.tls.TrustedAuthorities;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -151,14 +151,11 @@ final class FaultNetwork implements AutoCloseable {
 
     private static @Nullable TlsTermination createTermination(
             ClusterConfiguration configuration, VenueConfiguration venue) {
-        if (venue.isFix() || !configuration.usesTls(venue.address())) {
-            return null;
-        }
-        NodeTls tls =
-                new NodeTls(configuration, NodeTls.Node.ofVenue(venue), List.of(), TlsProvider.JDK, warning -> {});
-        return new TlsTermination(
-                tls.findCertificate().orElseThrow().createSslContext(),
-                tls.getAuthorities().createSslContext());
+        TrustedAuthorities authorities =
+                new TrustedAuthorities(configuration.getTlsFiles().getCaFile(), warning -> {});
+        return NodeTls.loadVenueCertificate(configuration, venue, warning -> {})
+                .map(certificate -> new TlsTermination(certificate.createSslContext(), authorities.createSslContext()))
+                .orElse(null);
     }
 
     private static ProxyLink openProxy(Address destination, @Nullable Withholding withholding) {

@@ -181,7 +181,8 @@ class TlsCertificateTest {
     void plaintextClientIsToldThatThePortRequiresTls() {
         fixture.listen(BoringSsl.PROVIDER);
         assertThat(fixture.getFailure(TlsClient.PLAINTEXT, fixture.address))
-                .startsWith("NOT_AUTHORIZED: this port requires TLS, but the client sent plaintext; give both ends");
+                .startsWith(
+                        "UNSUPPORTED_VERSION: this port requires TLS, but the client sent plaintext; give both ends");
     }
 
     @ParameterizedTest

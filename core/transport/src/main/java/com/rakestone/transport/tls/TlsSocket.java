@@ -222,7 +222,7 @@ final class TlsSocket implements Socket {
         if (role == Role.SERVER) {
             Connection.refuseSocket(
                     socket,
-                    RefusalReason.NOT_AUTHORIZED,
+                    RefusalReason.UNSUPPORTED_VERSION,
                     "this port requires TLS, but the client sent plaintext; " + MISMATCH_REMEDY
                             + ", and use a client of release 0.3.0 or later");
         }
