@@ -30,9 +30,13 @@ final class Watchdog implements AutoCloseable {
             trap '' HUP INT TERM
             pid=$1 tick_seconds=$2 max_tick_count=$3 role= tick_count=0
             while :; do
-              if read -r -N 1 -t "$tick_seconds" heartbeat; then
+              heartbeat=
+              read -r -N 1 -t "$tick_seconds" heartbeat
+              status=$?
+              # read reports a timeout even for a byte that arrives just before it.
+              if [[ $heartbeat ]]; then
                 role=$heartbeat tick_count=0
-              elif (($? <= 128)); then
+              elif ((status <= 128)); then
                 exit
               elif [[ $role == p ]] && ((++tick_count >= max_tick_count)); then
                 kill -s KILL "$pid"
@@ -68,7 +72,8 @@ final class Watchdog implements AutoCloseable {
         } catch (IOException cause) {
             throw new UncheckedIOException("cannot start bash for watchdog_timeout_ms", cause);
         }
-        heartbeats.scheduleWithFixedDelay(() -> sendHeartbeat(progress, isPrimary), 0, tickNs, TimeUnit.NANOSECONDS);
+        heartbeats.scheduleWithFixedDelay(
+                () -> sendHeartbeat(progress, isPrimary), 0, tickNs / 2, TimeUnit.NANOSECONDS);
     }
 
     @Override

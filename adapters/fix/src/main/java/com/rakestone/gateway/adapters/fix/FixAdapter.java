@@ -176,6 +176,9 @@ final class FixAdapter implements VenueAdapter {
     }
 
     private void superviseConnection(Socket current, long nowNs) {
+        if (silentTickCount == 0) {
+            connector.recordContact(nowNs);
+        }
         if (session.mustDisconnect()) {
             buffers.flushTo(current);
             disconnect("the gateway ended the logon");

@@ -81,6 +81,10 @@ final class VenueConnector implements AutoCloseable {
     /** Records that the session is logged on. */
     void recordOpenSession(long nowNs) {
         outageStartTimeNs = nowNs;
+    }
+
+    /** Records that the venue has sent a message. */
+    void recordContact(long nowNs) {
         lastContactTimeNs = nowNs;
     }
 
