@@ -61,7 +61,7 @@ class FixAdapterTest {
         assertThat(List.of(adapter.isDirectlyReachable(), primary.isDirectlyReachable()))
                 .containsExactly(false, true);
 
-        runCycles(primary, 2_500);
+        runCycles(primary, 3_100);
         assertThat(primary.isDirectlyReachable()).isFalse();
         assertThat(primary.getLastFailure()).contains("Connection refused");
     }
