@@ -317,7 +317,8 @@ Waits are exempt only from the time that two replicas of a group refuse connecti
 With FIX venues, arrivals and `SESSION_DOWN` denials are also exempt for 6 s after a freeze, a broken path to a venue or a power loss; the recording strategies' acks are not.
 The FIX links are plaintext, because the acceptor has no TLS.
 
-On one shared machine, `tools/promise-check` passed with `--tls` in `shared` (d59fa8e, longest wait 176 ms) and with `--venue-protocol fix` in `per-venue` (14f766d, 210 ms).
+On one shared machine, `tools/promise-check` passed with `--tls` in `shared` (d59fa8e, longest wait 176 ms) and with `--venue-protocol fix` in `per-venue` (14f766d, 210 ms),
+and with both and `--fix-spares` in `shared` (133fa23, 256 ms).
 Its first FIX run did not end: it added a venue without the rolling restart that a FIX venue needs.
 
 ### A FIX session's slow recovery

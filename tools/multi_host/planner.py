@@ -50,6 +50,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         parser.add_argument(f"--{role}-hosts", type=parse_list, required=True, metavar="HOST,...")
     parser.add_argument("--layout", choices=("shared", "per-venue", "per-account"), default="shared")
     parser.add_argument("--venue-protocol", choices=("simulated", "fix"), default="simulated")
+    parser.add_argument("--fix-spares", action="store_true", help="give each FIX session a spare")
     parser.add_argument("--durability", choices=("disk", "memory"), default="disk")
     for option, default, description in (
         ("--groups", 2, "groups of the per-account layout"),
@@ -245,6 +246,9 @@ def format_configuration(plan: Plan, arguments: argparse.Namespace) -> Iterator[
             yield format_table("sessions", id=session_id, venue=venue.name, group=group_id, **routes)
             if is_fix:
                 yield "[sessions.fix]\n" + format_table("", sender_comp_id=f"FIRM{session_id}")
+            if is_fix and arguments.fix_spares:
+                yield format_table("sessions", id=next(session_ids), venue=venue.name, group=group_id)
+                yield "[sessions.fix]\n" + format_table("", sender_comp_id=f"SPARE{session_id}", spare_for=session_id)
     yield format_table("admin_keys", id=1, name="operate", role="operate")
     for strategy_id in range(1, arguments.strategies + 1):
         yield format_table("strategies", id=strategy_id, accounts=list_accounts(arguments, strategy_id))

@@ -101,7 +101,7 @@ class Cluster:
             else:
                 text += f'cancel_address = "{cancel.getsockname()[1]}"\n'
         for session in configuration["sessions"]:
-            if session["venue"] == configuration["venues"][0]["name"]:
+            if session["venue"] == configuration["venues"][0]["name"] and "spare_for" not in session.get("fix", {}):
                 text += f'\n[[sessions]]\nid = {session["id"] + 100}\nvenue = "{name}"\ngroup = {session["group"]}\n'
                 text += f"accounts = {json.dumps(session.get('accounts', []))}\n"
                 if is_fix:
