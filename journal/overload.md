@@ -95,6 +95,12 @@ Three alternating runs on 32 cores, pipelined, 60 strategies with Zipf rates. Fo
 
 A socket is a FIFO queue. When denials cannot keep up with arrivals, every request behind them expires, so only the client can shed a larger flood.
 
+## Cancels behind lookups
+
+Simulator seed 157 left a cancel unanswered for 420 ms. Its strategy's IDs were unordered, so a whole window of its orders had passed their lookups and waited in the
+retry filter. They took each free slot first, which cost the cancel a second round trip of about 200 ms. Overtaking cancels are now offered before that queue, and pass it
+unless their target is pending or their own ID needs a lookup. **Wrong guess: the small send buffer delayed the answer.** The event arrived 67 ms after its entry, like all others.
+
 ## Shedding in the client
 
 | Option | Assessment |

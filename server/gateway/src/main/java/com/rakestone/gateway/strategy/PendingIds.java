@@ -21,10 +21,13 @@ final class PendingIds {
         if (isUnused) {
             return unindexedIds.offerLong(clientOrderId);
         }
-        while (!unindexedIds.isEmpty()) {
-            heldIds.add(unindexedIds.pollLong());
-        }
+        indexIds();
         return heldIds.add(clientOrderId);
+    }
+
+    boolean containsId(long clientOrderId) {
+        indexIds();
+        return heldIds.contains(clientOrderId);
     }
 
     void addDuplicate(QueuedRequest request) {
@@ -50,6 +53,12 @@ final class PendingIds {
             newestDuplicatesById.remove(clientOrderId);
         }
         return oldest;
+    }
+
+    private void indexIds() {
+        while (!unindexedIds.isEmpty()) {
+            heldIds.add(unindexedIds.pollLong());
+        }
     }
 
     private void removeId(long clientOrderId) {

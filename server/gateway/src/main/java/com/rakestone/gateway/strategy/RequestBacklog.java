@@ -97,12 +97,19 @@ final class RequestBacklog {
         return true;
     }
 
-    /** Offers the requests whose turn has come, and returns the number that {@code consumer} took. */
-    int pollRequests(Predicate<Request> consumer, long nowNs) {
+    /** Offers the cancels that may overtake, and returns the number that {@code consumer} took. */
+    int pollCancels(Predicate<Request> consumer, long nowNs) {
         int initialSize = size;
         if (size > 0 && nowNs - getHeadBlock().getLong(headOffset + READ_TIME) > CANCEL_OVERTAKE_DELAY_NS) {
             offerCancels(consumer);
+            clearIfEmpty();
         }
+        return initialSize - size;
+    }
+
+    /** Offers the oldest requests, and returns the number that {@code consumer} took. */
+    int pollRequests(Predicate<Request> consumer) {
+        int initialSize = size;
         for (int count = 0; size > 0 && count < MAX_RECORDS_PER_POLL; count++) {
             UnsafeBuffer block = getHeadBlock();
             if (!isRemoved(block, headOffset) && !tryRemoveRecord(block, headOffset, consumer, true)) {
@@ -110,9 +117,7 @@ final class RequestBacklog {
             }
             advanceHead(block);
         }
-        if (size == 0) {
-            clear();
-        }
+        clearIfEmpty();
         return initialSize - size;
     }
 
@@ -126,6 +131,12 @@ final class RequestBacklog {
         size = 0;
         orderedIdCount = 0;
         unorderedIds = null;
+    }
+
+    private void clearIfEmpty() {
+        if (size == 0) {
+            clear();
+        }
     }
 
     /** A cancel keeps its position if a queued request may have its target's ID, or its own. */

@@ -55,7 +55,7 @@ final class RetryFilter {
         outcomes = Objects.requireNonNull(stage.history).outcomes;
     }
 
-    /** No cancel overtakes {@link #orderedRequests}, so they are limited to what one round trip journals. */
+    /** A cancel may have to wait behind {@link #orderedRequests}, so they are limited to what one round trip journals. */
     boolean isFull() {
         return queuedCount == queueCapacity || orderedRequests.size() >= stage.inFlightLimit.getLimit();
     }
@@ -81,12 +81,28 @@ final class RetryFilter {
             pendingIds.addDuplicate(copyRequest(request));
             return true;
         }
-        boolean needsLookup = !request.hasHighestId && outcomes.mayBeUsed(scope.strategyId(), clientOrderId);
+        boolean needsLookup = needsLookup(request);
         if (!needsLookup && orderedRequests.isEmpty() && deferredRequests.tryOvertake(request)) {
             journal.appendRequest(request);
         } else {
             enqueueRequest(copyRequest(request), needsLookup);
         }
+        return true;
+    }
+
+    /** As {@link #offerRequest}, but a cancel with an unused ID also overtakes the queue, unless its target is pending. */
+    boolean offerOvertakingCancel(Request cancel) {
+        if (!journal.hasCapacity(cancel)) {
+            return false;
+        }
+        if (orderedRequests.isEmpty()
+                || pendingIds.containsId(cancel.getTargetId())
+                || needsLookup(cancel)
+                || !deferredRequests.tryOvertake(cancel)
+                || !pendingIds.tryAcquireId(cancel.getClientOrderId(), cancel.hasHighestId)) {
+            return offerRequest(cancel);
+        }
+        journal.appendRequest(cancel);
         return true;
     }
 
@@ -124,6 +140,10 @@ final class RetryFilter {
         stage.spareQueueCapacity += queueCapacity - RESERVED_QUEUE_CAPACITY;
         orderedRequests.forEach(request -> request.lookup.cancel());
         deferredRequests.cancelLookups();
+    }
+
+    private boolean needsLookup(Request request) {
+        return !request.hasHighestId && outcomes.mayBeUsed(scope.strategyId(), request.getClientOrderId());
     }
 
     private boolean tryDispatchOrDefer(QueuedRequest request) {

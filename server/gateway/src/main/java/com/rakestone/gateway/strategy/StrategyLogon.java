@@ -25,6 +25,7 @@ final class StrategyLogon implements RetryFilter.Journal {
     private final AdmissionWindow window;
     private final RequestBacklog backlog;
     private final Predicate<Request> backlogConsumer;
+    private final Predicate<Request> cancelConsumer;
     private long tickCount;
     private int sendWindow;
 
@@ -53,6 +54,7 @@ final class StrategyLogon implements RetryFilter.Journal {
         window = new AdmissionWindow(stage, scope);
         backlog = new RequestBacklog(stage.backlogPool);
         backlogConsumer = retryFilter::offerRequest;
+        cancelConsumer = retryFilter::offerOvertakingCancel;
     }
 
     boolean isObserver() {
@@ -98,11 +100,14 @@ final class StrategyLogon implements RetryFilter.Journal {
         if (hasDayEnded()) {
             return 0;
         }
-        int requestCount = retryFilter.pollRequests();
-        // The answers to retries would enlarge the outbox without a bound.
-        return backlog.isEmpty() || outbox.hasBacklog()
-                ? requestCount
-                : requestCount + backlog.pollRequests(backlogConsumer, stage.cycleTimeNs);
+        int requestCount = mayPollBacklog() ? backlog.pollCancels(cancelConsumer, stage.cycleTimeNs) : 0;
+        requestCount += retryFilter.pollRequests();
+        return requestCount + (mayPollBacklog() ? backlog.pollRequests(backlogConsumer) : 0);
+    }
+
+    /** The answers to retries would enlarge the outbox without a bound. */
+    private boolean mayPollBacklog() {
+        return !backlog.isEmpty() && !outbox.hasBacklog();
     }
 
     long getLookupWaitNs() {

@@ -40,6 +40,16 @@ class OverloadTest {
     }
 
     @Test
+    void cancelOvertakesOrdersThatHaveBeenLookedUp() {
+        assertThat(admitCancelBehindLookups(1)).containsExactly(1_000L, 101L, 1_001L, 102L, 103L);
+    }
+
+    @Test
+    void cancelFollowsItsTargetThatHasBeenLookedUp() {
+        assertThat(admitCancelBehindLookups(103)).containsExactly(1_000L, 101L, 102L, 103L, 104L);
+    }
+
+    @Test
     void shortBacklogKeepsItsOrder() {
         sendOrder(20);
         fixture.sendCancel(21, 1);
@@ -139,6 +149,20 @@ class OverloadTest {
         }
 
         assertThat(fixture.sendWindow).isBetween(900, 1_100);
+    }
+
+    /** Queues orders with unordered IDs in the retry filter and the backlog. Then frees three slots for a cancel. */
+    private List<Long> admitCancelBehindLookups(long targetId) {
+        fixture.publishOutcome(1, 1);
+        sendOrder(1_000);
+        fixture.publishOutcome(1_000, 1);
+        fixture.runCycles(2);
+        LongStream.rangeClosed(101, 120).forEach(fixture::sendOrder);
+        fixture.sendCancel(1_001, targetId);
+        fixture.runCycles(60);
+        LongStream.of(2, 3, 4).forEach(id -> fixture.publishOutcome(id, 1));
+        fixture.runCycles(5);
+        return listAdmittedIds();
     }
 
     /** Answers every denial at once, and one other request in each millisecond. */
