@@ -169,6 +169,16 @@ class SequencedReportTest {
     }
 
     @Test
+    void filledOrderWithALostReplaceDoesNotExpireAtTheClose() {
+        fixture.replaceOrder(buy(2, 30, 20), 1);
+        link.receiveExecution(FILLED, 1, 71, 0, 10);
+        fixture.applyCommand(new Command.CloseDay());
+        expireRequests();
+        assertEvents(link.receive(CANCEL_REJECTED, 1, Reason.TOO_LATE), "REPLACE_REJECTED 2 UNANSWERED_REQUEST");
+        assertThat(getWorkingNotional()).isZero();
+    }
+
+    @Test
     void unansweredCancelIsRepeatedWhileItsOrderIsOpen() {
         link.receive(ACCEPTED, 1);
         fixture.cancelOrder(2, 1);

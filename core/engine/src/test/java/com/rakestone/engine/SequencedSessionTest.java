@@ -386,6 +386,23 @@ class SequencedSessionTest {
     }
 
     @Test
+    void acceptanceAfterItsFillStartsNoRestore() {
+        link.logOn();
+        fixture.submitOrder(buy(1, 10, 20));
+        fixture.startEpoch();
+        fixture.applyEntry(new ColdStartEntryEncoder().wrap(fixture.body, 0));
+        link.connect();
+        link.receive(LOGON, 0);
+        link.receiveExecution(InboundType.FILLED, 1, 71, 0, 10);
+
+        link.receive(InboundType.ACCEPTED, 1);
+        assertThat(fixture.engine.getJournalGeneration()).isZero();
+
+        link.receive(InboundType.ACCEPTED, 2);
+        assertThat(fixture.engine.getJournalGeneration()).isPositive();
+    }
+
+    @Test
     void venueThatIsAheadOfACompleteJournalIsABreak() {
         link.logOn();
         link.connect();

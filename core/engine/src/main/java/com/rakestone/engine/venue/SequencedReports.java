@@ -205,13 +205,16 @@ final class SequencedReports {
         } else if (isOpen && sentRequests.isSet(cancel, SentRequestTable.FOLLOWS_REPLACE)) {
             // The cancel named a replace that the venue had rejected, or had not decided on.
             slots.repeatCancel(report.sessionId, cancel);
-        } else if (isOpen && isFinishedAtVenue && isEndingOrders()) {
-            endAbsentOrder(order, cancel, false);
         } else {
             if (isFinishedAtVenue) {
                 lostRequests.rejectReplaces(report.sessionId, cancel);
             }
-            bookAnswer(cancel, EventType.CANCEL_REJECTED, getReason(Reason.VENUE_REJECTED));
+            // Without its replaces, the order may be filled.
+            if (isFinishedAtVenue && isEndingOrders() && orders.isSet(order, OrderTable.IS_OPEN)) {
+                endAbsentOrder(order, cancel, false);
+            } else {
+                bookAnswer(cancel, EventType.CANCEL_REJECTED, getReason(Reason.VENUE_REJECTED));
+            }
         }
     }
 
