@@ -47,6 +47,10 @@ public final class LocalCluster implements AutoCloseable {
         }
         gateways.forEach(gateway -> gateway.addJvmOptions(JavaCommand.readOptions("gateway.jvm.options")));
         for (VenueConfiguration venue : configuration.venues()) {
+            if (venue.dataDirectory().isEmpty()) {
+                // Another program accepts this venue's FIX sessions.
+                continue;
+            }
             venues.add(new LocalNode(
                     "venue-" + venue.id(),
                     configuration.clusterId(),
