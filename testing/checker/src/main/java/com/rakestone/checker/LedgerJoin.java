@@ -92,11 +92,11 @@ final class LedgerJoin {
         if (row.epoch != VenueRow.NO_EPOCH || request == null || request.order == null) {
             return Delivery.IN_ORDER;
         }
-        if (row.type == VenueRowType.CANCEL_REJECTED) {
+        if (row.type == VenueRowType.CANCEL_REJECTED && request.order.hasReplace) {
             Request target = context.requests().findRequest(groupId, row.origClientOrderId);
             return target != null && target.action == Action.REPLACE && !target.hasArrived
-                    ? Delivery.DEFERRED
-                    : Delivery.IN_ORDER;
+                    ? Delivery.LATE_OR_VOID
+                    : Delivery.LATE;
         }
         return row.type == VenueRowType.ACCEPTED && request.order.hasFill ? Delivery.EARLY : Delivery.IN_ORDER;
     }
@@ -106,7 +106,7 @@ final class LedgerJoin {
         Order order = context.requests().findOrder(groupId, report.clientOrderId());
         return report.type() == EventType.CANCEL_REJECTED
                 && order != null
-                && (order.isSkipped() || (position.delivery == Delivery.DEFERRED && order.isCanceled()));
+                && (order.isSkipped() || (position.delivery == Delivery.LATE_OR_VOID && order.isCanceled()));
     }
 
     private void checkFillOrKill(@Nullable Order order, Report report, long timeNs) {
@@ -154,8 +154,10 @@ final class LedgerJoin {
         IN_ORDER,
         /** An ACCEPTED that follows its order's first fill is delivered before that fill. */
         EARLY,
-        /** A cancel that names a skipped replace is repeated. Its rejection is late, or void if the order ends. */
-        DEFERRED
+        /** A cancel that may have named a rejected replace is repeated, and the second rejection is delivered. */
+        LATE,
+        /** The same for a cancel that named a skipped replace, whose repetition can succeed. */
+        LATE_OR_VOID
     }
 
     private record LedgerPosition(int sessionId, long rowNumber, long timeNs, Delivery delivery) {}

@@ -22,6 +22,9 @@ final class Order {
     /** Whether a cancel or replace reached a FIX session before the order, which must then never arrive. */
     boolean isOvertaken;
 
+    /** Whether the trace has a replace of it. */
+    boolean hasReplace;
+
     /** Whether the ledger has had a fill so far. */
     boolean hasFill;
 

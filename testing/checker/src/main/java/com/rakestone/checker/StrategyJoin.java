@@ -87,6 +87,9 @@ final class StrategyJoin {
             case CANCEL, REPLACE -> context.requests().findOrder(groupId, row.origClientOrderId);
             case CANCEL_ALL -> null;
         };
+        if (request.order != null && row.action == Action.REPLACE) {
+            request.order.hasReplace = true;
+        }
         context.requests().addRequest(request);
     }
 

@@ -82,6 +82,13 @@ final class RandomOptions {
                                 "user_tag=5003"));
     }
 
+    /** An idle spare fetches a bust only once a minute, which is longer than a run. */
+    static void addFixSpares(RandomGenerator random, ClusterOptions options) {
+        options.builder
+                .fixSpares(true)
+                .venueSwitches(drawSwitches(random).withOverrides(List.of("bust_probability=0")));
+    }
+
     /** Lets thousands of orders rest. */
     static void allowBulkOrders(ClusterOptions options) {
         options.builder.venueSwitches(VenueSwitches.DEFAULTS);

@@ -59,6 +59,9 @@ public final class SeedRun implements ClusterListener {
         RandomOptions.drawValuations(optionsRandom, options);
         if (hasFixVenues) {
             RandomOptions.drawFixVenues(optionsRandom, options);
+            if (optionsRandom.nextInt(3) == 0 && !hasBulkCancel) {
+                RandomOptions.addFixSpares(optionsRandom, options);
+            }
         }
         cluster = new SimulatedCluster(clusterSeed, options);
         random = cluster.getRandom();
@@ -171,7 +174,9 @@ public final class SeedRun implements ClusterListener {
         } else if (random.nextInt(8) != 0) {
             cluster.runUntil(cluster::isSettled);
         }
-        Duration duration = Duration.ofMillis(Choices.drawLogUniform(random, 800, 5000) / phaseCount);
+        // A FIX venue's heartbeat timeout takes about three seconds.
+        long maxDurationMs = cluster.hasFixVenue() ? 10_000 : 5000;
+        Duration duration = Duration.ofMillis(Choices.drawLogUniform(random, 800, maxDurationMs) / phaseCount);
         trafficEndTimeNs = cluster.getTimeNs() + duration.toNanos();
         faults.startRandomFaults(duration);
         cluster.runUntil(() -> cluster.getGroups().stream().allMatch(ReplicaGroup::hasTradingDay));

@@ -3,6 +3,7 @@ package com.rakestone.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.config.Layout;
+import com.rakestone.config.VenueProtocolName;
 import com.rakestone.simulation.fault.FaultInjector;
 import com.rakestone.simulation.operator.Operation;
 import java.util.stream.Stream;
@@ -52,6 +53,17 @@ class SimulatorTest {
                         "fault.DURING_ALLOCATION_TRANSFER",
                         "event.DENIED.POSITION_LIMIT",
                         "event.DENIED.ALLOCATION_UNAVAILABLE");
+    }
+
+    @Test
+    void fixedSeedsPassWithFixVenues() {
+        SimulationSummary summary =
+                new Simulator(Layout.SHARED, VenueProtocolName.FIX, THREAD_COUNT, 1).runSeeds(1, 12);
+
+        assertThat(summary.getFailuresBySeed()).isEmpty();
+        assertThat(summary.getPaths().keySet()).contains("fix_from_venue.8.RESENT", "fix_to_venue.4.RESENT");
+        assertThat(SeedRun.runSeed(1, Layout.SHARED, VenueProtocolName.FIX))
+                .isEqualTo(SeedRun.runSeed(1, Layout.SHARED, VenueProtocolName.FIX));
     }
 
     @ParameterizedTest

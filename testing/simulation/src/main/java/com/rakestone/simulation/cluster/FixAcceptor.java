@@ -19,16 +19,22 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import quickfix.ApplicationAdapter;
 import quickfix.ConfigError;
 import quickfix.DefaultMessageFactory;
 import quickfix.DefaultSessionFactory;
+import quickfix.FieldNotFound;
+import quickfix.IncorrectTagValue;
 import quickfix.MemoryStoreFactory;
+import quickfix.Message;
 import quickfix.MessageFactory;
 import quickfix.MessageStore;
 import quickfix.MessageUtils;
 import quickfix.Session;
 import quickfix.SessionFactory;
 import quickfix.SessionID;
+import quickfix.UnsupportedMessageType;
+import quickfix.field.MsgType;
 
 /** One process of a FIX venue: QuickFIX/J's own session classes, run in steps on the simulated network and clock. */
 final class FixAcceptor {
@@ -46,6 +52,8 @@ final class FixAcceptor {
     private final Listener listener;
     private final IntervalTimer timer;
 
+    boolean ignoresNextOrder;
+
     /** {@code stores} outlive the process, as the numbers and messages of a venue must. */
     FixAcceptor(
             SimulatedCluster cluster,
@@ -62,7 +70,10 @@ final class FixAcceptor {
         listener = transport.network().listen(venue.address().toSocketAddress(), transport.poller());
         timer = new IntervalTimer(TIMER_INTERVAL_NS, cluster.getTimeNs());
         SessionFactory factory = new DefaultSessionFactory(
-                market, id -> stores.computeIfAbsent(id, new MemoryStoreFactory()::create), null, MESSAGE_FACTORY);
+                new FaultyApplication(),
+                id -> stores.computeIfAbsent(id, new MemoryStoreFactory()::create),
+                null,
+                MESSAGE_FACTORY);
         FixClock.callInSimulatedTime(cluster, () -> {
             options.sessions().values().forEach(id -> sessions.put(id, createSession(factory, id)));
             market.endPreviousLogons();
@@ -130,6 +141,29 @@ final class FixAcceptor {
             session.next();
         } catch (IOException cause) {
             throw new UncheckedIOException(cause);
+        }
+    }
+
+    private final class FaultyApplication extends ApplicationAdapter {
+        @Override
+        public void onLogon(SessionID id) {
+            market.onLogon(id);
+        }
+
+        @Override
+        public void onLogout(SessionID id) {
+            market.onLogout(id);
+        }
+
+        @Override
+        public void fromApp(Message message, SessionID id)
+                throws FieldNotFound, IncorrectTagValue, UnsupportedMessageType {
+            if (ignoresNextOrder
+                    && !message.getHeader().getString(MsgType.FIELD).equals(MsgType.ORDER_CANCEL_REQUEST)) {
+                ignoresNextOrder = false;
+            } else {
+                market.fromApp(message, id);
+            }
         }
     }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.rakestone.fixvenue.FixFrames;
 import com.rakestone.transport.Socket;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -97,12 +98,21 @@ final class FixConnection implements Responder {
                 output.remove();
             }
         } catch (IOException reset) {
-            isClosing = true;
+            close();
         }
-        if (isClosing) {
+        if (isClosing && isPeerReachable()) {
             close();
         }
         return byteCount;
+    }
+
+    /** A real socket's buffers may be full, so here no flush completes while a link is cut. */
+    private boolean isPeerReachable() {
+        try {
+            return socket.finishConnect();
+        } catch (IOException cause) {
+            throw new UncheckedIOException(cause);
+        }
     }
 
     private void processInput() {

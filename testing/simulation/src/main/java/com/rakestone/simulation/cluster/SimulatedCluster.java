@@ -211,7 +211,11 @@ public final class SimulatedCluster {
     /** An idle FIX session can be without its logon for seconds before the gateway reports it as down. */
     private boolean isFixSessionOpen(SessionConfiguration session) {
         GatewayNode primary = getGroup(session.group()).findPrimary().orElseThrow();
-        return primary.getEngine().getOutboundQueue(session.id()).getPhase() == OutboundQueue.Phase.OPEN
+        OutboundQueue queue = primary.getEngine().getOutboundQueue(session.id());
+        if (queue.isStandingBy()) {
+            return true;
+        }
+        return queue.getPhase() == OutboundQueue.Phase.OPEN
                 && venues.stream()
                         .flatMap(venue -> venue.findLoggedOnHost(session.id()).stream())
                         .anyMatch(primary.getHost()::equals);

@@ -60,6 +60,13 @@ public final class VenueNode extends Node {
         return configuration.isFix();
     }
 
+    /** Makes the running FIX venue consume its next new order or replace without a ledger row or an answer. */
+    public void setIgnoresNextOrder(boolean ignoresNextOrder) {
+        if (fixAcceptor != null) {
+            fixAcceptor.ignoresNextOrder = ignoresNextOrder;
+        }
+    }
+
     /** Returns the host that holds the logon of a FIX session. */
     public Optional<String> findLoggedOnHost(int sessionId) {
         return Optional.ofNullable(fixAcceptor).flatMap(acceptor -> acceptor.findLoggedOnHost(sessionId));

@@ -8,6 +8,7 @@ import com.rakestone.simulation.cluster.GatewayNode;
 import com.rakestone.simulation.cluster.Node;
 import com.rakestone.simulation.cluster.ReplicaGroup;
 import com.rakestone.simulation.cluster.SimulatedCluster;
+import com.rakestone.simulation.cluster.VenueNode;
 import com.rakestone.simulation.cluster.WireFrame;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -69,6 +70,9 @@ public final class FaultInjector implements ClusterListener {
 
     private long fencingTimeNs = NEVER;
 
+    /** Set at some ResendRequests of a FIX venue, so that an old socket's orders race the resend. */
+    private boolean repairsEveryFault;
+
     private final boolean repeatsLogons;
 
     /** The primary and the venue of the last logon, while a reset of their connection is due. */
@@ -89,6 +93,9 @@ public final class FaultInjector implements ClusterListener {
         enabledFaults.add(NetworkFault.CONNECTION_RESET);
         if (cluster.getConfiguration().deriveLayout() == Layout.PER_VENUE && random.nextBoolean()) {
             enabledFaults.add(GroupFault.PARTITION_FROM_GROUPS);
+        }
+        if (cluster.hasFixVenue() && random.nextBoolean()) {
+            enabledFaults.add(FixFault.UNANSWERED_REQUEST);
         }
         repeatsLogons = random.nextInt(8) == 0;
         meanIntervalNs = Choices.drawLogUniform(random, 25, 400) * MILLISECOND_NS;
@@ -132,6 +139,9 @@ public final class FaultInjector implements ClusterListener {
         if (phase != null && random.nextDouble() < triggerProbabilities.getOrDefault(phase, 0.0)) {
             trigger = new Trigger(phase, frame.source(), frame.destination());
         }
+        if (frame.hasType(WireFrame.Schema.FIX, '2') && frame.source() instanceof VenueNode) {
+            repairsEveryFault |= random.nextInt(4) == 0;
+        }
         if (isVenueOrder(frame) && frame.source() instanceof GatewayNode sender) {
             unreadRequestTarget = new FaultTarget(cluster, model, sender, frame.destination());
         }
@@ -155,11 +165,12 @@ public final class FaultInjector implements ClusterListener {
     @Override
     public void onStep() {
         long nowNs = cluster.getTimeNs();
-        while (!repairs.isEmpty() && repairs.element().timeNs() <= nowNs) {
+        while (!repairs.isEmpty() && (repairsEveryFault || repairs.element().timeNs() <= nowNs)) {
             Repair repair = repairs.remove();
             LOG.info("Repairing {}", repair.description());
             repair.action().run();
         }
+        repairsEveryFault = false;
         if (nowNs < endTimeNs && trigger != null && injectRandomFault(createTarget(trigger))) {
             counter.accept("DURING_" + trigger.phase());
         }
@@ -179,7 +190,9 @@ public final class FaultInjector implements ClusterListener {
     private void isolateSenderOfUnreadRequest(long nowNs) {
         if (unreadRequestTarget != null && nowNs >= fencingTimeNs && nowNs + FENCING_ISOLATION_NS <= endTimeNs) {
             fencingTimeNs = NEVER;
-            injectFault(NetworkFault.ISOLATION, unreadRequestTarget, nowNs + FENCING_ISOLATION_NS);
+            // A FIX venue admits the successor only after its heartbeat timeout.
+            long repairTimeNs = cluster.hasFixVenue() ? endTimeNs : nowNs + FENCING_ISOLATION_NS;
+            injectFault(NetworkFault.ISOLATION, unreadRequestTarget, repairTimeNs);
         }
         unreadRequestTarget = null;
     }

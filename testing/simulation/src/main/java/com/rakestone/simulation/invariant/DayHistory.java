@@ -55,7 +55,8 @@ record DayHistory(
         }
         if (configuration.deriveLayout() == Layout.PER_VENUE) {
             metadata.groupByVenue(configuration.sessions().stream()
-                    .collect(Collectors.toMap(SessionConfiguration::venue, SessionConfiguration::group)));
+                    .collect(Collectors.toMap(
+                            SessionConfiguration::venue, SessionConfiguration::group, (first, second) -> first)));
         }
         List<StrategyLog> logs = cluster.getStrategies().stream()
                 .flatMap(strategy -> strategy.getLogs().stream())

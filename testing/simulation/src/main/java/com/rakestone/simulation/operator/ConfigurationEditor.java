@@ -42,9 +42,15 @@ final class ConfigurationEditor {
             editor.groups.removeIf(group -> group.id() == groupId);
             editor.sessions.removeIf(session -> session.group() == groupId);
         } else {
-            editor.sessions.replaceAll(old -> old.group() == groupId
-                    ? new SessionConfiguration(old.id(), old.venue(), groupId, List.of("UNUSED"))
-                    : old);
+            editor.sessions.replaceAll(old ->
+                    old.group() == groupId && old.getMainSessionId().isEmpty()
+                            ? new SessionConfiguration(
+                                    old.id(),
+                                    old.venue(),
+                                    groupId,
+                                    List.of("UNUSED" + (old.fix().isPresent() ? old.id() : "")),
+                                    old.fix())
+                            : old);
         }
         Routes routes = current.buildRoutes();
         editor.strategies.replaceAll(old -> new StrategyConfiguration(

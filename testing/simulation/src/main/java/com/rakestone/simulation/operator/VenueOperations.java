@@ -84,10 +84,15 @@ final class VenueOperations {
                 resyncLostLedgers();
                 releaseRetiredSessions();
                 cluster.runFor(RESYNC_INTERVAL);
-                return areSessionsLoggedOn(
-                        session -> !session.hasBreak() && !session.isDown() && session.unansweredCount() == 0);
+                return areSessionsLoggedOn(session ->
+                        !session.hasBreak() && (!session.isDown() || isFix(session)) && session.unansweredCount() == 0);
             });
         }
+    }
+
+    /** A detached FIX session is down until the next day, which opens after the breaks have ended. */
+    private boolean isFix(EngineSummary.Session session) {
+        return cluster.getConfiguration().getVenue(session.venue()).isFix();
     }
 
     /** A removed session keeps its venue's old address. Its alarm asks for this command, which ends no break. */

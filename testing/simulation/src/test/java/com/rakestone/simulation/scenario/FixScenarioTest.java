@@ -1,0 +1,150 @@
+package com.rakestone.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rakestone.checker.history.TraceRow;
+import com.rakestone.engine.api.Alarm;
+import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.protocol.Event;
+import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.simulation.cluster.GatewayNode;
+import com.rakestone.simulation.cluster.Node;
+import com.rakestone.simulation.cluster.WireFrame;
+import com.rakestone.venue.ledger.LedgerRowType;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+/** Four behaviours of QuickFIX/J that break simpler designs: counterexamples A to D of journal/fix-sessions.md. */
+class FixScenarioTest extends ClusterScenario {
+    private static final int SESSION_ID = 1;
+
+    /** A. The venue accepts a Logon that is too high, so sequence numbers do not fence a deposed primary. */
+    @Test
+    void delayedLogonOfADeposedPrimaryOnlyDelaysTheOrder() {
+        startFixCluster();
+        cluster.getLink(primary, venue).setBlocked(true);
+        TraceRow order = sendOrder(strategy, venue, CROSSING_PRICE);
+        awaitMessage(primary, 'D');
+        cluster.resetConnections(primary, venue);
+        cluster.getLink(primary, venue).setBlocked(false);
+        delayNextLogon();
+        cluster.setPartitioned(venue, List.of(standbyA, standbyB), true);
+        awaitTakeover();
+
+        cluster.getLink(primary, venue).setBlocked(false);
+        cluster.runUntil(() -> venue.findLoggedOnHost(SESSION_ID).equals(Optional.of(primary.getHost())));
+        primary.setPaused(false);
+        cluster.setPartitioned(venue, List.of(standbyA, standbyB), false);
+        settleAndCheck();
+
+        assertArrivedOrders(order);
+        assertThat(listEventTypes(order)).containsExactly(EventType.ACKED, EventType.ACCEPTED, EventType.FILLED);
+    }
+
+    /** B. The venue keeps reading a timed-out socket whose output is blocked. */
+    @Test
+    void killedOrderExecutesFromTheOldSocketAfterTheSuccessorsLogon() {
+        startFixCluster();
+        cluster.setPartitioned(primary, List.of(venue), true);
+        TraceRow order = sendOrder(strategy, venue, CROSSING_PRICE);
+        awaitMessage(primary, 'D');
+        primary.setPaused(true);
+        GatewayNode successor = awaitTakeover();
+        executeCommand(new Command.Kill(HaltTarget.FIRM));
+        awaitMessage(venue, '2');
+        cluster.getLink(successor, venue).setBlocked(true);
+        awaitMessage(successor, '4');
+        cluster.runFor(Duration.ofMillis(100));
+        assertArrivedOrders();
+        assertThat(queryWorkingNotional()).isPositive();
+
+        cluster.getLink(primary, venue).setBlocked(false);
+        cluster.runUntil(() -> !venue.listRows(LedgerRowType.NEW).isEmpty());
+        cluster.getLink(successor, venue).setBlocked(false);
+        primary.kill();
+        settleAndCheck();
+
+        assertThat(listEventTypes(order)).containsExactly(EventType.ACKED, EventType.ACCEPTED, EventType.FILLED);
+    }
+
+    /** C. A delayed Logon with ResetSeqNumFlag rewinds the venue, which then requests the day's orders again. */
+    @Test
+    void delayedResetRaisesABreakInsteadOfASecondExecution() {
+        startFixCluster();
+        executeCommand(new Command.CloseDay());
+        cluster.runUntil(group::isDayClosed);
+        executeCommand(new Command.OpenDay(primary.getEngine().getTradingDay() + 1));
+        cluster.announceTradingDay(primary.getEngine().getTradingDay());
+        delayNextLogon();
+        GatewayNode successor = awaitTakeover();
+        cluster.runUntil(() -> venue.findLoggedOnHost(SESSION_ID).equals(Optional.of(successor.getHost())));
+        cluster.runFor(Duration.ofMillis(500));
+        cluster.getLink(venue, successor).setBlocked(true);
+        TraceRow order = sendOrder();
+        cluster.runUntil(() -> !venue.listRows(LedgerRowType.NEW).isEmpty());
+
+        cluster.setPartitioned(venue, List.of(standbyA, standbyB), true);
+        cluster.resetConnections(successor, venue);
+        cluster.runUntil(() -> venue.findLoggedOnHost(SESSION_ID).isEmpty());
+        cluster.getLink(primary, venue).setBlocked(false);
+        cluster.runUntil(() -> venue.findLoggedOnHost(SESSION_ID).equals(Optional.of(primary.getHost())));
+        primary.kill();
+        cluster.setPartitioned(venue, List.of(standbyA, standbyB), false);
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertArrivedOrders(order);
+        assertThat(group.findPrimary().orElseThrow().getEngine().getSummary().alarms())
+                .extracting(Alarm::kind)
+                .contains(Alarm.Kind.VENUE_BREAK);
+    }
+
+    /** D. A session Reject consumes the order's number, and a resend replaces the Reject with a GapFill. */
+    @Test
+    void orderWhoseRejectIsLostEndsUnsent() {
+        startFixCluster("order_tags=['999=INVALID']");
+        cluster.getLink(venue, primary).setBlocked(true);
+        TraceRow order = sendOrder();
+        awaitMessage(venue, '3');
+
+        primary.kill();
+        cluster.resetConnections(primary, venue);
+        awaitEvent(order, EventType.CANCELED);
+        settleAndCheck();
+
+        assertThat(listEvents(order)).extracting((Event event) -> event.reason).endsWith(Reason.UNSENT);
+        assertThat(queryWorkingNotional()).isZero();
+    }
+
+    private void startFixCluster(String... fixSettings) {
+        options.builder.fixVenues("ALPHA"::equals, List.of(fixSettings));
+        startCluster();
+        // The first logon precedes the trading day, so the session resets its numbers once more.
+        cluster.runFor(Duration.ofMillis(500));
+    }
+
+    /** Pauses the primary with its next Logon unread. */
+    private void delayNextLogon() {
+        cluster.getLink(primary, venue).setDelayNs(Duration.ofMillis(5).toNanos());
+        awaitMessage(primary, 'A');
+        cluster.getLink(primary, venue).setBlocked(true);
+        primary.setPaused(true);
+    }
+
+    /** Runs until the end of the step in which {@code sender} writes a message with the MsgType {@code type}. */
+    private void awaitMessage(Node sender, char type) {
+        AtomicLong messageCount = countFrames(frame ->
+                frame.hasType(WireFrame.Schema.FIX, type) && frame.source().equals(sender));
+        cluster.runUntil(() -> messageCount.get() > 0);
+    }
+
+    private void settleAndCheck() {
+        cluster.runUntilSettled();
+        invariants.getHistory().exemptFromWaitLimit(0, "the venue's heartbeat timeout");
+        invariants.settleAndCheck();
+    }
+}
