@@ -1,0 +1,42 @@
+# A FIX counterparty that we did not write
+
+## Problem
+
+The gateway's FIX session layer is only as right as our reading of FIX. A counterparty with the same reading would share its mistakes. The
+checker also needs a ledger of every arrival, and the load tests need a book.
+
+## The venue process
+
+QuickFIX/J 2.3.1 runs the session layer, and its application is the simulated venue's `Market` and `Ledger`. Version 3.0.0 was not used,
+because the package cache served none of its dictionary modules.
+
+| Question | Choice | Not chosen, and not built |
+|---|---|---|
+| Threads | One for each session. Matching and the ledger write hold one lock; decoding and encoding do not. | One trading thread behind a queue would batch ledger writes, but would encode every session's reports alone. |
+| Message store | QuickFIX/J's files by default. `bench` uses a ring of 64 MiB for each session, `fix_memory_store`. | Its memory store grows with the run. Its files would write every report to the disk that the journals sync. A store derived from the ledger would survive crashes exactly, but would replace the resend that we want to test. |
+| Unknown or finished order | A bitmap of every order ID, so that CxlRejReason 1 is exact | The book forgets finished orders. |
+
+## The simulator
+
+The plan was an imitation of QuickFIX/J's quirks. Its `Session` class turned out to need only a `Responder` and a clock, so the simulator runs the
+library itself. The clock and the session registry are static: a thread-local clock serves the first, and closing a session just after
+its creation takes it out of the second. Only the socket handler is imitated.
+
+| Found | Where | Outcome |
+|---|---|---|
+| After a cold start, an acceptance that followed its fill, or belonged to a detached session, was taken as proof of a lost journal. It started a restore. | Engine; seeds 168 and 206 of the first 300 | Fixed |
+| A reset at the day's first logon discarded the fills that the venue had stored while the session was down. | Engine; seed 175 | The session now recovers first. A report between its Logout and the reset is still lost. |
+| A filled order with a lost replace ended with `CANCELED` at the close. | Engine; 1 of 1,500 seeds | Fixed |
+| A detached FIX session stays down if its day is reopened. | Engine | By design; the random operator no longer reopens such a day. |
+| An order left 0.1 ms after its deadline, from the adapter's buffer behind a full socket. | Adapter; 1 of 1,200 seeds | Open. The buffer holds up to 32 KiB, so the check counts a FIX request as sent at its SendingTime. |
+
+The first 60 seeds had 26 failures, 25 of them false: the checker did not know that the gateway delivers `ACCEPTED` before a fill that preceded it,
+or rejects a replace that it skipped. Each allowance needs a row with epoch 0 or the reason `UNANSWERED_REQUEST`, so histories of the simulated protocol are checked as before.
+
+The simulator missed that each GapFill costs QuickFIX/J time in proportion to its sequence number: simulated time counts no CPU
+([promise-check.md](promise-check.md#a-fix-sessions-slow-recovery)).
+
+## reconcile
+
+The ledger comparison merges by request number and report sequence, in constant memory. A FIX venue's records have neither. So executions
+are matched by ExecID, with the venue's record in memory, and orders are not compared: that would need every ClOrdID of the day.
