@@ -126,6 +126,22 @@
     <field name="side" id="5" type="Side"/>
   </sbe:message>
 
+  <!-- ACKED, for an observer with the cache flag. The fields have a new order's quantity, price and venueId. -->
+  <sbe:message name="NamedAckEvent" id="35">
+    <field name="fields" id="1" type="EventFields"/>
+    <field name="orderId" id="2" type="int64" description="Of the order that a cancel or replace names; 0 for a new order"/>
+    <field name="account" id="3" type="Name" description="This field and the next three are zero unless it is a new order"/>
+    <field name="symbol" id="4" type="Name"/>
+    <field name="side" id="5" type="Side"/>
+    <field name="timeInForce" id="6" type="TimeInForce"/>
+  </sbe:message>
+
+  <!-- Precedes LogonAccepted for the same observers, once for each recorded change. -->
+  <sbe:message name="WallClockOffset" id="36">
+    <field name="journalTimeNs" id="1" type="int64" description="From which the offset applies"/>
+    <field name="offsetNs" id="2" type="int64" description="Unix time minus journal time"/>
+  </sbe:message>
+
   <!-- DENIED. -->
   <sbe:message name="DenialEvent" id="25">
     <field name="fields" id="1" type="EventFields"/>

@@ -5,11 +5,14 @@ import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.CommandResult;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.ImageSource;
+import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.engine.state.StagingTable;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.LimitTable;
+import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.OpeningPosition;
+import com.rakestone.protocol.reference.ScopeLimitType;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.reference.SymbolLimits;
 import com.rakestone.protocol.sbe.LogonEntryEncoder;
@@ -18,8 +21,10 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -49,6 +54,7 @@ import org.openjdk.jmh.annotations.Warmup;
 public class CommandBenchmark {
     private static final int ACCOUNT_COUNT = 600;
     private static final int SYMBOL_COUNT = 30_000;
+    private static final int POSITION_COUNT = 990_000;
 
     /** The most staged entries that a gateway journals together. */
     private static final int ENTRIES_PER_STEP = 512;
@@ -66,6 +72,10 @@ public class CommandBenchmark {
         LIMITS_SHOW,
         REMOVED_OVERRIDES,
         POSITIONS_LOAD,
+        FIRM_OPEN_NOTIONAL,
+        PRICE_UPDATE,
+        REPEATED_PRICE_UPDATE,
+        SELF_TRADE_MODE,
         LIMITS_HISTORY,
         EXPOSURE,
         OPEN_ORDERS,
@@ -116,6 +126,18 @@ public class CommandBenchmark {
             case POSITIONS_LOAD ->
                 timeCommand(new Command.LoadPositions(generateRows(
                         StagingTable.MAX_ROW_COUNT, row -> new OpeningPosition(getAccount(row), getSymbol(row), 100))));
+            case FIRM_OPEN_NOTIONAL -> {
+                fillPositionTable();
+                yield timeCommand(new Command.SetScopeLimits(
+                        HaltTarget.FIRM, Map.of(ScopeLimitType.MAX_OPEN_NOTIONAL, Long.MAX_VALUE - 1)));
+            }
+            case PRICE_UPDATE -> timeCommand(createPrices(SyntheticLoad.PRICE - 100));
+            case REPEATED_PRICE_UPDATE -> timeCommand(createPrices(SyntheticLoad.PRICE - 200));
+            case SELF_TRADE_MODE ->
+                timeCommand(new Command.SetLimits(LimitValues.of(
+                        "A1",
+                        LimitValues.ALL_SYMBOLS,
+                        type -> type == LimitType.PREVENT_SELF_TRADES ? 1 : LimitType.UNSET)));
             case LIMITS_HISTORY -> timeCommand(new Command.QueryLimitHistory(""));
             case EXPOSURE -> timeCommand(new Command.QueryExposure("", true));
             case OPEN_ORDERS -> timeCommand(new Command.QueryOpenOrders(HaltTarget.ofStrategy(1)));
@@ -123,6 +145,20 @@ public class CommandBenchmark {
             case VENUE_KILL -> timeCommand(new Command.Kill(HaltTarget.ofVenue(4)));
             case FIRM_KILL -> timeCommand(new Command.Kill(HaltTarget.FIRM));
         };
+    }
+
+    private void fillPositionTable() {
+        int rowCount = (POSITION_COUNT - StagingTable.MAX_ROW_COUNT) / 3;
+        for (int firstRow = StagingTable.MAX_ROW_COUNT; firstRow + rowCount <= POSITION_COUNT; firstRow += rowCount) {
+            int offset = firstRow;
+            timeCommand(new Command.LoadPositions(generateRows(
+                    rowCount, row -> new OpeningPosition(getAccount(offset + row), getSymbol(offset + row), 100))));
+        }
+    }
+
+    private static Command createPrices(long price) {
+        return new Command.SetReferencePrices(
+                IntStream.range(0, SYMBOL_COUNT).boxed().collect(Collectors.toMap(row -> "S" + row, row -> price)));
     }
 
     private LongSummaryStatistics timeStateImage() {

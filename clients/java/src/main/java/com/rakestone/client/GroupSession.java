@@ -8,6 +8,7 @@ import com.rakestone.protocol.sbe.LogonAcceptedDecoder;
 import com.rakestone.protocol.sbe.LogoutDecoder;
 import com.rakestone.protocol.sbe.LogoutReason;
 import com.rakestone.protocol.sbe.RefusalReason;
+import com.rakestone.protocol.sbe.Role;
 import com.rakestone.transport.TransportContext;
 import com.rakestone.transport.WritePacer;
 import java.util.List;
@@ -39,6 +40,7 @@ final class GroupSession implements AutoCloseable {
     private final LoadShedder shedder;
     private final WritePacer writePacer;
     private final @Nullable GroupCache cache;
+    private final @Nullable ObservedOrders observed;
 
     private ClientListener listener;
     private InboundFrame frame = new InboundFrame();
@@ -64,6 +66,7 @@ final class GroupSession implements AutoCloseable {
         cache = options.cache()
                 .map(orderCache -> orderCache.addGroup(route, identity))
                 .orElse(null);
+        observed = options.credential().getPrincipal().role() == Role.OBSERVER ? new ObservedOrders(route) : null;
     }
 
     /** Handles inbound frames and timers, and returns the number of frames. */
@@ -275,6 +278,8 @@ final class GroupSession implements AutoCloseable {
                 onLogonAccepted(frame.logonAccepted);
             } else if (frame.getKind() == InboundFrame.Kind.JOURNAL_GENERATION) {
                 identity.onJournalGeneration(frame.generation.journalGeneration());
+            } else if (observed != null && frame.getKind() == InboundFrame.Kind.WALL_CLOCK_OFFSET) {
+                observed.addOffset(frame.wallClockOffset);
             }
         } else if (cache != null && cache.riskStatus.tryApplyFrame(frame)) {
             deliverNotices(cache.riskStatus);
@@ -283,6 +288,9 @@ final class GroupSession implements AutoCloseable {
         } else if (state == State.RECEIVING_IMAGE && imageBuilder != null) {
             onImageFrame(imageBuilder);
         } else if (frame.getKind() == InboundFrame.Kind.EVENT) {
+            if (observed != null && frame.isNamedAck()) {
+                observed.addRequest(frame.namedAck, frame.event);
+            }
             onEvent(frame.event);
         } else if (frame.getKind() == InboundFrame.Kind.SEND_WINDOW) {
             shedder.setSendWindow(frame.sendWindow.requestCount());
@@ -352,6 +360,8 @@ final class GroupSession implements AutoCloseable {
         StateImage image = builder.build(identity.getResumePoint());
         if (cache != null) {
             cache.loadImage(image);
+        } else if (observed != null) {
+            observed.orders.loadImage(image);
         }
         listener.onStateImage(route.groupId(), image);
     }
@@ -401,6 +411,8 @@ final class GroupSession implements AutoCloseable {
     private void notifyListener(Event event) {
         if (cache != null) {
             cache.applyEvent(event);
+        } else if (observed != null) {
+            observed.applyEvent(event);
         }
         listener.onEvent(route.groupId(), event);
     }

@@ -10,10 +10,12 @@ import com.rakestone.protocol.sbe.JournalGenerationDecoder;
 import com.rakestone.protocol.sbe.LimitsNoticeDecoder;
 import com.rakestone.protocol.sbe.LogonAcceptedDecoder;
 import com.rakestone.protocol.sbe.LogoutDecoder;
+import com.rakestone.protocol.sbe.NamedAckEventDecoder;
 import com.rakestone.protocol.sbe.RiskStatusEndDecoder;
 import com.rakestone.protocol.sbe.RoleAnnouncementDecoder;
 import com.rakestone.protocol.sbe.ScopeLimitNoticeDecoder;
 import com.rakestone.protocol.sbe.SendWindowDecoder;
+import com.rakestone.protocol.sbe.WallClockOffsetDecoder;
 import com.rakestone.transport.FrameHandler;
 import org.agrona.DirectBuffer;
 import org.agrona.sbe.MessageDecoderFlyweight;
@@ -35,6 +37,7 @@ final class InboundFrame implements FrameHandler {
         LIMITS_NOTICE,
         SCOPE_LIMIT_NOTICE,
         RISK_STATUS_END,
+        WALL_CLOCK_OFFSET,
         IMAGE_ORDER,
         IMAGE_POSITION,
         IMAGE_END,
@@ -53,6 +56,8 @@ final class InboundFrame implements FrameHandler {
     final LimitsNoticeDecoder limitsNotice = new LimitsNoticeDecoder();
     final ScopeLimitNoticeDecoder scopeLimitNotice = new ScopeLimitNoticeDecoder();
     final RiskStatusEndDecoder riskStatusEnd = new RiskStatusEndDecoder();
+    final WallClockOffsetDecoder wallClockOffset = new WallClockOffsetDecoder();
+    final NamedAckEventDecoder namedAck = new NamedAckEventDecoder();
     final Event event = new Event();
 
     private final EventCodec eventCodec = new EventCodec();
@@ -62,6 +67,10 @@ final class InboundFrame implements FrameHandler {
 
     Kind getKind() {
         return kind;
+    }
+
+    boolean isNamedAck() {
+        return frameType == NamedAckEventDecoder.TEMPLATE_ID;
     }
 
     int getBodyLength() {
@@ -85,6 +94,12 @@ final class InboundFrame implements FrameHandler {
             case ScopeLimitNoticeDecoder.TEMPLATE_ID ->
                 wrapBody(scopeLimitNotice, buffer, offset, Kind.SCOPE_LIMIT_NOTICE);
             case RiskStatusEndDecoder.TEMPLATE_ID -> wrapBody(riskStatusEnd, buffer, offset, Kind.RISK_STATUS_END);
+            case WallClockOffsetDecoder.TEMPLATE_ID ->
+                wrapBody(wallClockOffset, buffer, offset, Kind.WALL_CLOCK_OFFSET);
+            case NamedAckEventDecoder.TEMPLATE_ID ->
+                eventCodec.decodeBody(type, buffer, offset, length, event)
+                        ? wrapBody(namedAck, buffer, offset, Kind.EVENT)
+                        : Kind.MALFORMED;
             case ImageEndDecoder.TEMPLATE_ID -> Kind.IMAGE_END;
             default -> eventCodec.decodeBody(type, buffer, offset, length, event) ? Kind.EVENT : Kind.MALFORMED;
         };

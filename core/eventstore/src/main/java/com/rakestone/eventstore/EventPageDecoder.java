@@ -96,14 +96,12 @@ final class EventPageDecoder {
         event.quantity = readDetail();
         event.price = readDetail();
         long typeSpecificDetail = readDetail();
-        boolean isReplace = event.type == EventType.REPLACED;
         boolean isDenial = event.type == EventType.DENIED;
-        event.orderId = isReplace ? typeSpecificDetail : 0;
         event.isNotional = isDenial && typeSpecificDetail != 0;
-        event.executionId = isReplace || isDenial ? 0 : typeSpecificDetail;
         long limitOrKey = readDetail();
         event.limitAmount = isDenial ? limitOrKey : 0;
         event.setOrderKey(isDenial ? OrderKeys.NONE : limitOrKey);
+        EventRecord.setThirdValue(event, isDenial ? 0 : typeSpecificDetail);
         event.usedAmount = readDetail();
         event.requestedAmount = readDetail();
         event.venueId = (int) readDetail();

@@ -19,7 +19,7 @@ import java.util.Arrays;
  * </pre>
  *
  * Varints are zigzag LEB128. The detail fields, from bit 0: reason, quantity, price, executionId, limitAmount,
- * usedAmount, requestedAmount, venueId. Instead of executionId, REPLACED has orderId and DENIED has isNotional.
+ * usedAmount, requestedAmount, venueId. Instead of executionId, REPLACED and ACKED have their record's third value, and DENIED has isNotional.
  * Instead of limitAmount, an execution has its order key.
  * A page of version 1 has the same encoding, without ID_FLAG and with only the mode NEW_TIME.
  */

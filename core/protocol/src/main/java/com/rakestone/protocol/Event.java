@@ -31,7 +31,7 @@ public final class Event {
 
     public long executionId;
 
-    /** REPLACED: the client order ID of the order's NEW request. */
+    /** REPLACED, and with an observer key the ACKED of a cancel or replace: the client order ID of the order's NEW request. */
     public long orderId;
 
     /** DENIED: the limit that the request would have exceeded. */
@@ -52,10 +52,10 @@ public final class Event {
     /** FILLED and BUSTED, with a reason or a cache. Null if the gateway does not know the names. */
     public @Nullable ExecutedOrder executedOrder;
 
-    /** In a client with a cache: the order after this event. Null if there is none, or it has left the cache. */
+    /** In a client with a cache or an observer key: the order after this event. Null if there is none, or it has left the cache. */
     public @Nullable OrderState order;
 
-    /** In a client with a cache: {@link #journalTimeNs} as Unix time, by the primary's clock at the logon. */
+    /** In such a client: {@link #journalTimeNs} as Unix time; 0 if that is unknown. */
     public long wallClockNs;
 
     /** Stands for {@link #executedOrder} inside a gateway. */
@@ -84,7 +84,7 @@ public final class Event {
         if (this.reason != reason) {
             this.reason = reason;
         }
-        if (executedOrder != null || wallClockNs != 0) {
+        if (executedOrder != null || order != null || wallClockNs != 0) {
             executedOrder = null;
             order = null;
             wallClockNs = 0;

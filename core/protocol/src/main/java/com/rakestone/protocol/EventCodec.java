@@ -10,17 +10,20 @@ import com.rakestone.protocol.sbe.DenialEventEncoder;
 import com.rakestone.protocol.sbe.EventFieldsEncoder;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.ExecutionEventEncoder;
+import com.rakestone.protocol.sbe.NamedAckEventEncoder;
 import com.rakestone.protocol.sbe.NamedExecutionEventDecoder;
 import com.rakestone.protocol.sbe.NamedExecutionEventEncoder;
 import com.rakestone.protocol.sbe.OrderEventEncoder;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.ReplaceEventEncoder;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Converts between an {@link Event} and its wire messages. An instance belongs to one thread. */
 public final class EventCodec {
-    public static final int MAX_FRAME_LENGTH = Frame.HEADER_LENGTH + NamedExecutionEventEncoder.BLOCK_LENGTH;
+    public static final int MAX_FRAME_LENGTH = Frame.HEADER_LENGTH + NamedAckEventEncoder.BLOCK_LENGTH;
 
     /** The first strategy protocol version that has NamedExecutionEvent. */
     public static final int NAMED_EXECUTION_VERSION = 3;
@@ -68,6 +71,33 @@ public final class EventCodec {
         return Frame.HEADER_LENGTH + NamedExecutionEventEncoder.BLOCK_LENGTH;
     }
 
+    /** As {@link #encodeFrame}, for a stored ack. {@code order} is null unless it has the key of a new order. */
+    public static int encodeNamedAck(Event event, Event.@Nullable ExecutedOrder order, byte[] bytes, int frameOffset) {
+        Arrays.fill(bytes, frameOffset, frameOffset + MAX_FRAME_LENGTH, (byte) 0);
+        encodeFrame(event, bytes, frameOffset);
+        int offset = Frame.putHeader(
+                bytes, frameOffset, NamedAckEventEncoder.TEMPLATE_ID, NamedAckEventEncoder.BLOCK_LENGTH);
+        putLong(bytes, offset + NamedAckEventEncoder.orderIdEncodingOffset(), event.orderId);
+        if (order != null) {
+            putLong(bytes, offset + EventFieldsEncoder.quantityEncodingOffset(), event.quantity);
+            putLong(bytes, offset + EventFieldsEncoder.priceEncodingOffset(), event.price);
+            putShort(bytes, offset + EventFieldsEncoder.venueIdEncodingOffset(), event.venueId);
+            Names.putName(bytes, offset + NamedAckEventEncoder.accountEncodingOffset(), order.account());
+            Names.putName(bytes, offset + NamedAckEventEncoder.symbolEncodingOffset(), order.symbol());
+            bytes[offset + NamedAckEventEncoder.sideEncodingOffset()] =
+                    (byte) order.side().value();
+            bytes[offset + NamedAckEventEncoder.timeInForceEncodingOffset()] =
+                    (byte) OrderKeys.getTimeInForce(event.getOrderKey()).value();
+        }
+        return MAX_FRAME_LENGTH;
+    }
+
+    /** Returns whether the frame at {@code frameOffset} is an ack. */
+    public static boolean isAck(DirectBuffer buffer, int frameOffset) {
+        return buffer.getByte(frameOffset + Frame.HEADER_LENGTH + EventFieldsEncoder.typeEncodingOffset())
+                == EventRecord.ACKED;
+    }
+
     /** Returns whether the event frame at {@code frameOffset} has the reason PREVIOUS_DAY or CORRECTION. */
     public static boolean isLateExecution(DirectBuffer buffer, int frameOffset) {
         int reasonCode = buffer.getByte(frameOffset + Frame.HEADER_LENGTH + EventFieldsEncoder.reasonEncodingOffset());
@@ -107,9 +137,14 @@ public final class EventCodec {
         int bodyLength = getBodyLength(frameType);
         int offset = Frame.putHeader(bytes, frameOffset, frameType, bodyLength);
         boolean isDenial = frameType == DenialEventEncoder.TEMPLATE_ID;
-        putLong(bytes, offset + EventFieldsEncoder.quantityEncodingOffset(), isDenial ? 0 : firstValue);
-        putLong(bytes, offset + EventFieldsEncoder.priceEncodingOffset(), isDenial ? 0 : secondValue);
-        putShort(bytes, offset + EventFieldsEncoder.venueIdEncodingOffset(), EventRecord.getVenueId(header));
+        // Released clients expect these fields of an ack to be 0.
+        boolean isOutcome = EventRecord.isOutcome(EventRecord.getTypeCode(header));
+        putLong(bytes, offset + EventFieldsEncoder.quantityEncodingOffset(), isOutcome ? 0 : firstValue);
+        putLong(bytes, offset + EventFieldsEncoder.priceEncodingOffset(), isOutcome ? 0 : secondValue);
+        putShort(
+                bytes,
+                offset + EventFieldsEncoder.venueIdEncodingOffset(),
+                isOutcome && !isDenial ? 0 : EventRecord.getVenueId(header));
         bytes[offset + EventFieldsEncoder.typeEncodingOffset()] = (byte) EventRecord.getTypeCode(header);
         bytes[offset + EventFieldsEncoder.reasonEncodingOffset()] = (byte) EventRecord.getReasonCode(header);
         if (frameType == ExecutionEventEncoder.TEMPLATE_ID) {
@@ -156,6 +191,8 @@ public final class EventCodec {
             NamedExecutionEventDecoder named = new NamedExecutionEventDecoder().wrap(buffer, offset, bodyLength, 0);
             event.executionId = named.executionId();
             event.executedOrder = new Event.ExecutedOrder(named.account(), named.symbol(), named.side());
+        } else if (frameType == NamedAckEventEncoder.TEMPLATE_ID) {
+            event.orderId = getLong(body, NamedAckEventEncoder.orderIdEncodingOffset());
         }
         return true;
     }
@@ -175,6 +212,7 @@ public final class EventCodec {
             case OrderEventEncoder.TEMPLATE_ID -> OrderEventEncoder.BLOCK_LENGTH;
             case ExecutionEventEncoder.TEMPLATE_ID -> ExecutionEventEncoder.BLOCK_LENGTH;
             case NamedExecutionEventEncoder.TEMPLATE_ID -> NamedExecutionEventEncoder.BLOCK_LENGTH;
+            case NamedAckEventEncoder.TEMPLATE_ID -> NamedAckEventEncoder.BLOCK_LENGTH;
             case DenialEventEncoder.TEMPLATE_ID -> DenialEventEncoder.BLOCK_LENGTH;
             case ReplaceEventEncoder.TEMPLATE_ID -> ReplaceEventEncoder.BLOCK_LENGTH;
             default -> Integer.MAX_VALUE;

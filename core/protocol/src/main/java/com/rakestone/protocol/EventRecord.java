@@ -11,6 +11,8 @@ import com.rakestone.protocol.sbe.Reason;
  * header bits  0-7 type, 8-15 reason, 16-31 flags, 32-47 venueId, 48-63 strategyId
  * values       DENIED: limitAmount, usedAmount, requestedAmount
  *              REPLACED: quantity, price, orderId
+ *              ACKED of a new order: quantity, price, its {@link OrderKeys key}
+ *              ACKED of a cancel or replace: 0, 0, clientOrderId - orderId, whose varint is short
  *              other types: quantity, price, executionId
  * </pre>
  */
@@ -57,6 +59,10 @@ public final class EventRecord {
                 | (event.isNotional ? NOTIONAL_FLAG : 0);
     }
 
+    public static long createAckHeader(int strategyId, int venueId) {
+        return createHeader(strategyId, ACKED, Reason.NONE.value()) | ((long) venueId << VENUE_SHIFT);
+    }
+
     public static int getTypeCode(long header) {
         return (int) header & 0xFF;
     }
@@ -93,7 +99,22 @@ public final class EventRecord {
         if (event.type == EventType.DENIED) {
             return event.requestedAmount;
         }
+        if (event.type == EventType.ACKED) {
+            return event.orderId == 0 ? event.getOrderKey() : event.clientOrderId - event.orderId;
+        }
         return event.type == EventType.REPLACED ? event.orderId : event.executionId;
+    }
+
+    /** Reverses {@link #getThirdValue} for an event other than a denial, whose other fields are set. */
+    public static void setThirdValue(Event event, long value) {
+        boolean isAck = event.type == EventType.ACKED;
+        event.orderId = event.type == EventType.REPLACED ? value : 0;
+        event.executionId = event.type == EventType.REPLACED || isAck ? 0 : value;
+        if (isAck && event.quantity != 0) {
+            event.setOrderKey(value);
+        } else if (isAck && value != 0) {
+            event.orderId = event.clientOrderId - value;
+        }
     }
 
     public static void encodeEvent(int strategyId, Event event, long fingerprint, long[] words, int offset) {
@@ -126,8 +147,7 @@ public final class EventRecord {
         } else {
             event.quantity = words[offset + FIRST_VALUE];
             event.price = words[offset + SECOND_VALUE];
-            event.orderId = event.type == EventType.REPLACED ? words[offset + THIRD_VALUE] : 0;
-            event.executionId = event.type == EventType.REPLACED ? 0 : words[offset + THIRD_VALUE];
+            setThirdValue(event, words[offset + THIRD_VALUE]);
         }
         return event;
     }

@@ -1,13 +1,17 @@
 package com.rakestone.protocol;
 
 import com.rakestone.protocol.sbe.Side;
+import com.rakestone.protocol.sbe.TimeInForce;
 
-/** Packs an order's account ID, symbol ID and side into one non-zero word, for the event of an execution. */
+/** Packs an order's account ID, symbol ID and side into one non-zero word, for the event of an execution or an ack. */
 public final class OrderKeys {
     public static final long NONE = 0;
 
     private static final int ACCOUNT_SHIFT = 33;
+    private static final int TIME_IN_FORCE_SHIFT = 31;
+    private static final int TIME_IN_FORCE_MASK = 3;
     private static final int SYMBOL_SHIFT = 2;
+    private static final int SYMBOL_MASK = (1 << (TIME_IN_FORCE_SHIFT - SYMBOL_SHIFT)) - 1;
     private static final int SIDE_MASK = 3;
 
     private OrderKeys() {}
@@ -19,10 +23,22 @@ public final class OrderKeys {
                 : ((long) accountId << ACCOUNT_SHIFT) | ((long) symbolId << SYMBOL_SHIFT) | side.value();
     }
 
+    /** Returns the key of an admitted order's ack, which also has its time in force. */
+    public static long packAckKey(int accountId, long attributes) {
+        return ((long) accountId << ACCOUNT_SHIFT)
+                | ((long) (OrderTerms.getTimeInForceCode(attributes) & TIME_IN_FORCE_MASK) << TIME_IN_FORCE_SHIFT)
+                | ((long) OrderTerms.getSymbolId(attributes) << SYMBOL_SHIFT)
+                | OrderTerms.getSideCode(attributes);
+    }
+
+    public static TimeInForce getTimeInForce(long ackKey) {
+        return TimeInForce.get((short) ((ackKey >>> TIME_IN_FORCE_SHIFT) & TIME_IN_FORCE_MASK));
+    }
+
     public static Event.ExecutedOrder resolveNames(long key, NameTable accounts, NameTable symbols) {
         return new Event.ExecutedOrder(
                 accounts.getNameOrEmpty((int) (key >>> ACCOUNT_SHIFT)),
-                symbols.getNameOrEmpty((int) (key >>> SYMBOL_SHIFT) & Integer.MAX_VALUE),
+                symbols.getNameOrEmpty((int) (key >>> SYMBOL_SHIFT) & SYMBOL_MASK),
                 Side.get((short) (key & SIDE_MASK)));
     }
 }

@@ -129,6 +129,10 @@ public enum Rule {
     SYMBOL_VALUATIONS(Versions.V3),
     /** A new order may have instructions, the time in force FOK, or the side SELL_SHORT, as may its executions. */
     EXTENDED_ORDER_TERMS(Versions.V3),
+    /** The stored ack of a new order has its terms, and that of a cancel or replace identifies its order. */
+    ORDER_TERMS_IN_ACKS(Versions.V3),
+    /** The offset between journal time and Unix time is recorded at the start of each epoch. */
+    WALL_CLOCK_OFFSETS(Versions.V3),
     /** The state machine runs the session layer of a venue that numbers its messages, as FIX does. */
     SEQUENCED_SESSIONS(Versions.V3),
     ;

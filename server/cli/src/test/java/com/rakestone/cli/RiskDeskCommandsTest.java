@@ -124,6 +124,15 @@ class RiskDeskCommandsTest extends ClusterTestBase {
         assertThat(run("drop-copy --account ACCOUNT8,ACCOUNT9").expectDone().output())
                 .contains("ACKED", "{\"account\":\"ACCOUNT8\",\"symbol\":\"SYM3\",\"side\":\"BUY\"}", "\"SYM4\"")
                 .doesNotContain("\"strategy\":10");
+
+        run("order cancel --strategy 10 --orig-id 1 --venue ALPHA --wait 30").expectDone();
+        assertThat(run("drop-copy --account ACCOUNT10").expectDone().output().lines())
+                .hasSize(4)
+                .allMatch(line -> line.contains("\"time\":\"20")
+                        && line.contains("\"order\":{\"order_id\":1,\"venue\":\"ALPHA\",\"account\":\"ACCOUNT10\""))
+                .last()
+                .asString()
+                .contains("\"remaining_quantity\":0,\"status\":\"CANCELED\"");
     }
 
     @Test

@@ -8,6 +8,7 @@ import com.rakestone.engine.state.Alarms;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.State;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.Versions;
 
 /** Switches the state machine to a later version, and gives the existing rows the values that its rules need. */
@@ -53,6 +54,9 @@ public final class VersionActivation {
         state.group.set(GroupTable.ACTIVE_VERSION, version);
         if (previousVersion < Versions.V2) {
             migrateToVersion2();
+        }
+        if (state.group.isActive(Rule.WALL_CLOCK_OFFSETS)) {
+            state.wallClockOffsets.appendOffset(context);
         }
         if (version >= Versions.V3) {
             output.onReferenceDataChanged(state.copyReferenceData());

@@ -21,7 +21,7 @@ public interface EngineOutput {
     /** One complete ImageOrder, ImagePosition or ImageEnd frame, header included. The buffer is reused. */
     void onImageFrame(long connectionToken, DirectBuffer buffer, int frameOffset, int frameLength);
 
-    /** One complete HaltNotice, LimitsNotice, ScopeLimitNotice or RiskStatusEnd frame at offset 0. The buffer is reused. */
+    /** One complete HaltNotice, LimitsNotice, ScopeLimitNotice, WallClockOffset or RiskStatusEnd frame at offset 0. The buffer is reused. */
     default void onRiskNotice(long connectionToken, DirectBuffer frame, int frameLength) {}
 
     /** Refuses or ends a logon. An accepted observer gets this call only if its state image is aborted. */

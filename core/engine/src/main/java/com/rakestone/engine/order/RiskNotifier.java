@@ -10,6 +10,7 @@ import com.rakestone.engine.state.PermissionTable;
 import com.rakestone.engine.state.ScopeLimitTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
+import com.rakestone.engine.state.WallClockOffsetTable;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.ScopeLimitType;
@@ -18,6 +19,7 @@ import com.rakestone.protocol.sbe.HaltScope;
 import com.rakestone.protocol.sbe.LimitsNoticeEncoder;
 import com.rakestone.protocol.sbe.RiskStatusEndEncoder;
 import com.rakestone.protocol.sbe.ScopeLimitNoticeEncoder;
+import com.rakestone.protocol.sbe.WallClockOffsetEncoder;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -53,6 +55,26 @@ public final class RiskNotifier {
                 new RiskStatusEndEncoder()
                         .wrap(frame, HEADER_LENGTH)
                         .wallClockOffsetNs(context.wallClockNs - context.journalTimeNs));
+    }
+
+    /** Lets an observer give each event its Unix time. */
+    public void sendWallClockOffsets(long connectionToken) {
+        WallClockOffsetTable offsets = state.wallClockOffsets;
+        offsets.streamRows()
+                .forEach(row -> sendOffset(
+                        connectionToken,
+                        offsets.get(row, WallClockOffsetTable.JOURNAL_TIME_NS),
+                        offsets.get(row, WallClockOffsetTable.OFFSET_NS)));
+        sendOffset(connectionToken, context.journalTimeNs, context.wallClockNs - context.journalTimeNs);
+    }
+
+    private void sendOffset(long connectionToken, long journalTimeNs, long offsetNs) {
+        sendFrame(
+                connectionToken,
+                new WallClockOffsetEncoder()
+                        .wrap(frame, HEADER_LENGTH)
+                        .journalTimeNs(journalTimeNs)
+                        .offsetNs(offsetNs));
     }
 
     /** Must follow a change of permissions or routes. */
@@ -125,12 +147,13 @@ public final class RiskNotifier {
 
     private void sendMessage(int strategyId, MessageEncoderFlyweight message) {
         if (isLoggedOn(strategyId)) {
-            Frame.putHeader(frame, 0, message.sbeTemplateId(), message.encodedLength());
-            output.onRiskNotice(
-                    state.strategies.get(strategyId, StrategyTable.CONNECTION_TOKEN),
-                    frame,
-                    HEADER_LENGTH + message.encodedLength());
+            sendFrame(state.strategies.get(strategyId, StrategyTable.CONNECTION_TOKEN), message);
         }
+    }
+
+    private void sendFrame(long connectionToken, MessageEncoderFlyweight message) {
+        Frame.putHeader(frame, 0, message.sbeTemplateId(), message.encodedLength());
+        output.onRiskNotice(connectionToken, frame, HEADER_LENGTH + message.encodedLength());
     }
 
     private IntStream streamLoggedOnIds() {

@@ -12,11 +12,22 @@ public final class Outcome {
     private boolean isDenied;
 
     private boolean isDeferred;
+    private long amendedOrderId;
 
     public void reset(long clientOrderId) {
         isDeferred = false;
         isDenied = false;
+        amendedOrderId = clientOrderId;
         this.clientOrderId = clientOrderId;
+    }
+
+    /** Returns the first ID of the order that a cancel or replace names, or else the request's own ID. */
+    public long getOrderId() {
+        return amendedOrderId;
+    }
+
+    public void setOrderId(long orderId) {
+        amendedOrderId = orderId;
     }
 
     public boolean isDenied() {

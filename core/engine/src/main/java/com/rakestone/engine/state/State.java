@@ -42,6 +42,7 @@ public final class State {
     public final CommandTable commands = new CommandTable();
     public final LimitHistoryTable limitHistory = new LimitHistoryTable();
     public final ScopeLimitHistoryTable scopeLimitHistory = new ScopeLimitHistoryTable();
+    public final WallClockOffsetTable wallClockOffsets = new WallClockOffsetTable();
     public final AllocationState shared = new AllocationState();
     public final StagingTable staging;
     public final StrategyTable strategies;
@@ -102,6 +103,7 @@ public final class State {
                 .addTable("first_overrides", limits.firstOverrides)
                 .addTable("second_overrides", limits.secondOverrides)
                 .addTable("commands", commands)
+                .addTable("wall_clock_offsets", wallClockOffsets)
                 .addTable("limit_history", limitHistory)
                 .addTable("scope_limit_history", scopeLimitHistory)
                 .addTable("strategies", strategies)

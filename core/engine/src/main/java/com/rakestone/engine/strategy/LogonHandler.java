@@ -61,6 +61,9 @@ public final class LogonHandler {
         if (!checkGeneration(entry) || !checkResumePoint(entry)) {
             return;
         }
+        if (entry.flags().cache() && entry.flags().observer() && !entry.flags().executionHistory()) {
+            notifier.sendWallClockOffsets(entry.connectionToken());
+        }
         if (isPreviousDayReplay(entry)) {
             output.onLogonAccepted(new AcceptedLogon(
                     entry.connectionToken(),
@@ -91,6 +94,9 @@ public final class LogonHandler {
     /** The connections belonged to the previous primary, so there is nobody to send a logout to. */
     public void applyEpochStart() {
         images.discardImages();
+        if (state.group.isActive(Rule.WALL_CLOCK_OFFSETS)) {
+            state.wallClockOffsets.appendOffset(context);
+        }
         for (int strategyId = 1; strategyId < strategies.getRowLimit(); strategyId++) {
             if (strategies.isSet(strategyId, IS_LOGGED_ON)) {
                 endLogon(strategyId);

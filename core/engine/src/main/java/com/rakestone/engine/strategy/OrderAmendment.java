@@ -71,6 +71,7 @@ final class OrderAmendment {
     }
 
     private boolean checkOpen(int order) {
+        outcome.setOrderId(orders.get(order, OrderTable.ORDER_ID));
         return orders.isSet(order, OrderTable.IS_OPEN) || outcome.deny(Reason.UNKNOWN_ORDER);
     }
 

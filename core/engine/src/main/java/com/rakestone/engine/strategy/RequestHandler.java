@@ -15,6 +15,7 @@ import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventHistory;
 import com.rakestone.protocol.EventRecord;
+import com.rakestone.protocol.OrderKeys;
 import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.EventType;
@@ -59,7 +60,7 @@ public final class RequestHandler {
             alarms.raiseMalformedEntry("accountId " + entry.accountId + " or symbolId " + symbolId + " is unassigned");
         } else if (beginRequest(entry, hashNewOrder(entry), isIdKnownUnused) && !answerShedOrder(entry)) {
             admission.admitNewOrder(entry);
-            publishOutcome(entry);
+            publishOutcome(entry, true);
         }
     }
 
@@ -205,6 +206,10 @@ public final class RequestHandler {
     }
 
     private void publishOutcome(RequestEntry entry) {
+        publishOutcome(entry, false);
+    }
+
+    private void publishOutcome(RequestEntry entry, boolean isNewOrder) {
         if (outcome.isDeferred()) {
             return;
         }
@@ -212,16 +217,19 @@ public final class RequestHandler {
             state.counters.countOutcome(outcome.getDenial().reason);
             events.publishEvent(entry.strategyId, outcome.getDenial(), fingerprint);
             breaker.recordDenial(entry.strategyId, outcome.getDenial().reason);
-        } else {
-            state.counters.incrementCounter(EventPublisher.NO_REASON);
-            events.publishRecord(
-                    EventRecord.createHeader(entry.strategyId, EventRecord.ACKED, EventPublisher.NO_REASON),
-                    entry.clientOrderId,
-                    0,
-                    0,
-                    0,
-                    fingerprint);
+            return;
         }
+        state.counters.incrementCounter(EventPublisher.NO_REASON);
+        boolean storesOrder = state.group.isActive(Rule.ORDER_TERMS_IN_ACKS);
+        boolean hasTerms = storesOrder && isNewOrder;
+        long orderIdDelta = storesOrder ? entry.clientOrderId - outcome.getOrderId() : 0;
+        events.publishRecord(
+                EventRecord.createAckHeader(entry.strategyId, hasTerms ? OrderTerms.getVenueId(entry.attributes) : 0),
+                entry.clientOrderId,
+                hasTerms ? entry.quantity : 0,
+                hasTerms ? entry.price : 0,
+                hasTerms ? OrderKeys.packAckKey(entry.accountId, entry.attributes) : orderIdDelta,
+                fingerprint);
     }
 
     private long hashNewOrder(RequestEntry entry) {

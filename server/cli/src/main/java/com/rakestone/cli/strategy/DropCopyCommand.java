@@ -5,6 +5,7 @@ import com.rakestone.admin.Outcome;
 import com.rakestone.cli.BaseCommand;
 import com.rakestone.cli.ConfigurationOption;
 import com.rakestone.cli.ExitCodes;
+import com.rakestone.cli.Report;
 import com.rakestone.client.ClientListener;
 import com.rakestone.client.ClientOptions;
 import com.rakestone.client.ClientTerminatedException;
@@ -17,8 +18,10 @@ import com.rakestone.config.KeyDirectory;
 import com.rakestone.config.StrategyClients;
 import com.rakestone.config.StrategyConfiguration;
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.OrderState;
 import com.rakestone.transport.TransportContext;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -28,13 +31,14 @@ import java.util.TreeSet;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import tools.jackson.databind.node.ObjectNode;
 
 /** {@code rakestone drop-copy}. It observes each strategy that may trade one of the accounts. */
 @Command(
         name = "drop-copy",
         description = {
             "Print the day's events of accounts as JSON lines, with their strategies' read-only observer keys.",
-            "Only executions name their account, so the other events of a strategy with further accounts are omitted."
+            "A denial does not name its account, so those of a strategy with further accounts are omitted."
         })
 public final class DropCopyCommand extends BaseCommand {
     private static final long MAX_BLOCK_MS = 20;
@@ -110,6 +114,20 @@ public final class DropCopyCommand extends BaseCommand {
         return waiting.isEmpty();
     }
 
+    private static void addOrder(OrderState order, ObjectNode object) {
+        object.put("order_id", order.orderId())
+                .put("venue", order.venue())
+                .put("account", order.account())
+                .put("symbol", order.symbol())
+                .put("side", order.side().name())
+                .put("time_in_force", order.timeInForce().name())
+                .put("quantity", order.quantity())
+                .put("price", Report.toDecimal(order.price()))
+                .put("filled_quantity", order.filledQuantity())
+                .put("remaining_quantity", order.getRemainingQuantity())
+                .put("status", order.status().name());
+    }
+
     private final class Observer implements ClientListener {
         final StrategyConfiguration strategy;
         GatewayClient client;
@@ -136,18 +154,29 @@ public final class DropCopyCommand extends BaseCommand {
         @Override
         public void onEvent(int groupId, Event event) {
             progressTimeNs = System.nanoTime();
-            // An execution without names may belong to a selected account.
-            boolean isSelected = event.executedOrder == null
-                    ? hasOnlySelectedAccounts || event.executionId != 0
-                    : accounts.contains(event.executedOrder.account());
-            if (isSelected) {
-                getOutput()
-                        .println(StrategyCommand.convertToJson(groupId, event)
-                                .put("strategy", strategy.id())
-                                .put(
-                                        "trading_day",
-                                        client.getResumePoint(groupId).tradingDay()));
+            if (!isSelected(event)) {
+                return;
             }
+            ObjectNode line = StrategyCommand.convertToJson(groupId, event)
+                    .put("strategy", strategy.id())
+                    .put("trading_day", client.getResumePoint(groupId).tradingDay());
+            if (event.wallClockNs != 0) {
+                line.put("time", Instant.EPOCH.plusNanos(event.wallClockNs).toString());
+            }
+            if (event.order != null) {
+                addOrder(event.order, line.putObject("order"));
+            }
+            getOutput().println(line);
+        }
+
+        /** An execution without names may belong to a selected account. */
+        private boolean isSelected(Event event) {
+            if (event.executedOrder != null) {
+                return accounts.contains(event.executedOrder.account());
+            }
+            return event.order == null
+                    ? hasOnlySelectedAccounts || event.executionId != 0
+                    : accounts.contains(event.order.account());
         }
 
         @Override

@@ -7,6 +7,7 @@ import com.rakestone.protocol.EventCodec;
 import com.rakestone.protocol.EventRecord;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.OrderKeys;
+import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.ExecutionEventEncoder;
 import com.rakestone.protocol.sbe.Reason;
 import java.util.function.Consumer;
@@ -29,8 +30,8 @@ final class EventStream {
      * @param hasCache every execution is sent with its account, symbol and side
      * @param isHistoryFiltered of the events before the logon, only the executions and the last one are sent
      */
-    record Format(boolean hasCache, boolean isHistoryFiltered) {
-        static final Format DEFAULT = new Format(false, false);
+    record Format(boolean hasCache, boolean isHistoryFiltered, boolean isObserver) {
+        static final Format DEFAULT = new Format(false, false, false);
     }
 
     private final HistoryAccess history;
@@ -42,6 +43,7 @@ final class EventStream {
     private long lastKnownSequence;
     private boolean hasDayEnded;
     private boolean namesEveryExecution;
+    private boolean namesEveryAck;
     private long firstUnfilteredSequence;
 
     // The history thread owns these fields while a disk read is pending.
@@ -74,6 +76,8 @@ final class EventStream {
     /** Must precede the first event. */
     void setFormat(Format format) {
         namesEveryExecution = format.hasCache();
+        namesEveryAck =
+                supportsNamedExecutions && format.hasCache() && format.isObserver() && !format.isHistoryFiltered();
         firstUnfilteredSequence = format.isHistoryFiltered() ? lastKnownSequence : 0;
     }
 
@@ -84,9 +88,10 @@ final class EventStream {
         }
         boolean isNext = lastSentSequence == lastKnownSequence && sequence == lastSentSequence + 1;
         lastKnownSequence = sequence;
-        // Only the stored event of an execution has its order.
+        // Only the stored event of an execution or an ack has its order.
         boolean needsNames = namesEveryExecution
                 ? Frame.getType(buffer, frameOffset) == ExecutionEventEncoder.TEMPLATE_ID
+                        || (namesEveryAck && EventCodec.isAck(buffer, frameOffset))
                 : EventCodec.isLateExecution(buffer, frameOffset);
         if (isNext
                 && !needsNames
@@ -155,14 +160,22 @@ final class EventStream {
         }
         // This grows the array.
         readFrames.checkLimit(readLength + EventCodec.MAX_FRAME_LENGTH);
-        if (supportsNamedExecutions
-                && (namesEveryExecution || event.reason == Reason.PREVIOUS_DAY || event.reason == Reason.CORRECTION)
-                && event.getOrderKey() != OrderKeys.NONE) {
-            ReferenceSnapshot names = referenceData.get();
-            Event.ExecutedOrder order = OrderKeys.resolveNames(event.getOrderKey(), names.accounts(), names.symbols());
-            readLength += EventCodec.encodeNamedExecution(event, order, readFrames.byteArray(), readLength);
+        byte[] bytes = readFrames.byteArray();
+        boolean hasKey = supportsNamedExecutions && event.getOrderKey() != OrderKeys.NONE;
+        if (event.type == EventType.ACKED) {
+            readLength += namesEveryAck
+                    ? EventCodec.encodeNamedAck(event, hasKey ? resolveNames(event) : null, bytes, readLength)
+                    : EventCodec.encodeFrame(event, bytes, readLength);
+        } else if (hasKey
+                && (namesEveryExecution || event.reason == Reason.PREVIOUS_DAY || event.reason == Reason.CORRECTION)) {
+            readLength += EventCodec.encodeNamedExecution(event, resolveNames(event), bytes, readLength);
         } else {
-            readLength += EventCodec.encodeFrame(event, readFrames.byteArray(), readLength);
+            readLength += EventCodec.encodeFrame(event, bytes, readLength);
         }
+    }
+
+    private Event.ExecutedOrder resolveNames(Event event) {
+        ReferenceSnapshot names = referenceData.get();
+        return OrderKeys.resolveNames(event.getOrderKey(), names.accounts(), names.symbols());
     }
 }

@@ -22,6 +22,7 @@ import com.rakestone.protocol.sbe.RoleAnnouncementEncoder;
 import com.rakestone.protocol.sbe.ScopeLimitNoticeDecoder;
 import com.rakestone.protocol.sbe.ShedRunDecoder;
 import com.rakestone.protocol.sbe.StrategyHeartbeatDecoder;
+import com.rakestone.protocol.sbe.WallClockOffsetDecoder;
 import com.rakestone.transport.Connection;
 import com.rakestone.transport.FrameHandler;
 import com.rakestone.transport.Principal;
@@ -309,7 +310,9 @@ final class StrategySession implements FrameHandler, AutoCloseable {
                 image.beginImage(logonToken);
             }
             eventFormat = new EventStream.Format(
-                    request.flags().cache(), request.flags().executionHistory());
+                    request.flags().cache(),
+                    request.flags().executionHistory(),
+                    request.flags().observer());
             resumeSequence = outbox.isImagePending() && !eventFormat.isHistoryFiltered()
                     ? OptionalLong.empty()
                     : OptionalLong.of(request.lastSequence());
@@ -370,6 +373,7 @@ final class StrategySession implements FrameHandler, AutoCloseable {
         return type == HaltNoticeDecoder.TEMPLATE_ID
                 || type == LimitsNoticeDecoder.TEMPLATE_ID
                 || type == ScopeLimitNoticeDecoder.TEMPLATE_ID
+                || type == WallClockOffsetDecoder.TEMPLATE_ID
                 || type == RiskStatusEndDecoder.TEMPLATE_ID;
     }
 

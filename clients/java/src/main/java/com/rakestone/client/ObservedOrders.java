@@ -1,0 +1,55 @@
+package com.rakestone.client;
+
+import com.rakestone.protocol.Event;
+import com.rakestone.protocol.OrderInstructions;
+import com.rakestone.protocol.OrderState;
+import com.rakestone.protocol.sbe.NamedAckEventDecoder;
+import com.rakestone.protocol.sbe.WallClockOffsetDecoder;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** With an observer key: one group's orders, as their acks state them. An ack has no instructions. */
+final class ObservedOrders {
+    final CachedOrders orders = new CachedOrders();
+
+    private final Map<Integer, String> venuesById = new TreeMap<>();
+    private final NavigableMap<Long, Long> offsetsByJournalTimeNs = new TreeMap<>();
+
+    ObservedOrders(GroupRoute route) {
+        route.venueIds().forEach((venue, venueId) -> venuesById.put(venueId, venue));
+    }
+
+    void addOffset(WallClockOffsetDecoder offset) {
+        offsetsByJournalTimeNs.put(offset.journalTimeNs(), offset.offsetNs());
+    }
+
+    /** Must precede {@link #applyEvent} for the same {@code event}. */
+    void addRequest(NamedAckEventDecoder ack, Event event) {
+        if (event.orderId != 0) {
+            orders.addAmendment(event.clientOrderId, event.orderId);
+        } else if (event.quantity != 0) {
+            orders.addOrder(new OrderState(
+                    event.clientOrderId,
+                    event.clientOrderId,
+                    venuesById.getOrDefault(event.venueId, Integer.toString(event.venueId)),
+                    ack.account(),
+                    ack.symbol(),
+                    ack.side(),
+                    ack.timeInForce(),
+                    OrderInstructions.NONE,
+                    event.quantity,
+                    event.price,
+                    0,
+                    OrderState.Status.PENDING,
+                    0));
+        }
+    }
+
+    /** Sets the event's order and wall-clock time. */
+    void applyEvent(Event event) {
+        event.order = orders.applyEvent(event);
+        Map.Entry<Long, Long> offset = offsetsByJournalTimeNs.floorEntry(event.journalTimeNs);
+        event.wallClockNs = offset == null ? 0 : event.journalTimeNs + offset.getValue();
+    }
+}
