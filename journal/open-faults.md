@@ -41,9 +41,9 @@ fell 20 s behind. Lack of CPU is the likely cause; a client also sheds at most i
 
 See [order-cache.md](order-cache.md) and [risk-desk.md](risk-desk.md).
 
-- A price update that raises a band revalues the open orders in steps, as `symbols apply` does. The effect of a continuous feed on latency is not measured.
+- A feed of 3,000 prices, ten times a second, raised p99 from about 1.2 to 3 ms at 200,000 requests/s.
 - The cost of an order with tags or post-only is not measured.
-- A drop copy's acks and cancels lack the order's terms, and its fills lack the tags. [order-terms.md](order-terms.md#not-built-terms-in-acks-and-cancels) has the cost of adding them.
+- A drop copy's denials have no order, and its orders have no tags. Without a cache or, in Java, an observer key, an event has neither its order nor its wall-clock time.
 
 ## Catching up after an outage
 
@@ -69,9 +69,9 @@ See [open-notional.md](open-notional.md), [strategy-limits.md](strategy-limits.m
 - In `per-venue`, a strategy's limits apply in each group separately.
 - In `per-venue`, metrics, the live page and the firm's usage count unused position allocations as open notional. Near the firm's limit, those beyond the
   8,192 that one recall visits can deny an order that fits, and so can any of them for an account that does not span groups.
-- A price update revalues every affected position in one entry, and setting a mode or an open notional limit visits the account's orders or positions in one. The pause with a million positions is not measured.
-- The heap estimate omits the tables of self-trade prevention. The mode doubles the engine's cost per entry.
-- The cost of the limits was measured only on a saturated machine, where a rise below 30% would not show.
+- Setting the firm's open notional paused the engine for 59 ms with 990,000 positions, and enabling self-trade prevention for 239 ms with a million orders of one account, on a busy machine.
+- Self-trade prevention doubles the engine's cost per entry.
+- With every optional limit enabled just before a load of 200,000 requests/s, p99 was 15 to 71 ms in five runs of six. The [likely cause](risk-desk.md#latency) was addressed, but not measured again.
 - The simulator moves no band and no exchange rate during a run; only the engine's tests do.
 
 ## Certificates

@@ -72,7 +72,18 @@ of its own would have avoided that, and denied orders at a firm that tags every 
   (seed 49 of `per-account`). The flooding strategy now sends no instructions. In production too, a tagged order takes 180 bytes of the backlog instead of 116.
 - The changed workload reached a removed session whose venue had moved (seed 84 of `shared`). The simulated operator waited for it, instead of running `clear-breaks` as its alarm asks.
 
-## Not built: terms in acks and cancels
+## Terms in acks
 
-An ack has three unused words, which could hold the quantity, price and order key, but not the venue or the instructions. Filling them would enlarge the event files
-for every order, and change what released clients read in an ack. A cancel would need the same lookup in the engine. So only a client with a cache has the order of each event.
+A drop copy sees no requests, so its acks and cancels named no order, and it could not tell which account they belong to.
+
+| Option | Verdict |
+|---|---|
+| The order in every event | Not built. Each report would store about 13 more bytes. |
+| Reading the request from the journal | Not built. The entry can be archived, and a request that waited has another index than its ack. |
+| Storing the terms only once a drop copy has logged on | Not built. The first drop copy of a day would lack the morning's orders. |
+| **The ack's three unused words** | A new order's ack stores its quantity, price and order key; that of a cancel or replace, the distance to the order's first ID. The observer's client derives the rest, as a cache does. |
+
+By calculation, that adds 8 bytes per request to the event files, and 12 with random IDs. Only observer keys receive the terms, so released clients read the same acks.
+The latency at 200,000 requests/s did not change measurably: see `plain` in [risk-desk.md](risk-desk.md#latency). A denial's words hold its amounts, so it has no terms.
+
+Journal time omits an outage of the whole group, so one offset would misdate the events before it. The engine keeps the offsets of its last 64 epochs.

@@ -16,7 +16,7 @@ confirmed before it crosses the old price.
 | A heap that is derived from the orders | A sell's lowest pending price is not kept anywhere, so a replica that loads a snapshot could compute another. |
 | **Pairing heaps in a replicated table** | Three links for each order, no allocation, and a constant-time insert. |
 
-An account without the mode has no rows. The table grows on demand to 24 bytes for each order row, which the heap estimate does not include.
+An account without the mode has no rows. The tables grow on demand, and the heap estimate counts them as full.
 Setting the mode inserts the account's open orders in one entry.
 
 ## Checks

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.CommandResult;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.protocol.Versions;
@@ -20,6 +21,8 @@ import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.sbe.Reason;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -115,6 +118,35 @@ class OpenNotionalTest {
 
         fixture.applyCommand(SET_LIMIT);
         assertThat(fixture.getExposure().openNotional()).contains(new ResultData.OpenNotional(15_000, 3000));
+    }
+
+    @Test
+    void bandsOfManyPositionsRiseAfterTheirRevaluationAndFallBeforeIt() {
+        List<String> symbols =
+                IntStream.range(0, 20_000).mapToObj(index -> "S" + index).toList();
+        fixture.applyCommand(new Command.ApplySymbols(symbols.stream()
+                .map(symbol -> new SymbolDefinition(symbol, 20, 1, 1, 5000))
+                .toList()));
+        fixture.applyCommand(new Command.LoadPositions(symbols.stream()
+                .map(symbol -> new OpeningPosition("MAIN", symbol, 1))
+                .toList()));
+        fixture.applyCommand(SET_LIMIT);
+        LongFunction<Command> priceUpdates = price -> new Command.SetReferencePrices(
+                symbols.stream().collect(Collectors.toMap(symbol -> symbol, symbol -> price)));
+
+        assertThat(fixture.sendCommand(priceUpdates.apply(40)).status()).isEqualTo(CommandResult.Status.INCOMPLETE);
+        fixture.advanceTime(1);
+        fixture.applyCommand(priceUpdates.apply(40));
+        assertThat(getOpenNotional()).isEqualTo(60 * 20_000);
+
+        fixture.applyCommand(priceUpdates.apply(10));
+        assertThat(getOpenNotional()).isStrictlyBetween(15 * 20_000L, 60 * 20_000L);
+        fixture.advanceTime(1);
+        assertThat(getOpenNotional()).isEqualTo(15 * 20_000);
+    }
+
+    private long getOpenNotional() {
+        return fixture.engine.getExposure("MAIN").openNotional().orElseThrow().amount();
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventHistory;
+import com.rakestone.protocol.EventRecord;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 import java.util.ArrayList;
@@ -111,8 +112,7 @@ final class HistoryModel {
             } else {
                 event.quantity = generateAmount(random);
                 event.price = generateAmount(random);
-                event.orderId = event.type == EventType.REPLACED ? generateAmount(random) : 0;
-                event.executionId = event.type == EventType.REPLACED ? 0 : generateAmount(random);
+                EventRecord.setThirdValue(event, generateAmount(random));
             }
             event.venueId = random.nextInt(2) * 65_535;
         }
@@ -142,6 +142,7 @@ final class HistoryModel {
                 event.price,
                 event.executionId,
                 event.orderId,
+                event.getOrderKey(),
                 event.isNotional,
                 event.limitAmount,
                 event.usedAmount,

@@ -4,6 +4,7 @@ import com.rakestone.gateway.admin.InitialData;
 import com.rakestone.protocol.Prices;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.LimitTable;
+import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import java.util.List;
 import java.util.Set;
@@ -22,9 +23,15 @@ final class WarmUpMarket {
     private static final long HIGH_AMOUNT = 1L << 56;
     private static final long HIGH_COUNT = 1_000_000;
 
+    private static final AccountLimits HIGH_LIMITS =
+            new AccountLimits("UNLIMITED", HIGH_AMOUNT, HIGH_AMOUNT, HIGH_AMOUNT, HIGH_COUNT, HIGH_COUNT, HIGH_AMOUNT);
+
     /** Each account after the first runs into one limit, so that every denial is compiled. */
     private static final List<AccountLimits> LIMITS = List.of(
-            new AccountLimits("UNLIMITED", HIGH_AMOUNT, HIGH_AMOUNT, HIGH_AMOUNT, HIGH_COUNT, HIGH_COUNT, HIGH_AMOUNT),
+            HIGH_LIMITS,
+            new AccountLimits("OPEN_NOTIONAL", HIGH_LIMITS.values())
+                    .withLimit(LimitType.MAX_OPEN_NOTIONAL, 4_000 * REFERENCE_PRICE),
+            new AccountLimits("SELF_TRADE", HIGH_LIMITS.values()).withLimit(LimitType.PREVENT_SELF_TRADES, 1),
             new AccountLimits(
                     "NOTIONAL", 2_000 * REFERENCE_PRICE, HIGH_AMOUNT, HIGH_AMOUNT, HIGH_COUNT, HIGH_COUNT, HIGH_AMOUNT),
             new AccountLimits("POSITION", HIGH_AMOUNT, 80, 80, HIGH_COUNT, HIGH_COUNT, HIGH_AMOUNT),

@@ -40,6 +40,7 @@ public final class CommandHandler {
     private final Staging staging;
     private final LimitReevaluation reevaluation;
     private final OrderRevaluation revaluation;
+    private final PositionRevaluation positionRevaluation;
     private final AppliedCommands appliedCommands;
     private final TopologyCommands topology;
     private final KeyCommands keys;
@@ -63,8 +64,9 @@ public final class CommandHandler {
         Queries queries = new Queries(services);
         topology = new TopologyCommands(services, logons, queries);
         keys = new KeyCommands(services, logons);
-        revaluation = new OrderRevaluation(services);
-        symbols = new SymbolCommands(services, revaluation);
+        positionRevaluation = new PositionRevaluation(services);
+        revaluation = new OrderRevaluation(services, positionRevaluation);
+        symbols = new SymbolCommands(services, revaluation, positionRevaluation);
         limits = new LimitCommands(
                 services.state(), notifier, services.exposure().getOpenNotionals());
         positions = new PositionCommands(services.state(), services.exposure().getOpenNotionals());
@@ -95,6 +97,7 @@ public final class CommandHandler {
         return services.kills().isPending()
                 || reevaluation.isPending()
                 || revaluation.isPending()
+                || positionRevaluation.isPending()
                 || services.state().replaceChainIndex.hasOrphans()
                 || staging.hasStaleRows();
     }
@@ -103,6 +106,7 @@ public final class CommandHandler {
     public void continueCommands() {
         services.kills().continueKills();
         revaluation.continueRevaluation();
+        positionRevaluation.continueRevaluation();
         services.state().replaceChainIndex.deleteOrphans();
         reevaluation.continueReviews();
         staging.eraseStaleRows(MAX_ERASED_ROWS_PER_STEP);

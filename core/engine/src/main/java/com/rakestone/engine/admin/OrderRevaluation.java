@@ -13,6 +13,7 @@ import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.protocol.reference.Valuation;
 import com.rakestone.protocol.sbe.HaltScope;
+import java.util.BitSet;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -24,11 +25,13 @@ final class OrderRevaluation {
     private static final int MAX_ORDERS_PER_STEP = 8192;
 
     private final EngineServices services;
+    private final PositionRevaluation positionRevaluation;
     private final State state;
     private final OrderTable orders;
     private final SymbolTable symbols;
 
-    OrderRevaluation(EngineServices services) {
+    OrderRevaluation(EngineServices services, PositionRevaluation positionRevaluation) {
+        this.positionRevaluation = positionRevaluation;
         this.services = services;
         state = services.state();
         orders = state.orders;
@@ -100,6 +103,10 @@ final class OrderRevaluation {
         for (int symbolId = 0; symbolId < symbols.size(); symbolId++) {
             symbols.resetWorkingValuation(symbolId);
         }
+        BitSet symbolIds = new BitSet();
+        symbolIds.set(0, symbols.size());
+        positionRevaluation.startRevaluation(symbolIds, false);
+        positionRevaluation.reviewAccounts();
     }
 
     /** No order is valued below what is in force, so no working notional grows by a larger ratio than a band or a factor. */

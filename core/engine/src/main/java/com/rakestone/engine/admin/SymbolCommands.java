@@ -6,7 +6,6 @@ import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.risk.Amounts;
-import com.rakestone.engine.risk.Exposure;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.StagingStatusTable;
 import com.rakestone.engine.state.StagingTable;
@@ -22,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** Adds symbols, and changes their price bands and valuations. */
@@ -30,12 +30,14 @@ final class SymbolCommands implements RowHandler {
 
     private final EngineServices services;
     private final OrderRevaluation revaluation;
+    private final PositionRevaluation positionRevaluation;
     private final StagingTable staging;
     private final SymbolTable symbols;
     /** Also reads a StagedSymbol, which the staging table pads with zeros. */
     private final StagedValuedSymbolDecoder decoder = new StagedValuedSymbolDecoder();
 
-    SymbolCommands(EngineServices services, OrderRevaluation revaluation) {
+    SymbolCommands(EngineServices services, OrderRevaluation revaluation, PositionRevaluation positionRevaluation) {
+        this.positionRevaluation = positionRevaluation;
         this.revaluation = revaluation;
         this.services = services;
         staging = services.state().staging;
@@ -167,24 +169,27 @@ final class SymbolCommands implements RowHandler {
             maxPrices[symbolId] = getMaxPrice(symbolId);
         }
         revalueOrders(maxPrices, valuations);
-        BitSet movedSymbolIds = new BitSet();
+        long[] oldValues =
+                IntStream.range(0, symbols.size()).mapToLong(this::getUnitValue).toArray();
         boolean hasFilledNotional = !valuations.isEmpty() && hasFilledNotional();
-        valuations.forEach((symbolId, valuation) -> {
-            movedSymbolIds.set(symbolId);
-            storeValuation(symbolId, valuation, hasFilledNotional);
-        });
+        valuations.forEach((symbolId, valuation) -> storeValuation(symbolId, valuation, hasFilledNotional));
         for (int row = 1; row <= rowCount; row++) {
-            int symbolId = staging.getInt(row, StagingTable.TARGET);
-            if (maxPrices[symbolId] != symbols.get(symbolId, SymbolTable.MAX_PRICE)) {
-                movedSymbolIds.set(symbolId);
-            }
             storeRow(row);
         }
-        Exposure exposure = services.exposure();
-        IntStream.of(exposure.getOpenNotionals().revalueSymbols(movedSymbolIds)).forEach(exposure::reviewAccount);
+        positionRevaluation.startRevaluation(
+                selectSymbols(symbolId -> getUnitValue(symbolId) != oldValues[symbolId]), false);
+        positionRevaluation.reviewAccounts();
     }
 
-    /** Refuses the command for now, unless every working order is valued at least as high as the change requires. */
+    private long getUnitValue(int symbolId) {
+        return symbols.get(symbolId, SymbolTable.SELL_VALUATION_PRICE);
+    }
+
+    private BitSet selectSymbols(IntPredicate filter) {
+        return IntStream.range(0, symbols.size()).filter(filter).collect(BitSet::new, BitSet::set, BitSet::or);
+    }
+
+    /** Refuses the command for now, unless every working order and position is valued at least as high as the change requires. */
     private void revalueOrders(long[] maxPrices, Map<Integer, Valuation> valuations) {
         long[] raisedPrices = new long[maxPrices.length];
         long[] raisedFactors = new long[maxPrices.length];
@@ -202,9 +207,11 @@ final class SymbolCommands implements RowHandler {
         }
         if (isRaised) {
             revaluation.startRevaluation(raisedPrices, raisedFactors);
+            positionRevaluation.startRevaluation(selectSymbols(symbolId -> raisedPrices[symbolId] != 0), true);
         }
-        if (revaluation.isPending()) {
-            throw CommandRefusal.ofTemporary("working sells are still being revalued for the new price bands");
+        if (revaluation.isPending() || positionRevaluation.isRaising()) {
+            throw CommandRefusal.ofTemporary(
+                    "working sells or positions are still being revalued for the new price bands");
         }
     }
 

@@ -10,6 +10,7 @@ import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.ReviewTable;
 import com.rakestone.engine.state.State;
+import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.sbe.AllocationKind;
 
@@ -117,7 +118,7 @@ final class PositionCaps {
         if (headroom == LimitType.NONE) {
             return LimitType.NONE;
         }
-        long price = symbolId == NO_SYMBOL ? 0 : state.symbols.getBandTopValue(symbolId);
+        long price = symbolId == NO_SYMBOL ? 0 : state.symbols.get(symbolId, SymbolTable.SELL_VALUATION_PRICE);
         return headroom < 0 || price == 0
                 ? 0
                 : addSaturated(headroom, state.positions.get(position, PositionTable.OPEN_NOTIONAL)) / price;

@@ -4,6 +4,7 @@ import static com.rakestone.engine.risk.Amounts.addSaturated;
 import static com.rakestone.engine.risk.Amounts.multiplySaturated;
 import static com.rakestone.engine.state.AllocationTable.NO_SYMBOL;
 import static com.rakestone.engine.state.Strides.POSITIONS;
+import static com.rakestone.engine.state.Strides.SYMBOLS;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.state.AccountTable;
@@ -15,7 +16,6 @@ import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.protocol.reference.LimitType;
-import java.util.BitSet;
 import java.util.stream.IntStream;
 
 /**
@@ -24,9 +24,6 @@ import java.util.stream.IntStream;
  * maintains that of a shared account, and counts the other groups' allocations as used. See journal/open-notional.md.
  */
 public final class OpenNotionals {
-    /** A lookup by key costs about as much as this many rows of a sequential scan. */
-    private static final int SCANNED_ROWS_PER_LOOKUP = 8;
-
     private final State state;
     private final AccountTable accounts;
     private final GroupTable group;
@@ -93,26 +90,16 @@ public final class OpenNotionals {
         }
     }
 
-    /** Follows a move of these symbols' bands. Returns the IDs of the accounts that may have changed. */
-    public int[] revalueSymbols(BitSet symbolIds) {
-        int[] accountIds =
-                IntStream.range(0, accounts.size()).filter(this::isMaintained).toArray();
-        if ((long) accountIds.length * symbolIds.cardinality() * SCANNED_ROWS_PER_LOOKUP > positions.getRowLimit()) {
-            positions.forEachRow(position -> {
-                if (symbolIds.get(positions.getInt(position, PositionTable.SYMBOL_ID))) {
-                    recomputeTerm(positions.getInt(position, PositionTable.ACCOUNT_ID), position);
-                }
-            });
-        } else {
-            for (int accountId : accountIds) {
-                symbolIds.stream()
-                        .map(symbolId -> positions.findRow(accountId, symbolId))
-                        .filter(position -> position != NO_ROW)
-                        .forEach(position -> recomputeTerm(accountId, position));
-            }
+    /** Computes a term again after a move of its symbol's band. {@link #reviewAllAccounts} must follow. */
+    public void revaluePosition(int position) {
+        int accountId = positions.getInt(position, PositionTable.ACCOUNT_ID);
+        if (isMaintained(accountId)) {
+            setTerm(accountId, position, computeTerm(accountId, position));
         }
-        IntStream.of(accountIds).forEach(this::reviewExcess);
-        return accountIds;
+    }
+
+    public void reviewAllAccounts() {
+        IntStream.range(0, accounts.size()).filter(this::isMaintained).forEach(this::reviewExcess);
     }
 
     public boolean isMaintained(int accountId) {
@@ -148,7 +135,9 @@ public final class OpenNotionals {
 
     /** A symbol without a band counts too, so that its position's row outlives the day. */
     public long computeNotional(int symbolId, long quantity) {
-        return multiplySaturated(quantity, Math.max(1, symbols.getBandTopValue(symbolId)));
+        return multiplySaturated(
+                quantity,
+                Math.max(1, SymbolTable.SELL_VALUATION_PRICE.get(symbols.getWords(), SYMBOLS.getOffset(symbolId))));
     }
 
     private void recomputeAccount(int accountId) {

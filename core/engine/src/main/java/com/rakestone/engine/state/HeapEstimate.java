@@ -26,7 +26,9 @@ public final class HeapEstimate {
             totalSize += fullSizes[index] > initialSizes[index] ? fullSizes[index] * 3 / 2 : initialSizes[index];
             largestSize = Math.max(largestSize, fullSizes[index]);
         }
-        return totalSize + largestSize;
+        // The tables of self-trade prevention are not preallocated. An open order has at most one row in each.
+        long bytesPerOrder = SAMPLE.ownBooks.heaps.getBytesPerRow() + SAMPLE.ownBooks.roots.getBytesPerRow();
+        return totalSize + largestSize + capacities.maxOpenOrders() * bytesPerOrder * 3 / 2;
     }
 
     /** Cancels are accepted beyond the session's limit. An order has at most one, its NEW request and its replaces. */

@@ -30,6 +30,16 @@ public final class ReviewTable extends ScalarTable {
     /** As {@link AccountTable#SURPLUS_PAUSE_END_NS}, for every account. */
     public static final Column SURPLUS_PAUSE_END_NS = LAYOUT.addLong("surplus_pause_end_ns");
 
+    /** The position that was revalued last, and the rows that the current pass has left. A pass wraps around. */
+    public static final Column LAST_REVALUED_POSITION = LAYOUT.addRowNumber("last_revalued_position");
+
+    public static final Column UNREVALUED_ROW_COUNT = LAYOUT.addRowNumber("unrevalued_row_count");
+
+    public static final Column REVALUED_ROW_LIMIT = LAYOUT.addRowNumber("revalued_row_limit");
+
+    /** A band waits for the end of that pass. */
+    public static final Column IS_RAISING_POSITIONS = LAYOUT.addFlag("is_raising_positions");
+
     ReviewTable() {
         super(LAYOUT);
     }

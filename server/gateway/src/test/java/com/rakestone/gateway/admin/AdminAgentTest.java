@@ -64,7 +64,7 @@ class AdminAgentTest {
                 Topology.RULES_VERSION, capacities, List.of(), List.of(), List.of(), Topology.Sharing.SINGLE_GROUP)));
 
         assertThat(reply.outcome()).isEqualTo(Outcome.REFUSED);
-        assertThat(reply.message()).contains("this gateway has 1440 MiB");
+        assertThat(reply.message()).contains("this gateway has 1600 MiB");
         assertThat(gateway.engine.getAppliedIndex()).isEqualTo(appliedIndex);
     }
 

@@ -14,7 +14,7 @@ class HeapBudgetTest {
 
     @Test
     void defaultCapacitiesFitTheDefaultHeapWithAnySessionCount() {
-        HeapBudget budget = new HeapBudget(Capacities.DEFAULTS, 1440L << 20);
+        HeapBudget budget = new HeapBudget(Capacities.DEFAULTS, 1600L << 20);
 
         assertThat(budget.findShortage(Capacities.DEFAULTS, 65_535)).isEmpty();
     }
