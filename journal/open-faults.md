@@ -72,7 +72,7 @@ See [open-notional.md](open-notional.md), [strategy-limits.md](strategy-limits.m
 - Setting the firm's open notional paused the engine for 59 ms with 990,000 positions, and enabling self-trade prevention for 239 ms with a million orders of one account, on a busy machine.
 - Self-trade prevention doubles the engine's cost per entry.
 - With every optional limit enabled just before a load of 200,000 requests/s, p99 was 15 to 71 ms in five runs of six. The [likely cause](risk-desk.md#latency) was addressed, but not measured again.
-- The simulator moves no band and no exchange rate during a run; only the engine's tests do.
+- The simulator only raises a band or an exchange rate, and then restores it. The checker keeps the lower values, so only the engine's tests show that the higher ones are applied.
 
 ## Certificates
 

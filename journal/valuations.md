@@ -26,4 +26,4 @@ of the first start, and a rule for a currency without a rate.
 ## Checks
 
 The checker converts with `BigDecimal`. Like its bands, its valuations are constant in a run, so the simulator draws them once.
-Only `ValuationTest` covers a change of rate.
+It raises a band or a rate only temporarily, which keeps the checker's amounts lower bounds, and does not compare the final notional amounts of such a run. `ValuationTest` checks those.

@@ -45,6 +45,7 @@ public final class HistoryCheck implements Invariant {
     private final ScopeLimitChanges scopeLimits;
     private final Long2LongHashMap reportSequencesBySession = new Long2LongHashMap(0);
     private List<ExposureAmounts> exposures = List.of();
+    private boolean hasRaisedValuation;
     private int lastCheckedDay;
     private long rowCount;
 
@@ -79,6 +80,11 @@ public final class HistoryCheck implements Invariant {
                 cluster.getOperator().executeInScope(HaltTarget.ofAccount(limits.account()), command);
         cluster.getOperator().awaitCutConfirmation();
         return results;
+    }
+
+    /** The gateways' notional amounts can then exceed those that the checker computes from the ledgers. */
+    public void recordRaisedValuation() {
+        hasRaisedValuation = true;
     }
 
     public ScopeLimitChanges getScopeLimits() {
@@ -155,7 +161,7 @@ public final class HistoryCheck implements Invariant {
             case MAX_IDENTICAL_ORDERS -> resets.isEmpty();
             case MAX_ORDERS_PER_SECOND, MAX_DENIALS_PER_SECOND -> true;
         }));
-        if (tradingDay == lastCheckedDay && resets.isEmpty()) {
+        if (tradingDay == lastCheckedDay && resets.isEmpty() && !hasRaisedValuation) {
             metadata.gatewayExposure(day.subtractLoads(exposures));
         }
         CheckResult result =

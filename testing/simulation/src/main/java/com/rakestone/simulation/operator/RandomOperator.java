@@ -141,7 +141,7 @@ public final class RandomOperator {
             case RESUME -> risk.resumeOneTarget();
             case LIMIT_CHANGE -> risk.changeLimits();
             case SCOPE_LIMIT_CHANGE -> risk.changeScopeLimits();
-            case SYMBOL_UPDATE -> operator.executeCommand(group.id(), new Command.ApplySymbols(cluster.getSymbols()));
+            case SYMBOL_UPDATE -> risk.updateSymbols(group.id());
             case HANDOVER ->
                 operator.getClient()
                         .transferPrimary(group.id(), random.nextInt(Membership.REPLICA_COUNT), HANDOVER_TIMEOUT);

@@ -119,6 +119,24 @@ final class RiskOperations {
         invariants.getHistory().changeLimits(limitsFactory.apply(Choices.pickElement(random, cluster.listAccounts())));
     }
 
+    /** Sometimes raises a band or an exchange rate for a while. The checker's constant values then remain lower bounds. */
+    void updateSymbols(int groupId) {
+        if (random.nextInt(8) == 0) {
+            SymbolDefinition symbol = Choices.pickElement(random, cluster.getSymbols());
+            Command command = symbol.valuation()
+                    .filter(valuation -> random.nextBoolean())
+                    .<Command>map(valuation ->
+                            new Command.SetExchangeRate(valuation.currency(), valuation.exchangeRate() * 3 / 2))
+                    .orElseGet(() ->
+                            new Command.SetReferencePrices(Map.of(symbol.symbol(), symbol.referencePrice() * 51 / 50)));
+            LOG.info("Raising a valuation: {}", command);
+            invariants.getHistory().recordRaisedValuation();
+            operator.executeCommand(groupId, command);
+            cluster.runFor(Duration.ofMillis(random.nextInt(200)));
+        }
+        operator.executeCommand(groupId, new Command.ApplySymbols(cluster.getSymbols()));
+    }
+
     void changeScopeLimits() {
         HaltTarget target = random.nextInt(3) == 0
                 ? HaltTarget.FIRM
