@@ -21,14 +21,14 @@ class HeapBudgetTest {
 
     @Test
     void growingATableNeedsMoreHeapThanPreallocatingIt() {
-        long heapBytes = 2880L << 20;
+        long heapBytes = 3456L << 20;
 
         assertThat(new HeapBudget(MANY_ORDERS, heapBytes).findShortage(MANY_ORDERS, 4))
                 .isEmpty();
         assertThat(new HeapBudget(Capacities.MINIMAL, heapBytes)
                         .findShortage(MANY_ORDERS, 4)
                         .orElseThrow())
-                .contains("this gateway has 2880 MiB");
+                .contains("this gateway has 3456 MiB");
     }
 
     @Test
