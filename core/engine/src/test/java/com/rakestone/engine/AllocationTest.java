@@ -3,8 +3,11 @@ package com.rakestone.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Capacities;
+import com.rakestone.engine.state.RecentExecutionTable;
+import com.rakestone.protocol.sbe.InboundType;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class AllocationTest {
@@ -17,5 +20,46 @@ class AllocationTest {
         load.runBatches(2000, 50);
         // One object for each of the 2,000 batches would already take 32,000 bytes.
         assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(16_000);
+    }
+
+    /** Replays a journal, because the fixture itself allocates. The table of recent executions is full at the start. */
+    @Test
+    void sequencedSessionAllocatesNothingPerOrder() {
+        EngineFixture fixture = new EngineFixture();
+        SequencedLink link = new SequencedLink(fixture);
+        link.logOn();
+        fixture.submitOrder(TestOrder.buy(1, 1_000_000, 20));
+        for (int executionId = 1; executionId <= RecentExecutionTable.MAX_ROW_COUNT; executionId++) {
+            link.receiveExecution(InboundType.FILLED, 1, executionId, 0, 1);
+        }
+        int startIndex = 0;
+        for (int id = 2; id < 9000; id += 3) {
+            startIndex = id == 3002 ? fixture.journal.size() : startIndex;
+            fixture.advanceTime(EngineFixture.SECOND_NS / 100);
+            fixture.submitOrder(TestOrder.buy(id, 10, 20));
+            fixture.replaceOrder(TestOrder.buy(id + 1, 8, 20), id);
+            fixture.cancelOrder(id + 2, id);
+            link.receiveExecution(InboundType.FILLED, id, RecentExecutionTable.MAX_ROW_COUNT + id, 0, 1);
+            link.receive(InboundType.REPLACED, id + 1);
+            link.receive(InboundType.CANCELED, id + 1);
+        }
+        DiscardingOutput output = new DiscardingOutput();
+        Engine engine = new Engine(Capacities.MINIMAL, output, output);
+        fixture.journal.subList(0, startIndex).forEach(entry -> entry.applyTo(engine));
+        List<EngineFixture.JournalEntry> measuredEntries = fixture.journal.subList(startIndex, fixture.journal.size());
+
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+        for (EngineFixture.JournalEntry entry : measuredEntries) {
+            entry.applyTo(engine);
+        }
+        // One object for each of the 2,000 orders would already take 32,000 bytes.
+        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(16_000);
+        assertThat(engine.getDigest()).isEqualTo(fixture.engine.getDigest());
+        assertThat(link.receiveExecution(InboundType.FILLED, 1, RecentExecutionTable.MAX_ROW_COUNT, 0, 1))
+                .isEmpty();
+        assertThat(link.receiveExecution(InboundType.FILLED, 1, 1, 0, 1))
+                .as("the oldest execution is evicted")
+                .hasSize(1);
     }
 }

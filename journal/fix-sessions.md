@@ -1,0 +1,69 @@
+# The FIX session layer in the state machine
+
+## Problem
+
+A simulated venue fences: a logon with a higher epoch stops every earlier connection, and its reply proves the later requests unsent. A FIX
+venue only consumes each MsgSeqNum once and in order, whichever socket carries it. Four behaviours of QuickFIX/J rule out the simpler designs:
+
+| | Behaviour | Design that it breaks |
+|---|---|---|
+| A | A Logon whose number is too high is accepted, so a deposed primary's delayed Logon can deliver an order that its successor gap-filled. | Ending an order at its gap fill |
+| B | A timed-out socket is still read after the next Logon. | Taking a ResendRequest as proof that an order is unsent |
+| C | A delayed Logon with ResetSeqNumFlag rewinds the venue, and a resend then executes an order twice. | Answering every ResendRequest |
+| D | A session Reject consumes the order's number, and is gap-filled on replay. | Waiting for an answer to every request |
+
+## Design
+
+A *slot* is an outbound MsgSeqNum with its content. The state machine assigns slots, so every primary writes the same message under a number.
+The adapter journals connects, disconnects, a timer and each inbound message, and writes only the slots of applied entries.
+
+- An order or replace gets one slot, in the entry that admits it if the session is open. Without a slot it can end locally.
+- With a slot, only a venue message ends it. After a gap fill (A, B), or a timeout after the venue has confirmed the slot (D), the gateway cancels
+  the order under a later slot. "Unknown order" without an earlier report then proves it unsent.
+- A report, or the Heartbeat that answers a TestRequest, confirms the slots up to its own. A ResendRequest for a confirmed slot is a break (C).
+- At most 8,192 slots are unconfirmed. That bounds a resend, and the orders that a kill cannot end locally.
+
+## Options
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Slots | A table of their own | Slot = request number + offset needs no table. But an order admitted during an outage would have a slot, so it could neither end locally nor move to a spare. |
+| Inbound messages | One entry each: 46 bytes, 40 more for an execution, plus the venue's IDs and text | Report runs take about 6 bytes an answer, but cannot hold those texts or PossDupFlag. The reports are still booked by the simulated venues' handlers. |
+| Which sessions are FIX | The first control entry makes a session sequenced, for life | A topology field would repeat what the primary's configuration has to say anyway. |
+| The gap-fill decision | The adapter's, from replicated state and its clock; it journals the result | Deciding in an entry adds a round trip, and proves nothing more (A). |
+| OrigClOrdID | The latest replace that was sent. A cancel that named a rejected replace gets another slot. | Holding a request until the previous replace is answered would stall the session's whole queue. |
+| A gap-filled replace | Cancels its order | Rejecting only the replace would release exposure that a deposed primary can still use. |
+| Repeated executions | The group's last 131,072 IDs, about 10 MiB | A whole day's IDs are unbounded. |
+| A scheduled reset | Accepted when the venue's numbers show it, between trading days | Restarting at `day open` would replay, and book again, the previous day of a venue that has not reset yet. |
+| The venue's IDs and text | In the journal and the audit trail | Events are fixed-length in the store, on the wire and in both clients. This is not built. |
+
+## Spare sessions
+
+A frozen primary holds its logons until the venue's heartbeat timeout. A spare must therefore be logged *out* while it is not needed, or the frozen
+primary holds it too. The waiting orders move between the two queues; admission still uses the routed session.
+
+`bench --venue-protocol fix --rate 2000`, on a shared and overloaded machine, one run each. The figures cover the 4.7 s from just before each of two
+5 s freezes of the primary. "Never arrived" includes about 110 ordinary denials.
+
+| | New orders that arrived | Of those, after over 1 s | Slowest of the others | Never arrived |
+|---|---|---|---|---|
+| Without a spare | 1,429 and 1,683 | 218 and 125 | | 3,308 and 3,007 |
+| With a spare | 4,510 and 4,563 | 0 | 466 and 237 ms | 231 and 123 |
+
+Cancels of earlier orders, and the orders that the frozen primary had numbered, still waited 3.5 s.
+
+## What went wrong
+
+- `SequencedPropertyTest` found a livelock in 4 of its first 30 seeds. A filled order stayed open for a lost replace, and its cancel was rejected as
+  too late after every timeout. Such a reject now ends the earlier replaces. 3,000 seeds then showed no disagreement.
+- A resend first gap-filled the replaces of an order that had a cancel pending. That is safe, but each became `UNANSWERED_REQUEST` for no gain.
+- After a cold start, any acceptance without an unanswered order counted as lost history. Some venues send it after the first fill.
+- ResetSeqNumFlag first went on the day's first Logon, which discarded the fills that the venue held for a detached session. The session now recovers,
+  logs out, and then resets.
+- A restore first continued from the backup's numbers, which the venue has reset since last night's backup. It now replays from 1, and skips the reports
+  that the backup has.
+
+## Cost to simulated sessions
+
+Three branches: one for each entry, one for each queued request, and one when an order opens or ends. `EngineBenchmark.applyBatch` took 256 to 357 ns an
+entry with them and 365 to 414 without, at a load average of 75 on 32 cores. So the measurement shows only noise, and needs repeating on an idle host.
