@@ -74,6 +74,15 @@ See [open-notional.md](open-notional.md), [strategy-limits.md](strategy-limits.m
 - With every optional limit enabled just before a load of 200,000 requests/s, p99 was 15 to 71 ms in five runs of six. The [likely cause](risk-desk.md#latency) was addressed, but not measured again.
 - The simulator only raises a band or an exchange rate, and then restores it. The checker keeps the lower values, so only the engine's tests show that the higher ones are applied.
 
+## The FIX session layer
+
+- Events lack the venue's OrderID, ExecID text, time and reject text. Only the audit trail has them.
+- A restore cannot cancel the orders that only the venue knows, and recovers no day before the venue's last sequence reset.
+- A report that the venue makes between the gateway's Logout and its Logon with ResetSeqNumFlag is lost without an alarm. `reconcile` finds a lost execution.
+- A spare session with open orders is held by a frozen primary, as its main session is. The seeded simulator has no spare sessions.
+- A bust or correction without an account and a symbol is not booked if its fill is older than the last 131,072, and a fill repeated after that many is booked twice.
+- The heap estimate omits the session layer's tables: about 15 MiB for the executions, and 1 MiB for each busy session.
+
 ## Certificates
 
 - The expiry metric and alarm cover only a gateway's own certificate and its CA. A simulated venue's expiry shows only in the output of `keys issue`.
