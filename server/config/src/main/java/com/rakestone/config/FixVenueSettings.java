@@ -20,6 +20,8 @@ import java.util.stream.Stream;
  *
  * @param heartbeatIntervalSeconds the venue keeps a frozen primary's logon for about three intervals
  * @param maxRequestsPerSecond the throttle of each session; 0 for none
+ * @param maxGapFillNumber a higher MsgSeqNum is skipped with a Heartbeat instead of a GapFill, whose cost in QuickFIX/J
+ *     is proportional to its number (journal/fix-adapter.md)
  * @param reportTimeoutMs how long a request that the venue has received may stay unanswered before its order is canceled
  * @param probeIntervalMs how often a replica without a logon opens and closes a TCP connection; 0 for never
  * @param headerTags constant {@code TAG=VALUE} fields of every message
@@ -38,6 +40,7 @@ public record FixVenueSettings(
         @Default("'resend'") PossibleDuplicates possibleDuplicates,
         @Default("'scheduled'") SequenceReset sequenceReset,
         @Default("0") @Range(max = 100_000_000) int maxRequestsPerSecond,
+        @Default("10_000") int maxGapFillNumber,
         @Default("2000") @Range(min = 200, max = 600_000) int reportTimeoutMs,
         @Default("1000") @Range(max = 600_000) int probeIntervalMs,
         @Default("[]") List<String> headerTags,

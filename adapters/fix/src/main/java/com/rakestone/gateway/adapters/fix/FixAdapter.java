@@ -42,6 +42,7 @@ final class FixAdapter implements VenueAdapter {
     private boolean isServing;
     private boolean isCountedAsReachable;
     private int silentTickCount;
+    private String loggedFailure;
 
     /** The text of the venue's Logout on this connection, which explains the close that follows it. */
     private @Nullable String logoutText;
@@ -56,6 +57,7 @@ final class FixAdapter implements VenueAdapter {
                 profile.tls(),
                 endpoint.address(),
                 TimeUnit.MILLISECONDS.toNanos(profile.venue().probeIntervalMs()));
+        loggedFailure = connector.getLastFailure();
         buffers = new SocketBuffers(context.transport().network());
         TestRequestIds testRequestIds = new TestRequestIds();
         encoder = new MessageEncoder(journal.getSessionId(), profile, testRequestIds);
@@ -167,6 +169,7 @@ final class FixAdapter implements VenueAdapter {
 
     private void connect(long nowNs) {
         socket = connector.pollSocket(nowNs);
+        logFailure();
         if (socket != null) {
             buffers.clear();
             silentTickCount = 0;
@@ -223,13 +226,22 @@ final class FixAdapter implements VenueAdapter {
             return;
         }
         String failure = logoutText == null ? cause : "the venue logged out: '" + logoutText + "'";
-        if (session.getPhase() == Phase.SENDING || !failure.equals(connector.getLastFailure())) {
-            LOG.info("Session {} is disconnected: {}", journal.getSessionId(), failure);
+        if (session.getPhase() == Phase.SENDING) {
+            loggedFailure = "";
         }
         connector.recordFailure(failure);
+        logFailure();
         socket.close();
         socket = null;
         session.onDisconnected();
+    }
+
+    /** Retries that fail alike are logged once. */
+    private void logFailure() {
+        if (!connector.getLastFailure().equals(loggedFailure)) {
+            loggedFailure = connector.getLastFailure();
+            LOG.info("Session {} is disconnected: {}", journal.getSessionId(), loggedFailure);
+        }
     }
 
     private static String formatText(InboundMessage message) {

@@ -25,6 +25,7 @@ final class MessageEncoder {
     private static final int TIMESTAMP_CAPACITY = 32;
 
     private final int heartbeatIntervalSeconds;
+    private final int maxGapFillNumber;
     private final boolean flagsResentRequests;
     private final Framing framing;
     private final RequestEncoder requestEncoder;
@@ -43,6 +44,7 @@ final class MessageEncoder {
         FixVenueSettings venue = profile.venue();
         this.testRequestIds = testRequestIds;
         heartbeatIntervalSeconds = venue.heartbeatIntervalSeconds();
+        maxGapFillNumber = venue.maxGapFillNumber();
         flagsResentRequests = venue.possibleDuplicates() != FixVenueSettings.PossibleDuplicates.RESEND_UNFLAGGED;
         framing = new Framing(venue.getBeginString());
         requestEncoder = new RequestEncoder(sessionId, venue, new VenueNames(venue.getVenueSymbols()));
@@ -73,7 +75,7 @@ final class MessageEncoder {
             sendingTimeMs = timeMs;
             setTime(sendingTime, timeMs);
         }
-        fields.addField(FIX42Tags.MsgType).setChar(getMessageType(message.getType()));
+        fields.addField(FIX42Tags.MsgType).setChar(getMessageType(message));
         fields.addField(FIX42Tags.MsgSeqNum).setInt(message.getSequenceNumber());
         fields.addField(FIX42Tags.SendingTime).set(sendingTime);
         if (message.isPossibleDuplicate()) {
@@ -97,8 +99,10 @@ final class MessageEncoder {
                 fields.addField(FIX42Tags.EndSeqNo).setInt(0);
             }
             case GAP_FILL -> {
-                fields.addField(FIX42Tags.GapFillFlag).setBoolean(true);
-                fields.addField(FIX42Tags.NewSeqNo).setInt(message.getSequenceNumber() + 1);
+                if (!skipsWithHeartbeat(message)) {
+                    fields.addField(FIX42Tags.GapFillFlag).setBoolean(true);
+                    fields.addField(FIX42Tags.NewSeqNo).setInt(message.getSequenceNumber() + 1);
+                }
             }
             case CANCEL -> addRequest(message, referenceData);
             case NEW_ORDER, REPLACE -> {
@@ -140,14 +144,19 @@ final class MessageEncoder {
         value.setTimestampMillis(timestamp);
     }
 
-    private static char getMessageType(OutboundMessage.Type type) {
-        return switch (type) {
+    /** A Heartbeat with PossDupFlag consumes exactly its own number, as a GapFill of one slot does. */
+    private boolean skipsWithHeartbeat(OutboundMessage message) {
+        return message.getSequenceNumber() > maxGapFillNumber;
+    }
+
+    private char getMessageType(OutboundMessage message) {
+        return switch (message.getType()) {
             case LOGON -> FIX42MsgTypes.Logon;
             case LOGOUT -> FIX42MsgTypes.Logout;
             case HEARTBEAT -> FIX42MsgTypes.Heartbeat;
             case TEST_REQUEST -> FIX42MsgTypes.TestRequest;
             case RESEND_REQUEST -> FIX42MsgTypes.ResendRequest;
-            case GAP_FILL -> FIX42MsgTypes.SequenceReset;
+            case GAP_FILL -> skipsWithHeartbeat(message) ? FIX42MsgTypes.Heartbeat : FIX42MsgTypes.SequenceReset;
             case NEW_ORDER -> FIX42MsgTypes.OrderSingle;
             case CANCEL -> FIX42MsgTypes.OrderCancelRequest;
             case REPLACE -> FIX42MsgTypes.OrderCancelReplaceRequest;

@@ -77,6 +77,15 @@ class MessageEncoderTest {
     }
 
     @Test
+    void highNumberIsSkippedWithAFlaggedHeartbeat() {
+        OutboundMessage order = createRequest(OutboundMessage.Type.NEW_ORDER, 1, BUY_DAY, false);
+        order.convertToGapFill();
+
+        assertThat(encodeMessage(order, "max_gap_fill_number=9")).contains("|35=4|");
+        assertThat(encodeMessage(order, "max_gap_fill_number=8")).isEqualTo(frameBody("FIX.4.4", "35=0|" + RESENT_HEADER));
+    }
+
+    @Test
     void gatewaysOwnCancelCannotShareAStrategysId() {
         String message = encodeMessage(createRequest(OutboundMessage.Type.CANCEL, 0, BUY_DAY, false));
         FixOrderId id = new FixOrderId();
