@@ -40,6 +40,17 @@ At this rate most of the time is system calls and wakeups. The session layer's s
 The warm-up traded only with simulated venues. At 20,000 requests/s, one of two starts then queued orders for 1.5 s. A loop over the codec would have left the
 session layer cold, so `WarmUpFixVenue` is a minimal acceptor, and the private cluster has the real one's protocols.
 
+## GapFills slow QuickFIX/J
+
+For each GapFill, QuickFIX/J 2.3.1 counts from 1 to the new number ([how it was found](promise-check.md#a-fix-sessions-slow-recovery)). Merging GapFills was not
+tried: resent cancels lie between the skipped orders, so runs are short. A Heartbeat with PossDupFlag also consumes exactly one number, at a constant cost. The specification
+prescribes a GapFill, so numbers up to `max_gap_fill_number` still get one. One run of each, side by side, with a path broken for 4 s at second 45 of 24,000 requests/s:
+
+| Skipped with | Longest wait | Denied `SESSION_DOWN` |
+|---|---|---|
+| GapFills | 33.5 s | 13,541 |
+| Heartbeats above 10,000 | 4.6 s | 0 |
+
 ## Reachability without a logon
 
 | Option | Verdict |

@@ -82,7 +82,8 @@ class MessageEncoderTest {
         order.convertToGapFill();
 
         assertThat(encodeMessage(order, "max_gap_fill_number=9")).contains("|35=4|");
-        assertThat(encodeMessage(order, "max_gap_fill_number=8")).isEqualTo(frameBody("FIX.4.4", "35=0|" + RESENT_HEADER));
+        assertThat(encodeMessage(order, "max_gap_fill_number=8"))
+                .isEqualTo(frameBody("FIX.4.4", "35=0|" + RESENT_HEADER));
     }
 
     @Test
