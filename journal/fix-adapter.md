@@ -29,16 +29,21 @@ CPU time for each request and its reports, at 20,000 requests/s over four sessio
 
 | | CPU time (µs) | Allocation |
 |---|---|---|
-| QuickFIX/J initiator, memory store, no dictionary | 49.5, 54.3 | 12.4 KB |
-| `FixAdapter` | 21.0, 18.2 | Under 1 KiB in 200,000 requests |
+| QuickFIX/J initiator, memory store, no dictionary | 49.5, 54.3, 49.2 | 12.4 KB |
+| `FixAdapter` | 21.0, 18.2, 10.7 | Under 1 KiB in 200,000 requests |
 | `SimulatedAdapter` | 13.2 | The same |
 
-At this rate most of the time is system calls and wakeups. The session layer's share is on the engine thread, which took 14.8 and 11.9 µs with FIX, and 11.5 without.
+At this rate most of the time is system calls and wakeups. The session layer's share is on the engine thread, which took 14.8, 11.9 and 7.7 µs with FIX, and 11.5 without.
+That thread allocated 0.7 to 2 MB in those 200,000 requests, and 3 KB without FIX. That is about what the bounded table of recent executions grows by, but it was not profiled. The third run has the warm-up below.
+
+The highest rate that held every promise was 20,000 requests/s, in one run of three. The other two had waits of 1.5 and 1.8 s. At 100,000 requests/s and a load average of 70,
+promises 1 to 4 held and waits reached 3 s, mostly between the engine and the acceptors' ledgers. The machine was saturated in all of them, so the limit is unknown.
 
 ## Warm-up
 
 The warm-up traded only with simulated venues. At 20,000 requests/s, one of two starts then queued orders for 1.5 s. A loop over the codec would have left the
-session layer cold, so `WarmUpFixVenue` is a minimal acceptor, and the private cluster has the real one's protocols.
+session layer cold, so `WarmUpFixVenue` is a minimal acceptor, and the private cluster has the real one's protocols. In the slowest 1% of requests, ingress and the apply queue
+then took 6 ms instead of 448 ms, in one run each. The wait for the acceptors remained.
 
 ## GapFills slow QuickFIX/J
 

@@ -83,6 +83,15 @@ See [open-notional.md](open-notional.md), [strategy-limits.md](strategy-limits.m
 - A bust or correction without an account and a symbol is not booked if its fill is older than the last 131,072, and a fill repeated after that many is booked twice.
 - The heap estimate omits the session layer's tables: about 15 MiB for the executions, and 1 MiB for each busy session.
 
+## The FIX adapter
+
+- No relay carries a FIX session. A path that accepts TCP connections and carries nothing keeps the session down without a handover.
+- `status` suggests `venue cancel-all --direct` for a FIX session that is down, although that command refuses FIX venues.
+- A report with a value above 1,023 bytes, more than 256 fields, or a raw data field that contains the separator is a venue break.
+- A venue that needs over 3 s to answer during a recovery has its logon dropped and repeated.
+- A bust of a replaced order that has been deleted has the replace's ID as its order ID.
+- `FixAdapterTest` has no TLS case, and a client certificate was checked only in one manual run.
+
 ## Certificates
 
 - The expiry metric and alarm cover only a gateway's own certificate and its CA. A simulated venue's expiry shows only in the output of `keys issue`.
