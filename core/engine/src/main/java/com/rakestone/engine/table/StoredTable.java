@@ -2,6 +2,7 @@ package com.rakestone.engine.table;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,16 +72,19 @@ final class StoredTable {
     }
 
     private Mapping[] mapColumns(TableLayout layout, int row) {
+        List<Map<String, Column>> targetColumns = tables.stream()
+                .map(table -> table.getLayout().getColumnsByName(row))
+                .toList();
         return layout.getColumnsByName(row).entrySet().stream()
-                .map(entry -> mapColumn(entry.getKey(), entry.getValue(), row))
+                .map(entry -> mapColumn(entry.getKey(), entry.getValue(), targetColumns))
                 .toArray(Mapping[]::new);
     }
 
-    private Mapping mapColumn(String columnName, Column source, int row) {
-        for (RowTable table : tables) {
-            Column target = table.getLayout().getColumnsByName(row).get(columnName);
+    private Mapping mapColumn(String columnName, Column source, List<Map<String, Column>> targetColumns) {
+        for (int index = 0; index < tables.size(); index++) {
+            Column target = targetColumns.get(index).get(columnName);
             if (target != null) {
-                return new Mapping(columnName, source, table, target);
+                return new Mapping(columnName, source, tables.get(index), target);
             }
         }
         return new Mapping(columnName, source, null, null);

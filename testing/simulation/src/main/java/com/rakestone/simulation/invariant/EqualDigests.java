@@ -19,10 +19,11 @@ final class EqualDigests implements Invariant {
         for (GatewayNode replica : group.allGateways()) {
             if (replica.isRunning()) {
                 Engine engine = replica.getEngine();
-                long expectedDigest = digestsByIndex.put(engine.getAppliedIndex(), engine.getDigest());
-                if (expectedDigest != digestsByIndex.missingValue() && expectedDigest != engine.getDigest()) {
+                long digest = engine.getDigest();
+                long expectedDigest = digestsByIndex.put(engine.getAppliedIndex(), digest);
+                if (expectedDigest != digestsByIndex.missingValue() && expectedDigest != digest) {
                     throw new AssertionError("DIGEST_MISMATCH: %s has digest %016x at index %d; expected %016x"
-                            .formatted(replica, engine.getDigest(), engine.getAppliedIndex(), expectedDigest));
+                            .formatted(replica, digest, engine.getAppliedIndex(), expectedDigest));
                 }
             }
         }
