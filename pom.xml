@@ -261,6 +261,18 @@
         <module>benchmarks/peer</module>
       </modules>
     </profile>
+    <!-- Omits the tests that are tagged "slow", unless -Dtest selects the tests. -DexcludedGroups= runs them too, as CI does. -->
+    <profile>
+      <id>omit-slow-tests</id>
+      <activation>
+        <property>
+          <name>!test</name>
+        </property>
+      </activation>
+      <properties>
+        <excludedGroups>slow</excludedGroups>
+      </properties>
+    </profile>
     <!-- The formatter check, Error Prone and NullAway. -Dquick omits them, as the launcher does. -->
     <profile>
       <id>static-checks</id>

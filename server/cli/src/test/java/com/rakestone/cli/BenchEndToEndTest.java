@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -63,6 +64,7 @@ class BenchEndToEndTest {
     }
 
     @Test
+    @Tag("slow")
     void traceIsReplayedWithItsDiskFaultsInThePerAccountLayout() {
         writeWorkload("""
                 0,1,NEW,1,,ALPHA,A,XYZ,BUY,10,99.00,DAY
@@ -90,6 +92,7 @@ class BenchEndToEndTest {
     }
 
     @Test
+    @Tag("slow")
     void latencyIsReportedSeparatelyDuringSnapshotsAndReplays() {
         JsonNode report = runBench(
                 "--rate=5000",
@@ -109,6 +112,7 @@ class BenchEndToEndTest {
     }
 
     @Test
+    @Tag("slow")
     void promisesHoldUnderChaos() {
         JsonNode report = runBench("--rate=500", "--duration=8", "--strategies=12", "--random-ids", "--chaos");
 
@@ -117,6 +121,7 @@ class BenchEndToEndTest {
     }
 
     @Test
+    @Tag("slow")
     void loadRecordsAVerifiableHistoryAndCanRunAgainOnTheSameDay() {
         LocalCluster cluster = ClusterTestBase.createCluster(
                 directory.resolve("cluster"),

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -61,6 +62,7 @@ class ClusterCommandTest {
     }
 
     @Test
+    @Tag("slow")
     void startIsRefusedIfTheGroupRefusesItsConfiguration() {
         CommandRun.execute(
                         START + " --venues ALPHA --set gateway.warm_up=off --set capacities.max_symbols=10 --dir",

@@ -17,6 +17,8 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,9 +32,19 @@ class GoldenClusterTest {
     @TempDir
     Path directory;
 
+    @Test
+    void killedClusterOfLatestReleaseGivesRecordedAnswers() throws IOException {
+        checkCluster("v2/shared-killed");
+    }
+
     @ParameterizedTest
-    @ValueSource(strings = {"v1/shared-stopped", "v1/shared-killed", "v2/shared-stopped", "v2/shared-killed"})
+    @Tag("slow")
+    @ValueSource(strings = {"v1/shared-stopped", "v1/shared-killed", "v2/shared-stopped"})
     void clusterOfReleaseGivesRecordedAnswers(String name) throws IOException {
+        checkCluster(name);
+    }
+
+    private void checkCluster(String name) throws IOException {
         extractFiles(name);
         relocateNodes();
         JsonNode answers = AdminJson.MAPPER.readTree(directory.resolve("answers.json"));

@@ -16,6 +16,7 @@ import com.rakestone.supervisor.LoopbackPorts;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The procedures of docs/operating/maintenance.md. */
@@ -76,6 +77,7 @@ class MaintenanceTest extends ClusterTestBase {
     }
 
     @Test
+    @Tag("slow")
     void killOfEachScopeSurvivesFailoverSnapshotAndRestart() {
         ORDERS.forEach(order -> submitOrder(order).expectDone());
         for (int index = SCOPES.size() - 1; index >= 0; index--) {
@@ -103,6 +105,7 @@ class MaintenanceTest extends ClusterTestBase {
     }
 
     @Test
+    @Tag("slow")
     void lowDiskSpaceDeniesNewOrdersButNotCancels() {
         submitRestingOrder(7, 1).expectDone();
         cluster.getConfiguration()
