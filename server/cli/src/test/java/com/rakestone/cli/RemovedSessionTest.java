@@ -1,8 +1,10 @@
 package com.rakestone.cli;
 
 import com.rakestone.config.TextFiles;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class RemovedSessionTest extends ClusterTestBase {
     @Test
     void reconcileFindsTheLedgerOfARemovedSession() {

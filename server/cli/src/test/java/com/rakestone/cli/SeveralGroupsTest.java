@@ -6,9 +6,11 @@ import com.rakestone.config.ClusterBuilder;
 import com.rakestone.config.Layout;
 import com.rakestone.config.TextFiles;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Admin commands in the per-account layout, in which odd strategies use group 1 and even ones group 2. */
+@Tag("slow")
 class SeveralGroupsTest extends ClusterTestBase {
 
     @Override

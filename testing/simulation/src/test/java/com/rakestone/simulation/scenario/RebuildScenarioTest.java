@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -189,6 +190,7 @@ class RebuildScenarioTest extends ClusterScenario {
 
     /** A lagging standby loses power in each disk operation of an installation that reuses its event files. */
     @Test
+    @Tag("slow")
     void powerLossAtEachStepOfReusingFilesKeepsTheDigest() {
         verifyPowerLossAtEachOperation(this::stopStandbyUntilJournalIsPruned, () -> {
             AtomicLong offerCount = countFrames(

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class StateImageHeapTest extends ClusterScenario implements ClusterListener {
@@ -42,6 +43,7 @@ class StateImageHeapTest extends ClusterScenario implements ClusterListener {
 
     /** The frames of all images total 108 MB. The heap also holds three gateways and the clients. */
     @Test
+    @Tag("slow")
     void simultaneousImagesFitASmallHeap() throws IOException, InterruptedException {
         List<String> command = JavaCommand.build(List.of("-Xmx93m"), StateImageHeapTest.class.getName(), List.of());
         Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
