@@ -179,6 +179,38 @@ class SequencedReportTest {
     }
 
     @Test
+    void cancelIsRepeatedIfAGapFilledReplaceTakesEffect() {
+        link.receive(ACCEPTED, 1);
+        fixture.replaceOrder(buy(2, 30, 20), 1);
+        fixture.applyCommand(new Command.Halt(HaltTarget.FIRM));
+        assertThat(takeRequests()).containsExactly("CANCEL 0 of 1");
+        fixture.applyCommand(new Command.CloseDay());
+
+        assertEvents(link.receive(REPLACED, 2), "REPLACED 2");
+        assertEvents(link.receive(CANCEL_REJECTED, 1, Reason.UNKNOWN_ORDER));
+        assertThat(getWorkingNotional()).isEqualTo(600);
+        assertThat(takeRequests()).containsExactly("CANCEL 0 of 2");
+    }
+
+    @Test
+    void refusedCancelOfAKillIsRepeatedAfterTheReportTimeout() {
+        link.receive(ACCEPTED, 1);
+        fixture.applyCommand(new Command.Kill(HaltTarget.FIRM));
+        assertThat(link.takeMessages()).containsExactly("4 CANCEL 0 of 1");
+
+        link.receive(MESSAGE_REJECT, 4);
+        expireRequests();
+        assertThat(takeRequests()).containsExactly("CANCEL 0 of 1");
+
+        link.receive(CANCEL_REJECTED, 1, Reason.VENUE_REJECTED);
+        assertThat(takeRequests()).isEmpty();
+        expireRequests();
+        assertThat(takeRequests()).containsExactly("CANCEL 0 of 1");
+        assertEvents(link.receive(CANCELED, 1), "CANCELED 1 KILL_SWITCH");
+        assertNothingRemains();
+    }
+
+    @Test
     void unansweredCancelIsRepeatedWhileItsOrderIsOpen() {
         link.receive(ACCEPTED, 1);
         fixture.cancelOrder(2, 1);

@@ -111,6 +111,10 @@ public record FixVenueSettings(
         return Toml.applyOverrides(this, FixVenueSettings.class, assignments);
     }
 
+    public boolean hasOrderTag(int tag) {
+        return orderTags.stream().map(FixField::parse).anyMatch(field -> field.tag() == tag);
+    }
+
     public String getBeginString() {
         return "FIX." + version;
     }

@@ -27,7 +27,7 @@ public final class SentRequestTable extends KeyedTable {
     public static final Column FIRST_SLOT = LAYOUT.addLong("first_slot");
     /** Only a cancel can have more than one slot. */
     public static final Column LAST_SLOT = LAYOUT.addLong("last_slot");
-    /** The version of the order that a replace names. */
+    /** The version of the order that a replace, or the last slot of a cancel, names. */
     public static final Column PREVIOUS_ID = LAYOUT.addLong("previous_id");
 
     private final OrderTable orders;

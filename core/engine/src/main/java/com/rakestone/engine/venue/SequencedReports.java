@@ -95,7 +95,7 @@ final class SequencedReports {
         int kind = sentRequests.getKind(sentRequest);
         int order = sentRequests.getOrder(sentRequest);
         if (kind == RequestTable.CANCEL) {
-            bookAnswer(sentRequest, EventType.CANCEL_REJECTED, Reason.VENUE_REJECTED);
+            applyCancelRefusal(sentRequest, Reason.VENUE_REJECTED);
         } else if (message.argument < state.sequencedSessions.get(sessionId, SequencedSessionTable.RESEND_END_SLOT)) {
             // The venue may have rejected only the second copy.
             lostRequests.cancelOrder(sentRequest);
@@ -202,19 +202,36 @@ final class SequencedReports {
         boolean isFinishedAtVenue = isUnknown || message.reason == Reason.TOO_LATE;
         if (isOpen && isUnknown && newOrder != NO_ROW && !sentRequests.isSet(newOrder, SentRequestTable.HAS_REPORT)) {
             endAbsentOrder(order, cancel, true);
-        } else if (isOpen && sentRequests.isSet(cancel, SentRequestTable.FOLLOWS_REPLACE)) {
-            // The cancel named a replace that the venue had rejected, or had not decided on.
+        } else if (isOpen && mayNameWrongVersion(cancel, order)) {
             slots.repeatCancel(report.sessionId, cancel);
+        } else if (!isFinishedAtVenue) {
+            applyCancelRefusal(cancel, getReason(Reason.VENUE_REJECTED));
         } else {
-            if (isFinishedAtVenue) {
-                lostRequests.rejectReplaces(report.sessionId, cancel);
-            }
+            lostRequests.rejectReplaces(report.sessionId, cancel);
             // Without its replaces, the order may be filled.
-            if (isFinishedAtVenue && isEndingOrders() && orders.isSet(order, OrderTable.IS_OPEN)) {
+            if (isEndingOrders() && orders.isSet(order, OrderTable.IS_OPEN)) {
                 endAbsentOrder(order, cancel, false);
             } else {
-                bookAnswer(cancel, EventType.CANCEL_REJECTED, getReason(Reason.VENUE_REJECTED));
+                bookAnswer(cancel, EventType.CANCEL_REJECTED, message.reason);
             }
+        }
+    }
+
+    /** The venue may have rejected or delayed the replace that {@code cancel} named, or applied one presumed lost. */
+    private boolean mayNameWrongVersion(int cancel, int order) {
+        return sentRequests.isSet(cancel, SentRequestTable.FOLLOWS_REPLACE)
+                || sentRequests.get(cancel, SentRequestTable.PREVIOUS_ID) != orders.getCurrentId(order);
+    }
+
+    /**
+     * The order may still be open at the venue. No strategy learns of the reject of the gateway's own cancel, such as a
+     * kill's, so that cancel stays unanswered and the report timeout repeats it. A close or a resync repeats its own.
+     */
+    private void applyCancelRefusal(int cancel, Reason reason) {
+        if (state.getRequestId(sentRequests.getRequest(cancel)) != 0
+                || !orders.isSet(sentRequests.getOrder(cancel), OrderTable.IS_OPEN)
+                || isEndingOrders()) {
+            bookAnswer(cancel, EventType.CANCEL_REJECTED, reason);
         }
     }
 

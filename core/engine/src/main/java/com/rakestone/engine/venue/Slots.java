@@ -169,6 +169,7 @@ final class Slots {
         if (type == OutboundMessage.Type.CANCEL) {
             int order = sentRequests.getOrder(sentRequest);
             previousId = sentRequests.findLatestId(order);
+            sentRequests.set(sentRequest, SentRequestTable.PREVIOUS_ID, previousId);
             sentRequests.setFlag(
                     sentRequest, SentRequestTable.FOLLOWS_REPLACE, previousId != state.orders.getCurrentId(order));
         }

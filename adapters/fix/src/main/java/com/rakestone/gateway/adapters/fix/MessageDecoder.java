@@ -30,8 +30,7 @@ final class MessageDecoder {
         this.profile = profile;
         this.testRequestIds = testRequestIds;
         framing = new Framing(profile.venue().getBeginString());
-        reportDecoder = new ReportDecoder(
-                fields, message, new VenueNames(profile.venue().getVenueSymbols()));
+        reportDecoder = new ReportDecoder(fields, message, profile.venue());
     }
 
     /**

@@ -3,6 +3,7 @@ package com.rakestone.gateway.adapters.fix;
 import com.paritytrading.philadelphia.FIXValue;
 import com.paritytrading.philadelphia.fix42.FIX42MsgTypes;
 import com.paritytrading.philadelphia.fix42.FIX42Tags;
+import com.rakestone.config.FixVenueSettings;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.InboundMessage;
@@ -49,14 +50,16 @@ final class ReportDecoder {
     private final ReceivedFields fields;
     private final InboundMessage message;
     private final VenueNames names;
+    private final boolean hasConstantAccount;
     private final FixOrderId id = new FixOrderId();
     private final TimestampParser timestampParser = new TimestampParser();
     private final StringBuilder roundingNote = new StringBuilder();
 
-    ReportDecoder(ReceivedFields fields, InboundMessage message, VenueNames names) {
+    ReportDecoder(ReceivedFields fields, InboundMessage message, FixVenueSettings settings) {
         this.fields = fields;
         this.message = message;
-        this.names = names;
+        names = new VenueNames(settings.getVenueSymbols());
+        hasConstantAccount = settings.hasOrderTag(FIX42Tags.Account);
     }
 
     InboundType decodeExecutionReport(ReferenceSnapshot referenceData) throws InvalidFieldException {
@@ -180,7 +183,10 @@ final class ReportDecoder {
             case '5', '6' -> Side.SELL_SHORT;
             default -> Side.NULL_VAL;
         };
-        message.accountId = names.findAccountId(referenceData, fields.findValue(FIX42Tags.Account));
+        // A constant Account is the same on every order, even if a gateway account has that name.
+        if (!hasConstantAccount) {
+            message.accountId = names.findAccountId(referenceData, fields.findValue(FIX42Tags.Account));
+        }
         message.symbolId = names.findSymbolId(referenceData, fields.findValue(FIX42Tags.Symbol));
         return decodeId(type, selectOrderTag());
     }

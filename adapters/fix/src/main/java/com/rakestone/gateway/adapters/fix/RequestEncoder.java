@@ -3,7 +3,6 @@ package com.rakestone.gateway.adapters.fix;
 import com.paritytrading.philadelphia.FIXMessage;
 import com.paritytrading.philadelphia.FIXValue;
 import com.paritytrading.philadelphia.fix42.FIX42Tags;
-import com.rakestone.config.FixField;
 import com.rakestone.config.FixVenueSettings;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.protocol.FixOrderId;
@@ -13,7 +12,6 @@ import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.RequestRecord;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
-import java.util.List;
 import org.agrona.AsciiSequenceView;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -40,12 +38,8 @@ final class RequestEncoder {
         this.sessionId = sessionId;
         this.names = names;
         passThroughTags = new PassThroughTags(settings);
-        List<Integer> constantTags = settings.orderTags().stream()
-                .map(FixField::parse)
-                .map(FixField::tag)
-                .toList();
-        hasConstantAccount = constantTags.contains(FIX42Tags.Account);
-        hasConstantHandling = constantTags.contains(FIX42Tags.HandlInst);
+        hasConstantAccount = settings.hasOrderTag(FIX42Tags.Account);
+        hasConstantHandling = settings.hasOrderTag(FIX42Tags.HandlInst);
     }
 
     /** Returns false for an order that the venue would take for another instrument. */

@@ -169,6 +169,17 @@ class MessageDecoderTest {
     }
 
     @Test
+    void constantAccountNamesNoGatewayAccount() {
+        MessageDecoder constantDecoder =
+                new MessageDecoder(CodecFixture.createProfile("order_tags=['1=ACCOUNT1']"), testRequestIds);
+        String fill = createInbound("8", FILL);
+
+        assertThat(decodeMessage(fill).accountId).isNotNegative();
+        assertThat(constantDecoder.decodeMessage(toBuffer(fill), REFERENCE_DATA).accountId)
+                .isEqualTo(InboundMessage.UNKNOWN_ID);
+    }
+
+    @Test
     void partialMessageIsLeftInTheBuffer() {
         ByteBuffer input = toBuffer(createInbound("8", FILL) + createInbound("0", ""));
         int firstLength = createInbound("8", FILL).length();
