@@ -211,6 +211,18 @@ class SequencedReportTest {
     }
 
     @Test
+    void killCancelsAPendingOrderWhoseEarlierCancelIsRefused() {
+        link.receive(InboundType.PENDING, 1);
+        fixture.cancelOrder(2, 1);
+        link.takeMessages();
+        fixture.applyCommand(new Command.Kill(HaltTarget.FIRM));
+
+        assertEvents(link.receive(CANCEL_REJECTED, 1, Reason.UNKNOWN_ORDER), "CANCEL_REJECTED 2 UNKNOWN_ORDER");
+        assertThat(takeRequests()).containsExactly("CANCEL 0 of 1");
+        assertEvents(link.receive(CANCELED, 1), "ACCEPTED 1", "CANCELED 1 KILL_SWITCH");
+    }
+
+    @Test
     void unansweredCancelIsRepeatedWhileItsOrderIsOpen() {
         link.receive(ACCEPTED, 1);
         fixture.cancelOrder(2, 1);

@@ -57,10 +57,18 @@ public final class Kills {
 
     /** Returns whether a later step would cancel {@code order}. */
     public boolean isAwaitingCancel(int order) {
-        return isPending()
-                && streamUnfinishedKills()
-                        .anyMatch(halt -> orderScopes.isInScope(
-                                order, halts.getScope(halt), halts.getInt(halt, HaltTable.TARGET_ID)));
+        return isPending() && streamUnfinishedKills().anyMatch(halt -> isInScope(order, halt));
+    }
+
+    /** Cancels an open order that a kill has skipped for a pending cancel, which the venue has since refused. */
+    public void cancelIfKilled(int order) {
+        if (halts.streamRows().anyMatch(halt -> halts.isSet(halt, HaltTable.IS_KILL) && isInScope(order, halt))) {
+            lifecycle.tryCancelOrder(order, Reason.KILL_SWITCH);
+        }
+    }
+
+    private boolean isInScope(int order, int halt) {
+        return orderScopes.isInScope(order, halts.getScope(halt), halts.getInt(halt, HaltTable.TARGET_ID));
     }
 
     private IntStream streamUnfinishedKills() {

@@ -204,7 +204,8 @@ final class SequencedReports {
             endAbsentOrder(order, cancel, true);
         } else if (isOpen && mayNameWrongVersion(cancel, order)) {
             slots.repeatCancel(report.sessionId, cancel);
-        } else if (!isFinishedAtVenue) {
+        } else if (!isFinishedAtVenue || (isUnknown && newOrder != NO_ROW && !isEndingOrders())) {
+            // A venue may not know an order that it has reported as pending.
             applyCancelRefusal(cancel, getReason(Reason.VENUE_REJECTED));
         } else {
             lostRequests.rejectReplaces(report.sessionId, cancel);
@@ -228,10 +229,12 @@ final class SequencedReports {
      * kill's, so that cancel stays unanswered and the report timeout repeats it. A close or a resync repeats its own.
      */
     private void applyCancelRefusal(int cancel, Reason reason) {
-        if (state.getRequestId(sentRequests.getRequest(cancel)) != 0
-                || !orders.isSet(sentRequests.getOrder(cancel), OrderTable.IS_OPEN)
-                || isEndingOrders()) {
+        int order = sentRequests.getOrder(cancel);
+        if (!orders.isSet(order, OrderTable.IS_OPEN) || isEndingOrders()) {
             bookAnswer(cancel, EventType.CANCEL_REJECTED, reason);
+        } else if (state.getRequestId(sentRequests.getRequest(cancel)) != 0) {
+            bookAnswer(cancel, EventType.CANCEL_REJECTED, reason);
+            services.kills().cancelIfKilled(order);
         }
     }
 
