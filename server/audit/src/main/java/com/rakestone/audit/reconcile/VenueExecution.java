@@ -35,7 +35,7 @@ record VenueExecution(
 
     /** Returns the fields that an operator needs to correct a position. */
     static String describeTerms(String account, String symbol, boolean isBuy, long quantity, long price) {
-        return "account " + account + ", symbol " + symbol + ", side " + formatSide(isBuy) + ", quantity " + quantity
+        return (account.isEmpty() ? "" : "account " + account + ", ") + "symbol " + symbol + ", side " + formatSide(isBuy) + ", quantity " + quantity
                 + ", price " + Prices.format(price);
     }
 
