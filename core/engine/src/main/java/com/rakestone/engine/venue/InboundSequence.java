@@ -195,6 +195,11 @@ final class InboundSequence {
                 && slots.isBetweenTradingDays(sessionId)) {
             connections.endConnection(sessionId);
             slots.restartNumbering(sessionId);
+            // A deposed primary's reset has consumed number 1, so only another reset gives both sides the same numbers.
+            layers.setFlag(
+                    sessionId,
+                    SequencedSessionTable.IS_RESET_PENDING,
+                    layers.hasResetPolicy(sessionId, SequenceResetPolicy.LOGON_FLAG) && slots.isSlotHistoryComplete(sessionId));
         } else {
             connections.raiseNumberingBreak(sessionId, BreakCause.VENUE_STATE_LOST, message.sequenceNumber, problem);
         }
