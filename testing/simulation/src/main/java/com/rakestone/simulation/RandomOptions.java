@@ -64,6 +64,8 @@ final class RandomOptions {
 
     /** Makes every venue, or only the first, a FIX venue with a random dialect. */
     static void drawFixVenues(RandomGenerator random, ClusterOptions options) {
+        // A delayed reset is a venue break that loses reports. FixScenarioTest has one.
+        options.refusesDelayedResets = true;
         boolean isMixed = random.nextInt(4) == 0;
         options.builder
                 .fixSessionCount(random.nextInt(4) == 0 ? 2 : 1)

@@ -199,7 +199,8 @@ final class InboundSequence {
             layers.setFlag(
                     sessionId,
                     SequencedSessionTable.IS_RESET_PENDING,
-                    layers.hasResetPolicy(sessionId, SequenceResetPolicy.LOGON_FLAG) && slots.isSlotHistoryComplete(sessionId));
+                    layers.hasResetPolicy(sessionId, SequenceResetPolicy.LOGON_FLAG)
+                            && slots.isSlotHistoryComplete(sessionId));
         } else {
             connections.raiseNumberingBreak(sessionId, BreakCause.VENUE_STATE_LOST, message.sequenceNumber, problem);
         }

@@ -35,8 +35,8 @@ record VenueExecution(
 
     /** Returns the fields that an operator needs to correct a position. */
     static String describeTerms(String account, String symbol, boolean isBuy, long quantity, long price) {
-        return (account.isEmpty() ? "" : "account " + account + ", ") + "symbol " + symbol + ", side " + formatSide(isBuy) + ", quantity " + quantity
-                + ", price " + Prices.format(price);
+        return (account.isEmpty() ? "" : "account " + account + ", ") + "symbol " + symbol + ", side "
+                + formatSide(isBuy) + ", quantity " + quantity + ", price " + Prices.format(price);
     }
 
     static String formatSide(boolean isBuy) {

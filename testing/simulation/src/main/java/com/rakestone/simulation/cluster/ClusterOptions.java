@@ -57,6 +57,9 @@ public final class ClusterOptions {
     /** What each gateway's first build supports. */
     public VersionRange versions = Versions.SUPPORTED;
 
+    /** Whether a FIX venue refuses a Logon with ResetSeqNumFlag that a later connection's logon has overtaken. */
+    public boolean refusesDelayedResets;
+
     public int strategyStageCount = 1;
     public long snapshotIntervalEntries = 1_000_000;
 

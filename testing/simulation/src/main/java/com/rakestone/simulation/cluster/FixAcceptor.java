@@ -13,12 +13,14 @@ import com.rakestone.venue.ledger.Ledger;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import quickfix.ApplicationAdapter;
 import quickfix.ConfigError;
 import quickfix.DefaultMessageFactory;
@@ -35,6 +37,7 @@ import quickfix.SessionFactory;
 import quickfix.SessionID;
 import quickfix.UnsupportedMessageType;
 import quickfix.field.MsgType;
+import quickfix.field.ResetSeqNumFlag;
 
 /** One process of a FIX venue: QuickFIX/J's own session classes, run in steps on the simulated network and clock. */
 final class FixAcceptor {
@@ -51,6 +54,8 @@ final class FixAcceptor {
     private final FixMarket market;
     private final Listener listener;
     private final IntervalTimer timer;
+    private final Map<SessionID, Long> latestConnectionNumbers = new HashMap<>();
+    private long connectionCount;
 
     boolean ignoresNextOrder;
 
@@ -104,7 +109,8 @@ final class FixAcceptor {
     private int pollConnections() {
         long ledgerOffset = ledger.getBlockOffset();
         for (Socket socket = listener.accept(); socket != null; socket = listener.accept()) {
-            connections.add(new FixConnection(socket, logon -> sessions.get(MessageUtils.getReverseSessionID(logon))));
+            long connectionNumber = ++connectionCount;
+            connections.add(new FixConnection(socket, logon -> findSession(logon, connectionNumber)));
         }
         int workCount = 0;
         for (FixConnection connection : connections) {
@@ -119,6 +125,13 @@ final class FixAcceptor {
         }
         connections.removeIf(FixConnection::isClosed);
         return workCount + (ledger.getBlockOffset() == ledgerOffset ? 0 : 1);
+    }
+
+    private @Nullable Session findSession(String logon, long connectionNumber) {
+        SessionID id = MessageUtils.getReverseSessionID(logon);
+        boolean isDelayedReset = latestConnectionNumbers.merge(id, connectionNumber, Math::max) > connectionNumber
+                && MessageUtils.getStringField(logon, ResetSeqNumFlag.FIELD) != null;
+        return isDelayedReset && cluster.getOptions().refusesDelayedResets ? null : sessions.get(id);
     }
 
     private Session getSession(SessionID id) {

@@ -75,32 +75,28 @@ class FixScenarioTest extends ClusterScenario {
     /** C. A delayed Logon with ResetSeqNumFlag rewinds the venue, which then requests the day's orders again. */
     @Test
     void delayedResetRaisesABreakInsteadOfASecondExecution() {
-        startFixCluster();
-        executeCommand(new Command.CloseDay());
-        cluster.runUntil(group::isDayClosed);
-        executeCommand(new Command.OpenDay(primary.getEngine().getTradingDay() + 1));
-        cluster.announceTradingDay(primary.getEngine().getTradingDay());
-        delayNextLogon();
-        GatewayNode successor = awaitTakeover();
-        cluster.runUntil(() -> venue.findLoggedOnHost(SESSION_ID).equals(Optional.of(successor.getHost())));
-        cluster.runFor(Duration.ofMillis(500));
+        GatewayNode successor = overtakeReset();
         cluster.getLink(venue, successor).setBlocked(true);
         TraceRow order = sendOrder();
         cluster.runUntil(() -> !venue.listRows(LedgerRowType.NEW).isEmpty());
 
-        cluster.setPartitioned(venue, List.of(standbyA, standbyB), true);
-        cluster.resetConnections(successor, venue);
-        cluster.runUntil(() -> venue.findLoggedOnHost(SESSION_ID).isEmpty());
-        cluster.getLink(primary, venue).setBlocked(false);
-        cluster.runUntil(() -> venue.findLoggedOnHost(SESSION_ID).equals(Optional.of(primary.getHost())));
-        primary.kill();
-        cluster.setPartitioned(venue, List.of(standbyA, standbyB), false);
+        deliverDelayedReset(successor);
         cluster.runFor(Duration.ofSeconds(5));
 
         assertArrivedOrders(order);
         assertThat(group.findPrimary().orElseThrow().getEngine().getSummary().alarms())
                 .extracting(Alarm::kind)
                 .contains(Alarm.Kind.VENUE_BREAK);
+    }
+
+    @Test
+    void delayedResetBeforeTheFirstOrderIsHarmless() {
+        GatewayNode successor = overtakeReset();
+
+        deliverDelayedReset(successor);
+        settleAndCheck();
+
+        awaitEvent(sendOrder(), EventType.ACCEPTED);
     }
 
     /** D. A session Reject consumes the order's number, and a resend replaces the Reject with a GapFill. */
@@ -125,6 +121,30 @@ class FixScenarioTest extends ClusterScenario {
         startCluster();
         // The first logon precedes the trading day, so the session resets its numbers once more.
         cluster.runFor(Duration.ofMillis(500));
+    }
+
+    /** Opens the next day, and returns the successor that logs on before the paused primary's reset is read. */
+    private GatewayNode overtakeReset() {
+        startFixCluster();
+        executeCommand(new Command.CloseDay());
+        cluster.runUntil(group::isDayClosed);
+        executeCommand(new Command.OpenDay(primary.getEngine().getTradingDay() + 1));
+        cluster.announceTradingDay(primary.getEngine().getTradingDay());
+        delayNextLogon();
+        GatewayNode successor = awaitTakeover();
+        cluster.runUntil(() -> venue.findLoggedOnHost(SESSION_ID).equals(Optional.of(successor.getHost())));
+        cluster.runFor(Duration.ofMillis(500));
+        return successor;
+    }
+
+    private void deliverDelayedReset(GatewayNode successor) {
+        cluster.setPartitioned(venue, List.of(standbyA, standbyB), true);
+        cluster.resetConnections(successor, venue);
+        cluster.runUntil(() -> venue.findLoggedOnHost(SESSION_ID).isEmpty());
+        cluster.getLink(primary, venue).setBlocked(false);
+        cluster.runUntil(() -> venue.findLoggedOnHost(SESSION_ID).equals(Optional.of(primary.getHost())));
+        primary.kill();
+        cluster.setPartitioned(venue, List.of(standbyA, standbyB), false);
     }
 
     /** Pauses the primary with its next Logon unread. */
