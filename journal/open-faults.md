@@ -20,6 +20,17 @@ Each was seen once. None lost or repeated an order.
   At 1,300,000/s, one run of three had a wait of 1,199 ms without a fault.
 - Before Linux 6.15, packet loss still costs TCP's 200 ms for each timeout, unless the operator lowers `rto_min`.
 
+## TLS
+
+See [tls.md](tls.md#latency-and-failover).
+
+- The longest wait after a primary's crash is about 19 ms longer with TLS: a median of 46 ms against 27. The cause is not established.
+- p99 at 200,000 requests/s was 1.15 times that of plaintext in three quiet rounds, whose own ratios were 0.82 to 1.43.
+- A FIX session makes its TLS handshake at the takeover, not in advance. Once, QuickFIX/J left a Logon over TLS unanswered after a crash, and the session was down for 3.2 s.
+- A command takes up to 0.5 s longer, so on a busy host `status` can exceed 2 s while a replica is frozen.
+- For a request without a creation time, the time in the kernel's receive buffer does not count as age. Both clients always send one.
+- The simulator runs without TLS.
+
 ## Slow lookups and shedding
 
 See [retries.md](retries.md#slow-lookups) and [overload.md](overload.md).

@@ -315,7 +315,7 @@ Waits are exempt only from the time that two replicas of a group refuse connecti
 | 14f766d | `shared`, TLS, FIX, half the rate | 9106 | 290,838; 3,470,765 | **19,348** | 8.4 | 2.5; 17.9 | **Failed**: [waits and late orders](#a-fix-sessions-slow-recovery). Promises 1 to 4 held. |
 
 With FIX venues, arrivals and `SESSION_DOWN` denials are also exempt for 6 s after a freeze, a broken path to a venue or a power loss; the recording strategies' acks are not.
-The FIX links are plaintext, because the acceptor has no TLS.
+The FIX links are plaintext, because the acceptor had no TLS then.
 
 On one shared machine, `tools/promise-check` passed with `--tls` in `shared` (d59fa8e, longest wait 176 ms) and with `--venue-protocol fix` in `per-venue` (14f766d, 210 ms),
 and with both and `--fix-spares` in `shared` (133fa23, 256 ms).

@@ -236,7 +236,6 @@ def format_configuration(plan: Plan, arguments: argparse.Namespace) -> Iterator[
         values |= {"address": f"{venue.host}:{venue.port}", "data_directory": f"data/{venue.name}"}
         yield format_table("venues", id=venue_id, name=venue.name, **values)
         if is_fix:
-            # The acceptor of `rakestone venue` has no TLS.
             yield "[venues.fix]\n" + format_table("", target_comp_id=venue.name, sequence_reset="logon", tls="off")
         if arguments.promise_check:
             yield "[venues.simulator]\n" + format_table("", **promise_check.VENUE_SWITCHES)
