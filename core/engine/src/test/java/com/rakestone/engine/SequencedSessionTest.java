@@ -287,6 +287,20 @@ class SequencedSessionTest {
     }
 
     @Test
+    void delayedResetBeforeTheFirstOrderNeedsNoOperator() {
+        link.resetPolicy = SequenceResetPolicy.LOGON_FLAG;
+        link.logOn();
+        link.connect();
+        link.nextInboundNumber = 2;
+        link.receive(LOGON, 0);
+        link.connect();
+        link.receive(LOGOUT, 2);
+        link.connect();
+        assertThat(link.takeMessages()).containsExactly("1 LOGON 1");
+        assertThat(fixture.getActiveAlarms()).isEmpty();
+    }
+
+    @Test
     void venueThatRefusesTheFirstLogonOfADayGetsTheResetFlag() {
         link.resetPolicy = SequenceResetPolicy.LOGON_FLAG;
         tradeOneOrder();

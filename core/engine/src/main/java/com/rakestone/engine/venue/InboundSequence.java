@@ -215,14 +215,22 @@ final class InboundSequence {
             return;
         }
         connections.endConnection(sessionId);
-        if (message.argument >= layers.get(sessionId, NEXT_SLOT) && message.argument <= MAX_NUMBER) {
-            applyUnknownSlots(sessionId);
-        } else if (slots.isDailyResetDue(sessionId)
-                && slots.isSlotHistoryComplete(sessionId)
-                && !state.sessions.isSet(sessionId, SessionTable.IS_DETACHED)) {
-            // The venue may insist on ResetSeqNumFlag, and every order of the previous day has ended.
+        boolean isVenueAhead = message.argument >= layers.get(sessionId, NEXT_SLOT) && message.argument <= MAX_NUMBER;
+        if ((isVenueAhead || slots.isDailyResetDue(sessionId)) && mayResetNumbers(sessionId)) {
+            // The venue may insist on ResetSeqNumFlag, or has read a delayed Logon with that flag.
             layers.setFlag(sessionId, SequencedSessionTable.IS_RESET_PENDING, true);
+        } else if (isVenueAhead) {
+            applyUnknownSlots(sessionId);
         }
+    }
+
+    /** Returns whether the venue accepts ResetSeqNumFlag, and every order of the session is known to have ended. */
+    private boolean mayResetNumbers(int sessionId) {
+        return layers.hasResetPolicy(sessionId, SequenceResetPolicy.LOGON_FLAG)
+                && slots.isBetweenTradingDays(sessionId)
+                && slots.isSlotHistoryComplete(sessionId)
+                && !state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)
+                && !state.sessions.isSet(sessionId, SessionTable.IS_DETACHED);
     }
 
     private boolean isRestoring(int sessionId) {
