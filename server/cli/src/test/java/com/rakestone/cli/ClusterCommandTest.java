@@ -72,6 +72,7 @@ class ClusterCommandTest {
 
     /** SIGTERM runs the same shutdown hooks as Ctrl-C, and is not ignored when the build runs in the background. */
     @Test
+    @Tag("slow")
     void interruptedStartLeavesNoProcess() {
         List<String> command = JavaCommand.buildRakestone(
                 List.of(), List.of("cluster", "start", "--venues=ALPHA", "--dir=" + directory));

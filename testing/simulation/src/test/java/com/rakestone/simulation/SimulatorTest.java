@@ -7,6 +7,7 @@ import com.rakestone.config.VenueProtocolName;
 import com.rakestone.simulation.fault.FaultInjector;
 import com.rakestone.simulation.operator.Operation;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,6 +36,7 @@ class SimulatorTest {
     }
 
     @Test
+    @Tag("slow")
     void fixedSeedsPassInThePerAccountLayout() {
         assertThat(new Simulator(Layout.PER_ACCOUNT, THREAD_COUNT, 1)
                         .runSeeds(1, 10)
@@ -43,6 +45,7 @@ class SimulatorTest {
     }
 
     @Test
+    @Tag("slow")
     void fixedSeedsPassInThePerVenueLayout() {
         SimulationSummary summary = new Simulator(Layout.PER_VENUE, THREAD_COUNT, 1).runSeeds(1, 15);
 

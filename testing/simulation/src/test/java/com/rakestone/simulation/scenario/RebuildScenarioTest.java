@@ -178,6 +178,7 @@ class RebuildScenarioTest extends ClusterScenario {
 
     /** A wiped standby loses power in each disk operation of installing a peer's snapshot. */
     @Test
+    @Tag("slow")
     void powerLossAtEachStepOfInstallingSnapshotKeepsTheDigest() {
         verifyPowerLossAtEachOperation(this::wipeStandby, () -> {
             AtomicLong chunkCount =
