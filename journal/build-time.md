@@ -45,3 +45,20 @@ One run with `-T1` on two vCPUs of a busy machine took 12:29, and 998 s of CPU t
 | `ClusterCommandTest` | 50 s |
 | `GoldenClusterTest` | 48 s |
 | `MonitoringTest` | 45 s |
+
+FIX venues and TLS then added tests and modules. A cluster costs about 20 s of CPU time before its first order, and no option changed that much.
+So the tests that repeat a feature's longest scenarios have the tag `slow`. `.ci/run` runs them, and `mvn verify` keeps one real-process run of each feature.
+
+The figures below are from a saturated machine (a load average of 50 to 160 on 32 vCPUs). There, the unchanged `MonitoringTest` took 93 s of CPU time instead of 45 s,
+and compilation took 376 s, so they do not compare with those above.
+
+| Change | CPU time | Kept |
+|---|---|---|
+| A snapshot's loader no longer builds the map of target columns again for each column | `SnapshotTest`: 28 s before, 9 s after | Yes |
+| `EqualDigests` computes each digest once instead of twice | It had 36% of `SimulatorTest`'s samples. Not measured alone. | Yes |
+| A class data archive, the serial collector, or smaller tables and segments in test gateways | 5.6 to 6.7 s for a start, against 6.2 to 7.0 s | No |
+| No bytecode verification in Maven | Compilation: 407 s before, 395 s after | No |
+| Error Prone loaded once for all test sources, with `plexus-compiler-javac-errorprone` 2.13.0 | Compilation up to `gateway`: 191 s before, 162 s after | No |
+
+A processor path makes javac load Error Prone again for every compilation. The Plexus compiler avoids that, but it cannot load NullAway,
+and Maven 3.8.7 could not instantiate its last version, 2.16.2.
