@@ -81,6 +81,7 @@ See [open-notional.md](open-notional.md), [strategy-limits.md](strategy-limits.m
 - In `per-venue`, metrics, the live page and the firm's usage count unused position allocations as open notional. Near the firm's limit, those beyond the
   8,192 that one recall visits can deny an order that fits, and so can any of them for an account that does not span groups.
 - Setting the firm's open notional paused the engine for 59 ms with 990,000 positions, and enabling self-trade prevention for 239 ms with a million orders of one account, on a busy machine.
+- An update of 30,000 prices still has a step of about 20 ms on that machine, probably the one that stores them.
 - Self-trade prevention doubles the engine's cost per entry.
 - With every optional limit enabled just before a load of 200,000 requests/s, p99 was 15 to 71 ms in five runs of six. The [likely cause](risk-desk.md#latency) was addressed, but not measured again.
 - The simulator only raises a band or an exchange rate, and then restores it. The checker keeps the lower values, so only the engine's tests show that the higher ones are applied.

@@ -14,7 +14,7 @@ so a check at admission is enough.
 | Each position stores its term | Computing the term before and after each change | Any code that changes a position makes one idempotent call. It takes the last free word of the row's cache line. |
 | Two sums, of the terms' high and low halves | One saturating sum | A load or a price can overflow the amount, and a saturated sum cannot be subtracted from. |
 | Maintained only while the limit is set | Always | An account without the limit pays one flag test. Setting the limit visits the account's positions once. |
-| A price update revalues 16,384 positions a step, before a band rises and after it falls | At once | That paused the engine for 40 ms with 990,000 positions (`CommandBenchmark`, on a busy machine). Between the steps the amount is too high, never too low. |
+| A price update revalues 16,384 positions a step, before a band rises and after it falls | At once | That paused the engine for 40 ms with 990,000 positions (`CommandBenchmark`, on a busy machine); the longest step of an update of 30,000 symbols now takes 18 to 21 ms. Between the steps the amount is too high, never too low. |
 | Over the limit, only reducing orders pass | Any order that adds nothing | With 1,000 working on one side, an order for the other side adds nothing. Alternating them would keep the excess for ever. |
 
 ## Per-venue
