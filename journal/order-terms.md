@@ -86,4 +86,7 @@ A drop copy sees no requests, so its acks and cancels named no order, and it cou
 By calculation, that adds 8 bytes per request to the event files, and 12 with random IDs. Only observer keys receive the terms, so released clients read the same acks.
 The latency at 200,000 requests/s did not change measurably: see `plain` in [risk-desk.md](risk-desk.md#latency). A denial's words hold its amounts, so it has no terms.
 
+The first version failed `FullBacklogScenarioTest`, in which a slow disk and pages of 256 bytes make the event files the bottleneck. An event with details
+reserved its worst case of 121 bytes, so half of each page stayed empty. An ack now reserves only its own length. That burst still ends at 1,116 ms instead of 868.
+
 Journal time omits an outage of the whole group, so one offset would misdate the events before it. The engine keeps the offsets of its last 64 epochs.

@@ -72,8 +72,31 @@ final class EventPageEncoder {
 
     boolean hasCapacity(long[] words, int recordOffset) {
         int freeLength = page.getFreeLength();
-        return freeLength >= MAX_BASE_LENGTH + MAX_DETAILS_LENGTH
-                || (freeLength >= MAX_BASE_LENGTH && !hasDetails(words, recordOffset));
+        if (freeLength >= MAX_BASE_LENGTH + MAX_DETAILS_LENGTH) {
+            return true;
+        }
+        if (!hasDetails(words, recordOffset)) {
+            return freeLength >= MAX_BASE_LENGTH;
+        }
+        // The other types keep the page breaks of earlier releases.
+        return EventRecord.getTypeCode(words[recordOffset + EventRecord.HEADER]) == EventRecord.ACKED
+                && freeLength >= computeMaxAckLength(words, recordOffset);
+    }
+
+    private int computeMaxAckLength(long[] words, int recordOffset) {
+        long header = words[recordOffset + EventRecord.HEADER];
+        return 2
+                + Long.BYTES
+                + Varints.getSignedLength(words[recordOffset + EventRecord.JOURNAL_INDEX] - previousJournalIndex)
+                + Varints.getSignedLength(words[recordOffset + EventRecord.JOURNAL_TIME_NS] - previousJournalTimeNs)
+                + Math.max(
+                        Long.BYTES,
+                        Varints.getSignedLength(words[recordOffset + EventRecord.CLIENT_ORDER_ID] - previousOutcomeId))
+                + Varints.getSignedLength(EventRecord.getReasonCode(header))
+                + Varints.getSignedLength(words[recordOffset + EventRecord.FIRST_VALUE])
+                + Varints.getSignedLength(words[recordOffset + EventRecord.SECOND_VALUE])
+                + Varints.getSignedLength(words[recordOffset + EventRecord.THIRD_VALUE])
+                + Varints.getSignedLength(EventRecord.getVenueId(header));
     }
 
     /** Appends the {@link EventRecord} at {@code recordOffset}, and returns the page's used length. */

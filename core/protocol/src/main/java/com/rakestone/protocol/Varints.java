@@ -29,4 +29,10 @@ public final class Varints {
     public static long decodeZigzag(long bits) {
         return (bits >>> 1) ^ -(bits & 1);
     }
+
+    /** Returns the number of bytes that {@link #putSigned} writes. */
+    public static int getSignedLength(long value) {
+        long zigzag = (value << 1) ^ (value >> (Long.SIZE - 1));
+        return (Long.SIZE - 1 - Long.numberOfLeadingZeros(zigzag | 1)) / 7 + 1;
+    }
 }
