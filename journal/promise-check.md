@@ -377,3 +377,7 @@ These changed with TLS, FIX and the firm's limits in every layout.
 | `HistoryCheck`, `SeedRun` | As strict for simulated venues. FIX seeds have no restore run and no relay schedule. |
 | `ExposureCheck`, `FirmLimitCheck` | As strict with one group. With accounts that span groups, the firm's open notional is checked in the ledgers, and only on days whose positions the history shows exactly. |
 | `MonitoringServerTest`, `tools/check-upgrade`, the Python client's failover test | As strict, and they now also run with TLS. |
+| `LedgerJoin`, later | Weaker, with FIX only: the rejected cancel of an order that has a replace may leave ledger order. It must still be delivered. |
+| `HistoryCheck`, after a raised band or exchange rate | Those seeds are new, and omit the comparison of the gateway's final exposure with the history's. |
+| Random FIX seeds (238d262) | **Weaker**: their venue now refuses a deposed primary's delayed reset, which QuickFIX/J accepts. Only scenarios cover that case, which is in [open-faults.md](open-faults.md). |
+| Tests tagged `slow` | Unchanged, but `mvn verify` omits them, among them the chaos run, two layouts' fixed seeds and the power losses during a snapshot's installation. CI runs them. |
