@@ -106,6 +106,7 @@ See [open-notional.md](open-notional.md), [strategy-limits.md](strategy-limits.m
 - A report with a value above 1,023 bytes, more than 256 fields, or a raw data field that contains the separator is a venue break.
 - A venue that needs over 3 s to answer during a recovery has its logon dropped and repeated.
 - A bust of a replaced order that has been deleted has the replace's ID as its order ID.
+- With TLS 1.3, MINA 2.1.4 leaves a Logon unread if it arrives together with the handshake's end. The local acceptor works around that; at such a venue, that logon costs 3 s and is repeated.
 - `FixAdapterTest` has no TLS case, and a client certificate was checked only in one manual run.
 
 ## Certificates

@@ -31,6 +31,8 @@ import org.agrona.CloseHelper;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.SystemNanoClock;
+import javax.net.ssl.SSLException;
+import org.apache.mina.core.buffer.IoBuffer;
 import org.apache.mina.core.session.IoSession;
 import org.apache.mina.filter.ssl.SslFilter;
 import org.jspecify.annotations.Nullable;
@@ -195,6 +197,16 @@ public final class FixVenueProcess implements AutoCloseable {
     /** QuickFIX/J's own TLS settings take only a key store file, which it reads once. */
     private static SslFilter createTlsFilter(TlsCertificate certificate) {
         SslFilter filter = new SslFilter(certificate.createSslContext()) {
+            /** This MINA version leaves a Logon that arrives together with the client's Finished unread until more input. */
+            @Override
+            public void messageReceived(NextFilter nextFilter, IoSession session, Object message) throws SSLException {
+                boolean wasSecured = isSecured(session);
+                super.messageReceived(nextFilter, session, message);
+                if (!wasSecured && isSecured(session)) {
+                    super.messageReceived(nextFilter, session, IoBuffer.allocate(0));
+                }
+            }
+
             /** Sends no close_notify: this MINA version throws when TLS 1.3 needs two records to close. */
             @Override
             public void filterClose(NextFilter nextFilter, IoSession session) {
