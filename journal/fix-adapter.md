@@ -84,6 +84,19 @@ It is a bash loop on a pipe: no second JVM, and no collector of its own. It is o
 heartbeats had the timeout's period, so the two locked in phase. In isolation, 698 of 792 heartbeats were reported as timeouts, up to 127 in a row. It now
 tests the byte instead of the status, and heartbeats have half the period.
 
+## Takeovers
+
+`bench --venue-protocol fix --chaos`, without the watchdog. Promises 1 to 4 held in each run.
+
+| Run | Epoch changes | Longest wait |
+|---|---|---|
+| 3,000 requests/s for 70 s, with busts, rejects and unsolicited cancels | 49 | 894 ms |
+| 10,000 requests/s for 90 s, `--tls` | 28 | 6.6 s, and `SESSION_DOWN` denials |
+| 5,000 requests/s for 40 s, `--tls`, after the change below | 29 | 1.9 s after a freeze; 337 ms after any other fault |
+
+In the second run, 25 logons got no answer for 3 s. The acceptor logged such a logon at the moment that the gateway closed its socket: MINA 2.1.4 leaves bytes that arrive
+together with the TLS 1.3 Finished message unread. The local acceptor now reads them, and the third run had no such timeout.
+
 ## The protocol is in the journal
 
 `config apply` adds a simulated session without a restart. A gateway whose file lacked a new FIX session would have sent that protocol's handshake to a real
