@@ -95,8 +95,8 @@ See [open-notional.md](open-notional.md), [strategy-limits.md](strategy-limits.m
 - A spare session with open orders is held by a frozen primary, as its main session is. The seeded simulator has no spare sessions.
 - A bust or correction without an account and a symbol is not booked if its fill is older than the last 131,072, and a fill repeated after that many is booked twice.
 - A restore does not book the fills of an account or a symbol that the backup lacks, and their alarm omits the name: the entry has only IDs.
-- If a venue rejects a cancel as unknown and then accepts its order, against the documented requirement, the order rests without exposure or an alarm.
-- Of two fills of one strategy with equal ExecID, side, quantity and price, the second is dropped, even if its order or symbol differs.
+- If a venue rejects a cancel as unknown and then accepts its order, against the documented requirement, that is a venue break, and an operator must cancel the order at the venue.
+- Where ExecIDs repeat within one session, day, side and symbol, a bust or correction takes the terms of the latest fill with that ID.
 - The heap estimate omits the session layer's tables: about 15 MiB for the executions, and 1 MiB for each busy session.
 
 ## The FIX adapter

@@ -262,6 +262,21 @@ class SequencedReportTest {
     }
 
     @Test
+    void fillsOfTwoOrdersMayShareAnExecutionId() {
+        fixture.submitOrder(buy(2, 10, 20));
+        link.receiveExecution(FILLED, 1, 71, 0, 10);
+        assertEvents(link.receiveExecution(FILLED, 2, 71, 0, 10), "ACCEPTED 2", "FILLED 2");
+    }
+
+    @Test
+    void acceptanceOfAnOrderThatTheVenueDidNotKnowIsABreak() {
+        fixture.cancelOrder(2, 1);
+        link.receive(CANCEL_REJECTED, 1, Reason.UNKNOWN_ORDER);
+        link.receive(ACCEPTED, 1);
+        assertThat(fixture.getActiveAlarms()).containsExactly(Alarm.Kind.VENUE_BREAK);
+    }
+
+    @Test
     void correctionChangesThePositionButNotTheOrder() {
         link.receiveExecution(FILLED, 1, 71, 0, 6);
         assertEvents(link.receiveExecution(CORRECTED, 1, 72, 71, 5), "BUSTED 1", "FILLED -1 CORRECTION");

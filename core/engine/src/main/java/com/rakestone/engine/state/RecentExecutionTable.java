@@ -11,7 +11,7 @@ import com.rakestone.protocol.VenueReport;
  * its ID. The key includes the day and the side: IDs may restart daily, and the two sides of a trade may share one.
  */
 public final class RecentExecutionTable extends KeyedTable {
-    /** The full table takes 10 MiB. */
+    /** The full table takes about 11 MiB. */
     public static final int MAX_ROW_COUNT = 1 << 17;
 
     private static final RowLayout LAYOUT = createKeyedLayout();
@@ -20,6 +20,9 @@ public final class RecentExecutionTable extends KeyedTable {
     private static final Column SYMBOL_ID = LAYOUT.addRowNumber("symbol_id");
     private static final Column QUANTITY = LAYOUT.addLong("quantity");
     private static final Column PRICE = LAYOUT.addLong("price");
+
+    /** The ID that the fill's message named, which a repetition names too. */
+    public static final Column CLIENT_ORDER_ID = LAYOUT.addLong("client_order_id");
 
     public static final Column IS_BUSTED = LAYOUT.addFlag("is_busted");
     /** The execution that has replaced this one; 0 if none. */
@@ -61,6 +64,11 @@ public final class RecentExecutionTable extends KeyedTable {
         return get(row, STRATEGY_ID) == report.strategyId
                 && get(row, QUANTITY) == report.quantity
                 && get(row, PRICE) == report.price;
+    }
+
+    /** Returns whether {@code report} names another symbol than the row, as where IDs are unique only for each symbol. */
+    public boolean hasOtherSymbol(int row, VenueReport report) {
+        return report.symbolId >= 0 && get(row, SYMBOL_ID) != report.symbolId;
     }
 
     public void copyTerms(int row, VenueReport report) {

@@ -12,6 +12,11 @@ public final class SentRequestTable extends KeyedTable {
     /** The kind of the row that has, as its PREVIOUS_ID, the ID of the order's latest replace with a slot. */
     private static final int LATEST_REPLACE = 1;
 
+    /** The kind of the row of an order that has ended because the venue did not know it. It stays until the next day. */
+    private static final int ABSENT_ORDER = 5;
+
+    private static final int MAX_SIZE_FOR_ABSENT_ORDERS = 1 << 17;
+
     private static final RowLayout LAYOUT = createKeyedLayout();
     private static final Column SESSION_ID = LAYOUT.addBits("session_id", Short.SIZE);
 
@@ -74,6 +79,16 @@ public final class SentRequestTable extends KeyedTable {
         int order = requests.getInt(request, RequestTable.ORDER);
         int row = findByKey(order, requests.getInt(request, RequestTable.KIND), getKey(request));
         return get(row, REQUEST_NUMBER) == number ? row : NO_ROW;
+    }
+
+    public void recordAbsentOrder(int order) {
+        if (size() < MAX_SIZE_FOR_ABSENT_ORDERS) {
+            findOrInsertRow(getOwner(order, ABSENT_ORDER), getOrderId(order));
+        }
+    }
+
+    public boolean isAbsentOrder(int strategyId, long orderId) {
+        return findRow(ABSENT_ORDER << Short.SIZE | strategyId, orderId) != NO_ROW;
     }
 
     public int findNewOrder(int order) {

@@ -100,7 +100,11 @@ final class InboundSequence {
     private void applyInSequence(int sessionId) {
         switch (message.type) {
             case HEARTBEAT -> applyHeartbeat(sessionId);
-            case TEST_REQUEST -> slots.assignSlot(sessionId, OutboundMessage.Type.HEARTBEAT, message.sequenceNumber);
+            case TEST_REQUEST -> {
+                if (slots.getUnconfirmedCount(sessionId) < 2L * Slots.MAX_UNCONFIRMED_COUNT) {
+                    slots.assignSlot(sessionId, OutboundMessage.Type.HEARTBEAT, message.sequenceNumber);
+                }
+            }
             case MESSAGE_REJECT -> {
                 if (!reports.tryApplyMessageReject(sessionId)) {
                     raiseAlarm(sessionId, "had its message " + message.argument + " rejected");

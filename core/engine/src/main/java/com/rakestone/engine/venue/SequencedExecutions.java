@@ -46,7 +46,9 @@ final class SequencedExecutions {
 
     private void applyFill() {
         int row = executions.findExecution(report);
-        if (row == NO_ROW || !executions.hasTerms(row, report)) {
+        if (row == NO_ROW
+                || !executions.hasTerms(row, report)
+                || executions.get(row, RecentExecutionTable.CLIENT_ORDER_ID) != message.clientOrderId) {
             bookExecution(EventType.FILLED);
         }
     }
@@ -101,7 +103,7 @@ final class SequencedExecutions {
             report.executionId = executions.get(row, RecentExecutionTable.CORRECTION_ID);
             row = executions.findExecution(report);
         }
-        return row;
+        return executions.hasOtherSymbol(row, report) ? NO_ROW : row;
     }
 
     /** Returns the execution's row, or {@code NO_ROW} if it lacks an ID or a known name. */
@@ -111,7 +113,12 @@ final class SequencedExecutions {
         if (report.executionId == 0 || report.accountId < 0 || report.symbolId < 0) {
             return NO_ROW;
         }
+        int fillRow = type == EventType.BUSTED ? executions.findExecution(report) : NO_ROW;
+        long clientOrderId = fillRow == NO_ROW
+                ? message.clientOrderId
+                : executions.get(fillRow, RecentExecutionTable.CLIENT_ORDER_ID);
         int row = executions.putExecution(report);
+        executions.set(row, RecentExecutionTable.CLIENT_ORDER_ID, clientOrderId);
         executions.setFlag(row, RecentExecutionTable.IS_BUSTED, type == EventType.BUSTED);
         return row;
     }

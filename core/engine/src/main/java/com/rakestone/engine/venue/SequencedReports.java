@@ -73,6 +73,10 @@ final class SequencedReports {
         if (order != NO_ROW && impliesAcceptance(message.type)) {
             acceptOrder(order);
         }
+        if (order == NO_ROW && isReportOfAbsentOrder()) {
+            raiseBreak("order " + message.clientOrderId + " of strategy " + message.strategyId
+                    + " is live, after its cancel was rejected as unknown");
+        }
         if (message.isExecution()) {
             executions.applyExecution(sessionId, order);
         } else if (order != NO_ROW) {
@@ -247,6 +251,7 @@ final class SequencedReports {
             lifecycle.endOrder(order, EventType.CANCELED, Reason.VENUE_BREAK);
         } else if (isUnsent) {
             Reason reason = orders.getCancelReason(order);
+            sentRequests.recordAbsentOrder(order);
             lifecycle.endUnsentOrder(order, reason == Reason.UNANSWERED_REQUEST ? Reason.UNSENT : reason);
         } else {
             lifecycle.endOrder(order, EventType.CANCELED, Reason.DAY_EXPIRED);
@@ -325,6 +330,12 @@ final class SequencedReports {
                 && (order == NO_ROW
                         ? message.tradingDay == state.group.getTradingDay() && !isUsedId()
                         : slots.isAwaitingSlot(report.sessionId, order));
+    }
+
+    private boolean isReportOfAbsentOrder() {
+        return (message.type == InboundType.PENDING || impliesAcceptance(message.type))
+                && message.tradingDay == state.group.getTradingDay()
+                && sentRequests.isAbsentOrder(message.strategyId, message.clientOrderId);
     }
 
     private boolean isUsedId() {
