@@ -7,6 +7,8 @@ import static com.rakestone.engine.TestOrder.buy;
 import static com.rakestone.engine.TestOrder.sell;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rakestone.engine.api.Command;
+import java.util.stream.IntStream;
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Topology;
@@ -65,6 +67,25 @@ class SpareSessionTest {
         assertThat(spare.queue.isStandingBy()).isTrue();
         spare.fireTimer(60_000);
         assertThat(spare.queue.mayConnect()).isTrue();
+    }
+
+    @Test
+    void orderGoesToTheSpareUntilADetachedSessionIsReleased() {
+        main.applyControl(SessionControlType.DISCONNECT);
+        fixture.applyCommand(new Command.CloseDay());
+        IntStream.rangeClosed(2, 4).forEach(venueId -> fixture.getVenue(venueId).confirmRequests());
+        fixture.applyCommand(new Command.DetachSessions(1));
+        fixture.applyCommand(new Command.OpenDay(EngineFixture.FIRST_DAY + 1));
+        fixture.logOnStrategies();
+        spare.fireTimer(200);
+        spare.logOn();
+        spare.fireTimer(0);
+        main.logOn();
+
+        fixture.submitOrder(buy(2, 10, 20));
+
+        assertThat(main.takeMessages()).isEmpty();
+        assertThat(spare.takeMessages()).anyMatch(message -> message.endsWith("NEW_ORDER 2"));
     }
 
     @Test

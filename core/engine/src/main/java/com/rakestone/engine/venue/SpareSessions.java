@@ -81,7 +81,7 @@ final class SpareSessions {
         int spareId = getSpareId(sessionId);
         int mainId = sessions.getInt(spareId, SessionTable.MAIN_SESSION_ID);
         if (!state.hasOpenSpare(mainId)
-                || layers.getPhase(mainId) == Phase.OPEN
+                || (layers.getPhase(mainId) == Phase.OPEN && !sessions.isSet(mainId, SessionTable.IS_DETACHED))
                 || !slots.isSlotHistoryComplete(mainId)) {
             return;
         }
