@@ -27,11 +27,25 @@ its creation takes it out of the second. Only the socket handler is imitated.
 | After a cold start, an acceptance that followed its fill, or belonged to a detached session, was taken as proof of a lost journal. It started a restore. | Engine; seeds 168 and 206 of the first 300 | Fixed |
 | A reset at the day's first logon discarded the fills that the venue had stored while the session was down. | Engine; seed 175 | The session now recovers first. A report between its Logout and the reset is still lost. |
 | A filled order with a lost replace ended with `CANCELED` at the close. | Engine; 1 of 1,500 seeds | Fixed |
+| A deposed primary's reset before the day's first order raised a break. | Engine; seed 3030 | Fixed. After an order it is a break by design, in about 1 of 1,000 seeds, so random runs refuse a delayed reset. |
+| An order that its spare admitted got a slot on a detached session, which then stayed down all day. | Engine; 5 of 3,000 seeds | Fixed |
 | A detached FIX session stays down if its day is reopened. | Engine | By design; the random operator no longer reopens such a day. |
 | An order left 0.1 ms after its deadline, from the adapter's buffer behind a full socket. | Adapter; 1 of 1,200 seeds | Open. The buffer holds up to 32 KiB, so the check counts a FIX request as sent at its SendingTime. |
 
 The first 60 seeds had 26 failures, 25 of them false: the checker did not know that the gateway delivers `ACCEPTED` before a fill that preceded it,
 or rejects a replace that it skipped. Each allowance needs a row with epoch 0 or the reason `UNANSWERED_REQUEST`, so histories of the simulated protocol are checked as before.
+
+FIX runs need `--venue-protocol fix`: each sweep of a few thousand seeds until the last found something, and drawing the protocol would change every existing seed.
+The last sweep passed 2,000 seeds. Without the option, 40 seeds had the same `run_hash` before and after these changes.
+
+| Counterexample | Mutation | Detected by |
+|---|---|---|
+| A, B | `fix-gap-fill-ends-order` | Seed 560, and scenario B |
+| C | A rewind raises no break | Only its scenario, so `tools/mutations` has no patch |
+| D | `fix-unanswered-order-kept` | Seed 8 |
+
+Against QuickFIX C++ 1.15.1, `tools/quickfix-check` ran 139,342 requests in 70 s on a busy shared machine. `verify` and `reconcile` found no difference; waits were not checked.
+The rate of 20,000 requests/s for each session of `bench` is an estimate: the one run at 100,000 requests/s shared a saturated machine, and kept promises 1 to 4 but not 5.
 
 The simulator missed that each GapFill costs QuickFIX/J time in proportion to its sequence number: simulated time counts no CPU
 ([promise-check.md](promise-check.md#a-fix-sessions-slow-recovery)).

@@ -92,7 +92,7 @@ See [open-notional.md](open-notional.md), [strategy-limits.md](strategy-limits.m
 - A restore cannot cancel the orders that only the venue knows, and recovers no day before the venue's last sequence reset.
 - A report that the venue makes between the gateway's Logout and its Logon with ResetSeqNumFlag is lost without an alarm. `reconcile` finds a lost execution.
 - With `sequence_reset = "logon"`, a deposed primary's delayed reset Logon that arrives after the day's first order is a break that needs `session resync`.
-- A spare session with open orders is held by a frozen primary, as its main session is. The seeded simulator has no spare sessions.
+- A spare session with open orders is held by a frozen primary, as its main session is.
 - A bust or correction without an account and a symbol is not booked if its fill is older than the last 131,072, and a fill repeated after that many is booked twice.
 - A restore does not book the fills of an account or a symbol that the backup lacks, and their alarm omits the name: the entry has only IDs.
 - If a venue rejects a cancel as unknown and then accepts its order, against the documented requirement, that is a venue break, and an operator must cancel the order at the venue.

@@ -123,6 +123,10 @@ final class StaleRequests implements Invariant {
             long targetId = frame.getFixOrderId(OrigClOrdID.FIELD).getClientOrderId();
             orderId = orderIdsByFixReplace.getOrDefault(frame.getFixField(OrigClOrdID.FIELD), targetId);
             orderIdsByFixReplace.put(frame.getFixField(ClOrdID.FIELD), orderId);
+            if (!sentVersionsByOrderId.containsKey(new RequestId(gateway.getGroupId(), id.getStrategyId(), orderId))) {
+                // No gateway has written the order, so the venue can only reject its replace.
+                return;
+            }
         }
         long sendingTimeNs = MILLISECONDS.toNanos(LocalDateTime.parse(frame.getFixField(SendingTime.FIELD), FIX_TIME)
                 .toInstant(ZoneOffset.UTC)

@@ -113,15 +113,15 @@ public final class RandomOperator {
     }
 
     /**
-     * A FIX venue has no cancel port, and must keep its sequence numbers. A reset discards the venue's unsent reports, so
-     * its orders must not outlive their day.
+     * A FIX venue has no cancel port, and must keep its sequence numbers. A reset discards the venue's unsent reports, and
+     * an idle spare fetches them only once a minute, so with either no order may outlive its day.
      */
     private boolean isSupportedByFix(Operation operation, VenueNode venue) {
         return switch (operation) {
             case DIRECT_CANCEL, LEDGER_LOSS -> false;
             case DAY_CLOSE_WITH_DEAD_VENUE ->
                 cluster.getConfiguration().getVenue(venue.getId()).getFix().sequenceReset()
-                        == FixVenueSettings.SequenceReset.NEVER;
+                        == FixVenueSettings.SequenceReset.NEVER && cluster.getConfiguration().sessions().stream().allMatch(session -> session.getMainSessionId().isEmpty());
             default -> true;
         };
     }
