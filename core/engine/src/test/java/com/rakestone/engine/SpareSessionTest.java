@@ -7,10 +7,9 @@ import static com.rakestone.engine.TestOrder.buy;
 import static com.rakestone.engine.TestOrder.sell;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rakestone.engine.api.Command;
-import java.util.stream.IntStream;
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Capacities;
+import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.reference.LimitType;
@@ -19,6 +18,7 @@ import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.SessionControlType;
 import com.rakestone.protocol.sbe.SessionDownEntryEncoder;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -80,12 +80,14 @@ class SpareSessionTest {
         spare.fireTimer(200);
         spare.logOn();
         spare.fireTimer(0);
+        spare.fireTimer(0);
+        fixture.submitOrder(buy(2, 10, 20));
         main.logOn();
 
-        fixture.submitOrder(buy(2, 10, 20));
+        fixture.submitOrder(buy(3, 10, 20));
 
         assertThat(main.takeMessages()).isEmpty();
-        assertThat(spare.takeMessages()).anyMatch(message -> message.endsWith("NEW_ORDER 2"));
+        assertThat(spare.takeMessages()).anyMatch(message -> message.endsWith("NEW_ORDER 3"));
     }
 
     @Test

@@ -61,7 +61,9 @@ final class Slots {
     /** Gives slots to the waiting requests, in order, while the session is open and the window has room. */
     void assignRequestSlots(int sessionId) {
         // With a spare, a detached session can have requests. A slot would keep it detached for the whole day.
-        if (layers.getPhase(sessionId) != Phase.OPEN || isDailyResetDue(sessionId) || state.sessions.isSet(sessionId, SessionTable.IS_DETACHED)) {
+        if (layers.getPhase(sessionId) != Phase.OPEN
+                || isDailyResetDue(sessionId)
+                || state.sessions.isSet(sessionId, SessionTable.IS_DETACHED)) {
             return;
         }
         long endSlot = layers.get(sessionId, CONFIRMED_SLOT) + computeWindow(sessionId);

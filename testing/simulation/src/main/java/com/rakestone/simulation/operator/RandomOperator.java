@@ -121,7 +121,9 @@ public final class RandomOperator {
             case DIRECT_CANCEL, LEDGER_LOSS -> false;
             case DAY_CLOSE_WITH_DEAD_VENUE ->
                 cluster.getConfiguration().getVenue(venue.getId()).getFix().sequenceReset()
-                        == FixVenueSettings.SequenceReset.NEVER && cluster.getConfiguration().sessions().stream().allMatch(session -> session.getMainSessionId().isEmpty());
+                                == FixVenueSettings.SequenceReset.NEVER
+                        && cluster.getConfiguration().sessions().stream()
+                                .allMatch(session -> session.getMainSessionId().isEmpty());
             default -> true;
         };
     }
