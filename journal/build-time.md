@@ -62,3 +62,6 @@ and compilation took 376 s, so they do not compare with those above.
 
 A processor path makes javac load Error Prone again for every compilation. The Plexus compiler avoids that, but it cannot load NullAway,
 and Maven 3.8.7 could not instantiate its last version, 2.16.2.
+
+On two vCPUs of that machine, `mvn verify` took 1,613 s of CPU time with the first tags, and 1,427 s with all of them. The second run took 16:21.
+The ten minutes remain to be confirmed on an idle machine.

@@ -47,5 +47,5 @@ Only the last of these was observed.
   `VenueProcessTest` and `GatewayProcessTest`.
 - `transfer-primary` is rightly refused while the target's disk is stalled for 250 ms, and three tests expect a transfer.
 - The invalid-frame test fails if its JVM stalls for the peer connection timeout, 600 ms, between handshake and frame.
-- `BenchEndToEndTest` once found no request in doubt after `STALL_THEN_PAUSE`, while other work saturated the machine. An unplanned second takeover is the
+- `BenchEndToEndTest` twice found no request in doubt after `STALL_THEN_PAUSE`, while other work saturated the machine. An unplanned second takeover is the
   likely cause. In 24 repetitions of that fault, 273 to 312 were in doubt.
