@@ -35,8 +35,8 @@ its creation takes it out of the second. Only the socket handler is imitated.
 The first 60 seeds had 26 failures, 25 of them false: the checker did not know that the gateway delivers `ACCEPTED` before a fill that preceded it,
 or rejects a replace that it skipped. Each allowance needs a row with epoch 0 or the reason `UNANSWERED_REQUEST`, so histories of the simulated protocol are checked as before.
 
-FIX runs need `--venue-protocol fix`: each sweep of a few thousand seeds until the last found something, and drawing the protocol would change every existing seed.
-The last sweep passed 2,000 seeds. Without the option, 40 seeds had the same `run_hash` before and after these changes.
+FIX runs need `--venue-protocol fix`: every sweep of a few thousand seeds found something, and drawing the protocol would change every existing seed.
+The last sweep passed 2,000 `shared` seeds, 700 `per-account` seeds, and all but [one](open-faults.md#the-fix-session-layer) of 700 `per-venue` seeds. Without the option, 40 seeds had the same `run_hash` before and after these changes.
 
 | Counterexample | Mutation | Detected by |
 |---|---|---|

@@ -88,6 +88,7 @@ See [open-notional.md](open-notional.md), [strategy-limits.md](strategy-limits.m
 
 ## The FIX session layer
 
+- In 1 of 700 `per-venue` seeds with FIX, a spare was refused as not unused, with `MALFORMED_ENTRY`. The cause was not traced; a day close before the spare's first entry would explain it.
 - Events lack the venue's OrderID, ExecID text, time and reject text. Only the audit trail has them.
 - A restore cannot cancel the orders that only the venue knows, and recovers no day before the venue's last sequence reset.
 - A report that the venue makes between the gateway's Logout and its Logon with ResetSeqNumFlag is lost without an alarm. `reconcile` finds a lost execution.
