@@ -95,7 +95,7 @@ See [open-notional.md](open-notional.md), [strategy-limits.md](strategy-limits.m
 - With `sequence_reset = "logon"`, a deposed primary's delayed reset Logon that arrives after the day's first order is a break that needs `session resync`.
 - A spare session with open orders is held by a frozen primary, as its main session is.
 - A bust or correction without an account and a symbol is not booked if its fill is older than the last 131,072, and a fill repeated after that many is booked twice.
-- A restore does not book the fills of an account or a symbol that the backup lacks, and their alarm omits the name: the entry has only IDs.
+- With a constant Account in `order_tags`, a restore does not book the fills of orders that the backup lacks. Their alarm names the order.
 - If a venue rejects a cancel as unknown and then accepts its order, against the documented requirement, that is a venue break, and an operator must cancel the order at the venue.
 - Where ExecIDs repeat within one session, day, side and symbol, a bust or correction takes the terms of the latest fill with that ID.
 - The heap estimate omits the session layer's tables: about 15 MiB for the executions, and 1 MiB for each busy session.

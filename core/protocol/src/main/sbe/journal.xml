@@ -598,5 +598,7 @@
     <data name="venueOrderId" id="18" type="Text"/>
     <data name="venueExecutionId" id="19" type="Text"/>
     <data name="text" id="20" type="Text"/>
+    <data name="unknownAccount" id="21" type="Text"/>
+    <data name="unknownSymbol" id="22" type="Text"/>
   </sbe:message>
 </sbe:messageSchema>

@@ -21,6 +21,7 @@ import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.OutboundQueue.Phase;
 import com.rakestone.engine.api.UnsupportedJournalException;
+import com.rakestone.protocol.Event;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.ColdStartEntryEncoder;
 import com.rakestone.protocol.sbe.InboundType;
@@ -30,6 +31,8 @@ import com.rakestone.protocol.sbe.SequenceResetPolicy;
 import com.rakestone.protocol.sbe.SessionControlType;
 import com.rakestone.protocol.sbe.SessionDownEntryEncoder;
 import com.rakestone.protocol.sbe.SessionReconciledEntryEncoder;
+import com.rakestone.protocol.sbe.Side;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -344,6 +347,28 @@ class SequencedSessionTest {
     }
 
     @Test
+    void restoreBooksEachFillOfNamesThatTheBackupLacksOnce() {
+        startReplayOfSecondDay();
+        assertEvents(receiveFillOfUnknownNames(71, "NEW_ACCOUNT"), "FILLED 7");
+        assertEvents(receiveFillOfUnknownNames(71, "NEW_ACCOUNT"));
+        assertEvents(receiveFillOfUnknownNames(72, "NEW_ACCOUNT"), "FILLED 7");
+
+        assertThat(fixture.output.referenceData.accounts().findId("NEW_ACCOUNT")).isNotNegative();
+        assertThat(fixture.output.referenceData.symbols().findId("NEW_SYMBOL")).isNotNegative();
+        assertThat(fixture.getActiveAlarms()).doesNotContain(Alarm.Kind.VENUE_BREAK);
+        assertThat(fixture.output.alarms).noneMatch(alarm -> alarm.detail().contains("NEW_SYMBOL"));
+    }
+
+    @Test
+    void alarmOfAFillWithoutAnAccountNamesItsOrder() {
+        startReplayOfSecondDay();
+        receiveFillOfUnknownNames(71, "");
+        assertThat(fixture.output.alarms)
+                .extracting(Alarm::detail)
+                .anyMatch(detail -> detail.contains("symbol 'NEW_SYMBOL' for account '', in order 7 of strategy 1"));
+    }
+
+    @Test
     void scheduledResetIsAcceptedBetweenDays() {
         link.resetPolicy = SequenceResetPolicy.VENUE_SCHEDULE;
         tradeOneOrder();
@@ -491,6 +516,25 @@ class SequencedSessionTest {
         fixture.startEpoch();
         fixture.applyEntry(new RestoreEntryEncoder().wrap(fixture.body, 0));
         link.connect();
+    }
+
+    private void startReplayOfSecondDay() {
+        restoreAfterOneFill();
+        link.receive(LOGON, 0);
+        link.receiveResent(1, GAP_FILL, 3);
+        link.nextInboundNumber = 3;
+        link.tradingDay = SECOND_DAY;
+    }
+
+    private List<Event> receiveFillOfUnknownNames(long executionId, String account) {
+        return link.receive(InboundType.FILLED, 7, message -> {
+            message.executionId = executionId;
+            message.quantity = 3;
+            message.price = 20;
+            message.side = Side.BUY;
+            message.unknownAccount = account;
+            message.unknownSymbol = "NEW_SYMBOL";
+        });
     }
 
     private void closeDay() {

@@ -55,6 +55,12 @@ public final class InboundMessage {
     public CharSequence venueExecutionId = "";
     public CharSequence text = "";
 
+    /** The execution's account if {@link #accountId} is {@link #UNKNOWN_ID}; empty unless it is a valid name. */
+    public CharSequence unknownAccount = "";
+
+    /** As {@link #unknownAccount}, for {@link #symbolId}. It is the gateway's name of the venue's symbol. */
+    public CharSequence unknownSymbol = "";
+
     /** Returns the value of a positive decimal ID without leading zeros, and a 62-bit hash of any other. */
     public static long toExecutionId(CharSequence text) {
         boolean isDecimal = text.length() > 0 && text.length() <= MAX_DECIMAL_LENGTH && text.charAt(0) != '0';
@@ -90,6 +96,8 @@ public final class InboundMessage {
         venueOrderId = "";
         venueExecutionId = "";
         text = "";
+        unknownAccount = "";
+        unknownSymbol = "";
         return this;
     }
 

@@ -18,7 +18,7 @@ public final class InboundMessageCodec {
     public static final int MAX_TEXT_LENGTH = 200;
 
     private static final long MAX_SEQUENCE_NUMBER = 0xFFFF_FFFFL;
-    private static final int TEXT_COUNT = 3;
+    private static final int TEXT_COUNT = 5;
     private static final int TERMS_OFFSET = InboundMessageEntryDecoder.BLOCK_LENGTH + TermsDecoder.sbeHeaderSize();
 
     private final InboundMessageEntryEncoder encoder = new InboundMessageEntryEncoder();
@@ -26,6 +26,8 @@ public final class InboundMessageCodec {
     private final AsciiSequenceView venueOrderId = new AsciiSequenceView();
     private final AsciiSequenceView venueExecutionId = new AsciiSequenceView();
     private final AsciiSequenceView text = new AsciiSequenceView();
+    private final AsciiSequenceView unknownAccount = new AsciiSequenceView();
+    private final AsciiSequenceView unknownSymbol = new AsciiSequenceView();
 
     public static int computeBodyLength(InboundMessage message) {
         return TERMS_OFFSET
@@ -33,7 +35,9 @@ public final class InboundMessageCodec {
                 + TEXT_COUNT * Short.BYTES
                 + Math.min(MAX_ID_LENGTH, message.venueOrderId.length())
                 + Math.min(MAX_ID_LENGTH, message.venueExecutionId.length())
-                + Math.min(MAX_TEXT_LENGTH, message.text.length());
+                + Math.min(MAX_TEXT_LENGTH, message.text.length())
+                + Math.min(Names.LENGTH, message.unknownAccount.length())
+                + Math.min(Names.LENGTH, message.unknownSymbol.length());
     }
 
     /** Returns whether the variable-length fields of a body end exactly at {@code length}. */
@@ -84,7 +88,9 @@ public final class InboundMessageCodec {
         }
         int textOffset = putText(message.venueOrderId, MAX_ID_LENGTH, buffer, encoder.limit());
         textOffset = putText(message.venueExecutionId, MAX_ID_LENGTH, buffer, textOffset);
-        putText(message.text, MAX_TEXT_LENGTH, buffer, textOffset);
+        textOffset = putText(message.text, MAX_TEXT_LENGTH, buffer, textOffset);
+        textOffset = putText(message.unknownAccount, Names.LENGTH, buffer, textOffset);
+        putText(message.unknownSymbol, Names.LENGTH, buffer, textOffset);
     }
 
     /** Decodes a valid body, and returns its session ID. The texts of {@code message} are views of {@code buffer}. */
@@ -108,6 +114,8 @@ public final class InboundMessageCodec {
         message.venueOrderId = wrapText(venueOrderId, buffer);
         message.venueExecutionId = wrapText(venueExecutionId, buffer);
         message.text = wrapText(text, buffer);
+        message.unknownAccount = wrapText(unknownAccount, buffer);
+        message.unknownSymbol = wrapText(unknownSymbol, buffer);
         return decoder.sessionId();
     }
 

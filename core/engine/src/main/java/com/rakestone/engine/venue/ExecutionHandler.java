@@ -132,6 +132,9 @@ public final class ExecutionHandler {
         Side side = report.getSide() == Side.SELL_SHORT && !hasValidSide(report) ? Side.SBE_UNKNOWN : report.getSide();
         String execution = report.getType() + " with executionId " + report.executionId + ": " + side + " "
                 + report.quantity + " of symbol '" + symbol + "' for account '" + account + "'";
+        if (report.message != null) {
+            execution += ", in order " + report.clientOrderId + " of strategy " + report.strategyId;
+        }
         services.alarms().raiseUnbookedExecution(execution.replaceAll("\\P{Print}", "?"));
         if (hasValidFields(report)) {
             publishExecution(

@@ -144,6 +144,15 @@ final class SequencedExecutions {
                 message.symbolId,
                 state.symbols.size(),
                 hasOrder ? state.getSymbolId(order) : InboundMessage.UNKNOWN_ID);
+        // A restore adds unknown names, and the adapter may have decoded this message before it learned their IDs.
+        if (report.accountId < 0) {
+            report.unknownAccount = message.unknownAccount.toString();
+            report.accountId = state.accounts.findId(report.unknownAccount);
+        }
+        if (report.symbolId < 0) {
+            report.unknownSymbol = message.unknownSymbol.toString();
+            report.symbolId = state.symbols.findId(report.unknownSymbol);
+        }
     }
 
     private static int selectId(int reportedId, int idCount, int orderValue) {

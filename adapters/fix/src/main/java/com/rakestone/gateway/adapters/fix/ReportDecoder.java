@@ -7,6 +7,7 @@ import com.rakestone.config.FixVenueSettings;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.Names;
 import com.rakestone.protocol.Prices;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Reason;
@@ -186,8 +187,15 @@ final class ReportDecoder {
         // A constant Account is the same on every order, even if a gateway account has that name.
         if (!hasConstantAccount) {
             message.accountId = names.findAccountId(referenceData, fields.findValue(FIX42Tags.Account));
+            if (message.accountId == InboundMessage.UNKNOWN_ID && Names.isValid(fields.getText(FIX42Tags.Account))) {
+                message.unknownAccount = fields.getText(FIX42Tags.Account);
+            }
         }
         message.symbolId = names.findSymbolId(referenceData, fields.findValue(FIX42Tags.Symbol));
+        if (message.symbolId == InboundMessage.UNKNOWN_ID) {
+            CharSequence symbol = names.translateSymbol(fields.findValue(FIX42Tags.Symbol));
+            message.unknownSymbol = Names.isValid(symbol) ? symbol : "";
+        }
         return decodeId(type, selectOrderTag());
     }
 

@@ -52,9 +52,17 @@ final class VenueNames {
     }
 
     int findSymbolId(ReferenceSnapshot referenceData, @Nullable FIXValue venueSymbol) {
-        return tryCopyName(venueSymbol) && translateName(venueSymbols, mappedSymbols)
-                ? findId(referenceData.symbols())
+        return tryCopySymbol(venueSymbol) ? findId(referenceData.symbols())
                 : InboundMessage.UNKNOWN_ID;
+    }
+
+    /** Returns the gateway's name of {@code venueSymbol}, or "" if there is none. It is valid until the next call of any method. */
+    CharSequence translateSymbol(@Nullable FIXValue venueSymbol) {
+        return tryCopySymbol(venueSymbol) ? viewName() : "";
+    }
+
+    private boolean tryCopySymbol(@Nullable FIXValue venueSymbol) {
+        return tryCopyName(venueSymbol) && translateName(venueSymbols, mappedSymbols);
     }
 
     /** Returns false if the name is unmapped, but is the target of another name's mapping. */

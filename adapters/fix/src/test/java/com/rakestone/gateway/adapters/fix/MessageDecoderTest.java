@@ -179,6 +179,23 @@ class MessageDecoderTest {
                 .isEqualTo(InboundMessage.UNKNOWN_ID);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "NEW_ACCOUNT, XYZ, NEW_ACCOUNT, NEW_SYMBOL",
+        "ACCOUNT1, OTHER, '', OTHER",
+        "ACCOUNT_NAME_ABOVE_24_CHARACTERS, NEW_SYMBOL, '', ''"
+    })
+    void fillHasTheNamesThatTheJournalLacks(
+            String account, String venueSymbol, String expectedAccount, String expectedSymbol) {
+        MessageDecoder mappingDecoder =
+                new MessageDecoder(CodecFixture.createProfile("symbols=['NEW_SYMBOL=XYZ']"), testRequestIds);
+        String fill = createInbound("8", "150=F|11=#1|17=A|32=1|31=1|1=" + account + "|55=" + venueSymbol + "|");
+
+        InboundMessage message = mappingDecoder.decodeMessage(toBuffer(fill), REFERENCE_DATA);
+        assertThat(message.unknownAccount).hasToString(expectedAccount);
+        assertThat(message.unknownSymbol).hasToString(expectedSymbol);
+    }
+
     @Test
     void partialMessageIsLeftInTheBuffer() {
         ByteBuffer input = toBuffer(createInbound("8", FILL) + createInbound("0", ""));
