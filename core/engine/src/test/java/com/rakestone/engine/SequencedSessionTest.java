@@ -20,6 +20,7 @@ import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.OutboundQueue.Phase;
+import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.UnsupportedJournalException;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.Versions;
@@ -353,8 +354,12 @@ class SequencedSessionTest {
         assertEvents(receiveFillOfUnknownNames(71, "NEW_ACCOUNT"));
         assertEvents(receiveFillOfUnknownNames(72, "NEW_ACCOUNT"), "FILLED 7");
 
-        assertThat(fixture.output.referenceData.accounts().findId("NEW_ACCOUNT")).isNotNegative();
-        assertThat(fixture.output.referenceData.symbols().findId("NEW_SYMBOL")).isNotNegative();
+        ResultData.Exposures exposures =
+                (ResultData.Exposures) fixture.applyCommand(new Command.QueryExposure("NEW_ACCOUNT", true))
+                        .data();
+        assertThat(exposures.accounts().get(0).positions())
+                .extracting(position -> position.symbol() + " " + position.position())
+                .containsExactly("NEW_SYMBOL 6");
         assertThat(fixture.getActiveAlarms()).doesNotContain(Alarm.Kind.VENUE_BREAK);
         assertThat(fixture.output.alarms).noneMatch(alarm -> alarm.detail().contains("NEW_SYMBOL"));
     }
@@ -407,6 +412,13 @@ class SequencedSessionTest {
         link.fireTimer(200);
         assertThat(fixture.getExposure().workingNotional()).isZero();
         assertThat(fixture.getActiveAlarms()).isEmpty();
+    }
+
+    @Test
+    void venueThatConfirmsNothingGetsABoundedNumberOfHeartbeats() {
+        link.logOn();
+        IntStream.range(0, 17_000).forEach(count -> link.receive(InboundType.TEST_REQUEST, 0));
+        assertThat(link.takeMessages()).hasSize(16_384);
     }
 
     @Test

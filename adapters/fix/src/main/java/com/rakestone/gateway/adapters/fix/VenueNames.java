@@ -52,8 +52,7 @@ final class VenueNames {
     }
 
     int findSymbolId(ReferenceSnapshot referenceData, @Nullable FIXValue venueSymbol) {
-        return tryCopySymbol(venueSymbol) ? findId(referenceData.symbols())
-                : InboundMessage.UNKNOWN_ID;
+        return tryCopySymbol(venueSymbol) ? findId(referenceData.symbols()) : InboundMessage.UNKNOWN_ID;
     }
 
     /** Returns the gateway's name of {@code venueSymbol}, or "" if there is none. It is valid until the next call of any method. */
