@@ -105,6 +105,20 @@ Only the new builds ran with `order_path_cpus`, which `bench` sets. Loading the 
 arrived at 2 to 4 million entries a second, faster than it is applied. Both figures are from single runs on the shared machine. There, the rest of
 a start was the JVM, the command line and the configuration, and reading 4 MiB of each spare segment.
 
+## At 200 million entries
+
+Commit `a02a5fae` ran with `cluster start --set gateway.archive=discard` on an idle 32-vCPU machine, without reserved CPUs. In each trial, `load` sent 200,000 requests/s, a standby
+was killed, and `rakestone gateway` started it 20 s later. The rejoin lasts from that command until `/readyz` succeeds, so unlike the runs above it includes the launcher.
+Between the third and the fourth trial, `load` sent 800,000 requests/s for about seven minutes. No ledger was checked.
+
+| Entries, millions | 6.6 | 13 | 20 | 218 | 225 | 233 |
+|---|---|---|---|---|---|---|
+| Rejoin, s | 5.5 | 4.2 | 5.2 | 5.4 | 3.9 | 3.7 |
+| Longest wait of an order, ms | 27 | 24 | 23 | 16 | 11 | 20 |
+| Steal since the previous trial, s | At most 42 | 17 | 10 | 35, with the fill | 0.2 | 0.4 |
+
+The time does not grow with the day, but misses the target of 3 s. The two trials without steal were the fastest.
+
 ## What still grows
 
 - With random IDs, a merge that the receiver has not completed and digested is copied: about 400 MB every 25 million IDs, and 2.4 GB every 151 million.

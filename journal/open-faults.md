@@ -58,10 +58,9 @@ See [order-cache.md](order-cache.md) and [risk-desk.md](risk-desk.md).
 
 ## Catching up after an outage
 
-[catch-up.md](catch-up.md#on-an-idle-machine) has the runs.
+[catch-up.md](catch-up.md#at-200-million-entries) has the runs.
 
-- A standby that was down for 20 s rejoined in 2.8 and 3.0 s at 6 million entries; the target is 3 s. By calculation, an older snapshot and a longer event file add up to 1.2 s.
-  200 million entries were not measured. With random IDs, a large index merge during the outage is copied whole.
+- A standby that was down for 20 s rejoined in 3.7 to 5.5 s, equally at 7 and at 233 million entries; the target is 3 s. With random IDs, a large index merge during the outage is copied whole.
 - On a host without spare CPU time, a restarting gateway's JVM delays the primary beside it. At a load average of up to 65 on 32 vCPUs, orders waited over 2 s.
 
 ## A saturated group
@@ -97,7 +96,12 @@ See [open-notional.md](open-notional.md), [strategy-limits.md](strategy-limits.m
 - A bust or correction without an account and a symbol is not booked if its fill is older than the last 131,072, and a fill repeated after that many is booked twice.
 - With a constant Account in `order_tags`, a restore does not book the fills of orders that the backup lacks. Their alarm names the order.
 - If a venue rejects a cancel as unknown and then accepts its order, against the documented requirement, that is a venue break, and an operator must cancel the order at the venue.
-- Where ExecIDs repeat within one session, day, side and symbol, a bust or correction takes the terms of the latest fill with that ID.
+- Where ExecIDs repeat within one session, day, side and symbol, a bust or correction takes the terms of the latest fill with that ID. If the venue
+  also repeats the earlier fill under a new MsgSeqNum, it is booked twice. Both break the documented requirement of unique ExecIDs.
+- If a venue rewrites the Account field, a restore books the fills of orders that the backup lacks under the venue's account name.
+- Slots from timers and ResendRequests have no bound while a venue confirms nothing.
+- Up to 32 KiB of encoded orders can leave after their deadline or a halt, behind a full socket.
+- `config apply` accepts a FIX venue before the rolling restart. Its orders are acked for a second, and `day close` then waits for the session.
 - The heap estimate omits the session layer's tables: about 15 MiB for the executions, and 1 MiB for each busy session.
 
 ## The FIX adapter

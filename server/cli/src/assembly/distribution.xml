@@ -23,6 +23,8 @@
         <include>deploy/**</include>
         <include>docs/**</include>
         <include>benchmarks/bench/README.md</include>
+        <include>adapters/README.md</include>
+        <include>testing/README.md</include>
         <include>testing/*/README.md</include>
         <include>python/pyproject.toml</include>
         <include>python/src/rakestone/*</include>
