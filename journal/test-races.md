@@ -48,4 +48,5 @@ Only the last of these was observed.
 - `transfer-primary` is rightly refused while the target's disk is stalled for 250 ms, and three tests expect a transfer.
 - The invalid-frame test fails if its JVM stalls for the peer connection timeout, 600 ms, between handshake and frame.
 - `BenchEndToEndTest` twice found no request in doubt after `STALL_THEN_PAUSE`, while other work saturated the machine. An unplanned second takeover is the
-  likely cause. In 24 repetitions of that fault, 273 to 312 were in doubt.
+  likely cause. In 24 repetitions of that fault, 273 to 312 were in doubt. `bench` reported only the last takeover's count, and now reports the highest since the fault.
+  That this ends the failures is not confirmed.

@@ -92,10 +92,13 @@ final class RecoveryWatch {
     }
 
     private void recordTakeover(ReplicaStatus primary) {
-        long inDoubtCount = primary.replication()
-                .findLastTakeover()
-                .map(TakeoverReport::inDoubtCount)
-                .orElse(0L);
+        // Another takeover can have followed the first one since the previous poll.
+        long inDoubtCount = cluster.getGroupStatus(targets.get(0).getGroupId()).replicas().stream()
+                .flatMap(replica -> replica.replication().takeovers().stream())
+                .filter(report -> report.epoch() > previousEpoch)
+                .mapToLong(TakeoverReport::inDoubtCount)
+                .max()
+                .orElse(0);
         takeover = Optional.of(new FaultRecord.Takeover(System.nanoTime(), inDoubtCount));
         output.accept("takeover in " + getElapsedMs(injectionTimeNs) + " ms: replica " + primary.replicaId()
                 + " is the primary of epoch " + primary.epoch() + "; it checked " + inDoubtCount
