@@ -65,3 +65,5 @@ and Maven 3.8.7 could not instantiate its last version, 2.16.2.
 
 On two vCPUs of that machine, `mvn verify` took 1,613 s of CPU time with the first tags, and 1,427 s with all of them. The second run took 16:21.
 The ten minutes remain to be confirmed on an idle machine.
+
+A fresh clone of a8e1941d took **11:56**, and 997 s of user time, on two vCPUs of a machine that was running CI beside it. The target is missed; an idle machine was not measured.

@@ -47,6 +47,6 @@ Only the last of these was observed.
   `VenueProcessTest` and `GatewayProcessTest`.
 - `transfer-primary` is rightly refused while the target's disk is stalled for 250 ms, and three tests expect a transfer.
 - The invalid-frame test fails if its JVM stalls for the peer connection timeout, 600 ms, between handshake and frame.
-- `BenchEndToEndTest` twice found no request in doubt after `STALL_THEN_PAUSE`, while other work saturated the machine. An unplanned second takeover is the
-  likely cause. In 24 repetitions of that fault, 273 to 312 were in doubt. `bench` reported only the last takeover's count, and now reports the highest since the fault.
-  That this ends the failures is not confirmed.
+- `BenchEndToEndTest` four times found no request in doubt after `STALL_THEN_PAUSE`. **Wrong guess: an unplanned second takeover.** In one of ten repetitions, the gateway
+  logged 282 in doubt and `bench` read 0. A status query in the duty cycle that reconciled the last session showed every session trading, but not yet the takeover's record.
+  The query now completes the record first; ten more repetitions all read 279 to 295.

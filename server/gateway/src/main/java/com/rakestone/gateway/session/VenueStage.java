@@ -91,6 +91,8 @@ public final class VenueStage implements Agent, AutoCloseable {
 
     /** Returns this process's latest takeovers, oldest first. */
     public List<TakeoverReport> getRecentTakeovers() {
+        // An earlier task of this duty cycle may have reconciled the last session.
+        takeoverLog.poll(clock.nanoTime());
         return takeoverLog.getReports();
     }
 
