@@ -157,6 +157,20 @@ class SpareSessionTest {
         assertThat(main.queue.isStandingBy()).isFalse();
     }
 
+    @Test
+    void sessionBecomesASpareWhileTheDayIsClosing() {
+        EngineFixture closingGroup = new EngineFixture(createTopology());
+        SequencedLink lateSpare = new SequencedLink(closingGroup, SPARE_ID);
+        lateSpare.mainSessionId = SequencedLink.SESSION_ID;
+        closingGroup.applyCommand(new Command.CloseDay());
+
+        lateSpare.logOn();
+        lateSpare.fireTimer(200);
+
+        assertThat(closingGroup.getActiveAlarms()).isEmpty();
+        assertThat(lateSpare.queue.isStandingBy()).isTrue();
+    }
+
     private void openOrderOnSpare(TestOrder order) {
         fixture.failOver();
         spare.logOn();

@@ -46,9 +46,10 @@ final class SpareSessions {
         if (mainId == 0 || mainId == sessions.get(spareId, SessionTable.MAIN_SESSION_ID)) {
             return;
         }
+        long endOfDayRequestCount = sessions.get(spareId, SessionTable.IS_CLOSING);
         if (sessions.isSet(spareId, SessionTable.MAIN_SESSION_ID)
                 || layers.isSet(spareId, SequencedSessionTable.LAST_REQUEST_DAY)
-                || sessions.isSet(spareId, SessionTable.UNANSWERED_COUNT)
+                || sessions.get(spareId, SessionTable.UNANSWERED_COUNT) > endOfDayRequestCount
                 || mainId == spareId
                 || !sessions.isConfigured(mainId)
                 || sessions.isSet(mainId, SessionTable.MAIN_SESSION_ID)
