@@ -200,17 +200,20 @@ public final class VenueNode extends Node {
             if (run == null || run.dutyCycle().getAsInt() == 0) {
                 return 0;
             }
+            // QuickFIX/J catches a crash in onLogout, so this read can be the first to throw it.
+            publishNewRows(run.ledger());
+            return 1;
         } catch (SimulatedCrashException crash) {
             kill();
             return 0;
         }
-        for (LedgerRow row = run.ledger().readRow();
-                row != null;
-                row = run.ledger().readRow()) {
+    }
+
+    private void publishNewRows(LedgerReader ledger) {
+        for (LedgerRow row = ledger.readRow(); row != null; row = ledger.readRow()) {
             LedgerRow copy = new LedgerRow().copyFrom(row);
             rows.add(copy);
             cluster.notifyListeners(listener -> listener.onLedgerRow(this, copy));
         }
-        return 1;
     }
 }

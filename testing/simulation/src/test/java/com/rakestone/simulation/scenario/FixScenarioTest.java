@@ -1,5 +1,6 @@
 package com.rakestone.simulation.scenario;
 
+import com.rakestone.simulation.cluster.ClusterListener;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.checker.history.TraceRow;
@@ -114,6 +115,33 @@ class FixScenarioTest extends ClusterScenario {
 
         assertThat(listEvents(order)).extracting((Event event) -> event.reason).endsWith(Reason.UNSENT);
         assertThat(queryWorkingNotional()).isZero();
+    }
+
+    /** QuickFIX/J only logs an exception from {@code onLogout}, where cancel-on-disconnect writes the ledger. */
+    @Test
+    void venueStopsAfterACrashInTheLedgerWriteOfADisconnect() {
+        options.builder.fixVenues("ALPHA"::equals, List.of("sequence_reset=never"));
+        startCluster("cancel_on_disconnect=true");
+        TraceRow order = sendOrder();
+        awaitEvent(order, EventType.ACCEPTED);
+        ClusterListener faultInjector = new ClusterListener() {
+            @Override
+            public void onFrameSent(WireFrame frame) {
+                if (frame.hasType(WireFrame.Schema.FIX, '8')) {
+                    venue.crashAtNextWrite();
+                    cluster.resetConnections(primary, venue);
+                }
+            }
+        };
+
+        cluster.addListener(faultInjector);
+        sendOrder(strategy, venue, CROSSING_PRICE);
+        cluster.runUntil(() -> !venue.isRunning());
+        cluster.removeListener(faultInjector);
+        venue.start();
+
+        awaitEvent(order, EventType.CANCELED);
+        settleAndCheck();
     }
 
     private void startFixCluster(String... fixSettings) {
