@@ -48,6 +48,20 @@ class SequencedReportTest {
         assertNothingRemains();
     }
 
+    @Test
+    void gapFillThatADeposedPrimaryCouldNotJournalIsResolvedAtTheNextLogon() {
+        fixture.submitOrder(buy(2, 10, 20), fixture.wallClockNs + 20_000_000);
+        link.fireTimer(30);
+        fixture.failOver();
+        link.connect();
+        link.receive(LOGON, 0);
+        link.confirmSlots();
+
+        // Order 1 has no deadline, so its answer may only be late.
+        assertThat(takeRequests()).containsExactly("CANCEL 0 of 2");
+        assertEvents(link.receive(CANCEL_REJECTED, 2, Reason.UNKNOWN_ORDER), "CANCELED 2 SEND_DEADLINE");
+    }
+
     /** Counterexample A of journal/fix-sessions.md: a deposed primary delivers the order that its successor skipped. */
     @Test
     void gapFilledOrderMayStillExecute() {

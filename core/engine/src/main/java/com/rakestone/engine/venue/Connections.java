@@ -23,6 +23,7 @@ final class Connections {
     private final SessionHandler sessionHandler;
     private final JournalRestore restore;
     private final Slots slots;
+    private final LostRequests lostRequests;
 
     Connections(EngineServices services, SessionHandler sessionHandler, JournalRestore restore) {
         this.services = services;
@@ -32,6 +33,7 @@ final class Connections {
         group = services.state().group;
         layers = services.state().sequencedSessions;
         slots = new Slots(services);
+        lostRequests = new LostRequests(services, slots);
     }
 
     /** Each connection takes a new slot for its Logon, because the venue may have consumed that of the previous one. */
@@ -77,6 +79,7 @@ final class Connections {
             layers.setPhase(sessionId, Phase.OPEN);
             startReportTimeout(sessionId);
             restore.checkSession(sessionId, 0);
+            lostRequests.applyUnjournaledGapFills(sessionId);
             sessionHandler.markSessionUp(sessionId);
             sessionHandler.announceSpare(sessionId);
         }

@@ -49,6 +49,23 @@ final class LostRequests {
         cancelOrder(sentRequest, reason == Reason.NONE ? Reason.UNANSWERED_REQUEST : reason);
     }
 
+    /**
+     * Follows a recovery. An earlier primary may have written a gap fill and lost its entry, so each unanswered request
+     * that would be gap-filled now counts as gap-filled, without waiting for the report timeout.
+     */
+    void applyUnjournaledGapFills(int sessionId) {
+        long lastNumber = state.sequencedSessions.get(sessionId, SequencedSessionTable.LAST_ASSIGNED_NUMBER);
+        for (long number = state.requests.findNextNumber(sessionId, 0);
+                number != VenueQueue.NO_REQUEST && number <= lastNumber;
+                number = state.requests.findNextNumber(sessionId, number)) {
+            int request = state.requests.findRow(sessionId, number);
+            if (!sentRequests.isSet(sentRequests.findByNumber(sessionId, number), SentRequestTable.HAS_REPORT)
+                    && unsentRequests.findEndReason(request, services.context().wallClockNs) != Reason.NONE) {
+                applyGapFill(sessionId, number);
+            }
+        }
+    }
+
     /** {@code sentRequest} is a new order or a replace. */
     void cancelOrder(int sentRequest) {
         cancelOrder(sentRequest, Reason.UNANSWERED_REQUEST);

@@ -1,6 +1,5 @@
 package com.rakestone.simulation.scenario;
 
-import com.rakestone.simulation.cluster.ClusterListener;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.checker.history.TraceRow;
@@ -10,6 +9,7 @@ import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.simulation.cluster.ClusterListener;
 import com.rakestone.simulation.cluster.GatewayNode;
 import com.rakestone.simulation.cluster.Node;
 import com.rakestone.simulation.cluster.WireFrame;
