@@ -42,13 +42,21 @@ final class GroupsFixture {
     }
 
     GroupsFixture(int version) {
+        this(version, List.of("MAIN"));
+    }
+
+    GroupsFixture(int version, List<String> sharedAccounts) {
         groups = GROUP_IDS.stream()
-                .map(groupId -> new EngineFixture(createTopology(groupId, GROUP_IDS), version))
+                .map(groupId -> new EngineFixture(createTopology(groupId, GROUP_IDS, sharedAccounts), version))
                 .toList();
         exchangeMessages();
     }
 
     static Topology createTopology(int groupId, List<Integer> groupIds) {
+        return createTopology(groupId, groupIds, groupIds.isEmpty() ? List.of() : List.of("MAIN"));
+    }
+
+    private static Topology createTopology(int groupId, List<Integer> groupIds, List<String> sharedAccounts) {
         Topology base = EngineFixture.createTopology(Capacities.DEFAULTS);
         return new Topology(
                 base.rulesVersion(),
@@ -59,7 +67,9 @@ final class GroupsFixture {
                 new Topology.Sharing(
                         groupId,
                         Topology.Sharing.DEFAULT_MAX_WAIT_MS,
-                        groupIds.isEmpty() ? List.of() : List.of(new Topology.SharedAccount("MAIN", groupIds))));
+                        sharedAccounts.stream()
+                                .map(account -> new Topology.SharedAccount(account, groupIds))
+                                .toList()));
     }
 
     EngineFixture getGroup(int groupId) {

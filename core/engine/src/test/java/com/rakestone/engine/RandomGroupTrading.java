@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 
 /** Seeded traffic on one account and two symbols through four groups, with delayed and duplicated messages. */
@@ -55,12 +56,17 @@ final class RandomGroupTrading {
     }
 
     void runStep() {
+        runStep(this::runRareStep);
+    }
+
+    /** One step in 20 passes a random group ID to {@code rareStep}. */
+    void runStep(IntConsumer rareStep) {
         int groupId = random.nextInt(1, 5);
         int memberId = random.nextInt(2, 5);
         switch (random.nextInt(20)) {
             case 0, 1, 2 -> sendOrder(groupId);
             case 3 -> removeRandom(openOrders).ifPresent(this::finishOrder);
-            case 4 -> runRareStep(groupId);
+            case 4 -> rareStep.accept(groupId);
             case 5 -> groups.getGroup(groupId).advanceTime(random.nextLong(GroupsFixture.MAX_WAIT_NS / 2));
             case 6, 7, 8, 9, 10, 11, 12 -> groups.deliverMessages(HOME, memberId, 1 << random.nextInt(7));
             default -> groups.deliverMessages(memberId, HOME, 1 << random.nextInt(7));
@@ -83,6 +89,13 @@ final class RandomGroupTrading {
             openOrders.add(pending);
         }
         return hasOutcome;
+    }
+
+    void bustOldestFill(int groupId) {
+        fills.stream().filter(fill -> fill.groupId() == groupId).findFirst().ifPresent(fill -> {
+            fills.remove(fill);
+            bustFill(fill);
+        });
     }
 
     private void sendOrder(int groupId) {

@@ -37,6 +37,35 @@ class SharedLimitPropertyTest {
     }
 
     @Test
+    void memberCountsItsOwnBustsInTheOpenNotional() {
+        int memberId = 2;
+        for (long seed = 1; seed <= SEED_COUNT / 4; seed++) {
+            RandomGroupTrading trading = new RandomGroupTrading(seed, true);
+            GroupsFixture groups = trading.groups;
+            TYPES.forEach(type -> groups.setLimit(type, 1_000_000));
+            groups.setLimit(LimitType.MAX_OPEN_NOTIONAL, 3000);
+            for (int step = 0; step < 4 * STEP_COUNT; step++) {
+                List<Long> oldUsages = listPositionAllocations(groups).stream()
+                        .map(rows -> rows.get(memberId - 1).usage())
+                        .toList();
+                trading.runStep(groupId -> groups.getGroup(HOME).advanceTime(1));
+                List<List<ResultData.Allocation>> allocations = listPositionAllocations(groups);
+                for (int index = 0; index < allocations.size(); index++) {
+                    List<ResultData.Allocation> rows = allocations.get(index);
+                    if (rows.get(memberId - 1).usage() > oldUsages.get(index) && sumUsage(rows) > 0) {
+                        assertThat(sumOpenNotional(groups, "", 0))
+                                .as("seed %d, step %d", seed, step)
+                                .isLessThanOrEqualTo(3000);
+                    }
+                }
+                if (step % 200 == 0) {
+                    trading.bustOldestFill(memberId);
+                }
+            }
+        }
+    }
+
+    @Test
     void settledGroupsDecideLikeOneGroup() {
         for (long seed = 1; seed <= SEED_COUNT; seed++) {
             RandomGroupTrading trading = runSteps(seed);
@@ -123,13 +152,23 @@ class SharedLimitPropertyTest {
 
     private static boolean exceedsOpenNotional(GroupsFixture groups, TestOrder order, LimitType positionType) {
         long newQuantity = sumUsage(groups.getAllocations(positionType, order.symbol())) + order.quantity();
-        long notional = SYMBOLS.stream()
+        return newQuantity > 0 && sumOpenNotional(groups, order.symbol(), newQuantity) > getOpenNotionalLimit(groups);
+    }
+
+    private static List<List<ResultData.Allocation>> listPositionAllocations(GroupsFixture groups) {
+        return SYMBOLS.stream()
+                .flatMap(symbol -> POSITION_TYPES.stream().map(type -> groups.getAllocations(type, symbol)))
+                .toList();
+    }
+
+    /** Counts at least {@code newQuantity} of {@code orderSymbol}. */
+    private static long sumOpenNotional(GroupsFixture groups, String orderSymbol, long newQuantity) {
+        return SYMBOLS.stream()
                 .mapToLong(symbol -> getBandTop(groups, symbol)
                         * POSITION_TYPES.stream()
                                 .mapToLong(type -> sumUsage(groups.getAllocations(type, symbol)))
-                                .reduce(symbol.equals(order.symbol()) ? newQuantity : 0, Math::max))
+                                .reduce(symbol.equals(orderSymbol) ? newQuantity : 0, Math::max))
                 .sum();
-        return newQuantity > 0 && notional > getOpenNotionalLimit(groups);
     }
 
     private static long getOpenNotionalLimit(GroupsFixture groups) {

@@ -58,6 +58,14 @@ class SimulatorTest {
                         "event.DENIED.ALLOCATION_UNAVAILABLE");
     }
 
+    /** A change to the code can change a seed's run, so each also has a test of its own: {@code OverdraftTest}. */
+    @ParameterizedTest
+    @ValueSource(longs = 7_002_401_831L)
+    void regressionSeedPassesInThePerVenueLayout(long seed) {
+        assertThat(new Simulator(Layout.PER_VENUE, 1, 1).runSeeds(seed, 1).getFailuresBySeed())
+                .isEmpty();
+    }
+
     @Test
     void fixedSeedsPassWithFixVenues() {
         SimulationSummary summary =

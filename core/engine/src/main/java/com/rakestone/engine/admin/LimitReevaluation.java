@@ -70,6 +70,9 @@ final class LimitReevaluation {
                 work += WORK_PER_ACCOUNT;
             }
         }
+        if (!isPending()) {
+            allocations.finishReviews();
+        }
     }
 
     private void reviewPosition(int position) {

@@ -31,6 +31,7 @@ final class AllocationChecks implements SharedLimitChecks {
     private final OpenNotionalAnswerTable capAnswers;
     private final OpenNotionals openNotionals;
     private final Balances balances;
+    private final Overdrafts overdrafts;
     private final AccountGroupTable accountGroups;
     private final Mailbox mailbox;
     private final IntFunction<GroupRole> rolesByRow;
@@ -57,6 +58,7 @@ final class AllocationChecks implements SharedLimitChecks {
         capAnswers = shared.tables().openNotionalAnswers;
         openNotionals = shared.exposure().getOpenNotionals();
         balances = shared.balances();
+        overdrafts = new Overdrafts(shared.state());
         accountGroups = shared.tables().accountGroups;
         mailbox = shared.mailbox();
     }
@@ -80,7 +82,8 @@ final class AllocationChecks implements SharedLimitChecks {
         boolean isAdmissible = checkLimit(candidate, positionType, addedQuantity, outcome)
                 && (checkLimit(candidate, LimitType.MAX_GROSS_NOTIONAL, addedNotional, outcome)
                         || outcome.markNotional())
-                && checkLimit(candidate, LimitType.MAX_ORDERS_PER_SECOND, 1, outcome);
+                && checkLimit(candidate, LimitType.MAX_ORDERS_PER_SECOND, 1, outcome)
+                && checkOverdrafts(candidate, positionType, addedQuantity, outcome);
         isDeferred = isAdmissible && needsTransfer;
         while ((!isAdmissible || isDeferred) && lowRows.size() > lowRowCount) {
             lowRows.popInt();
@@ -131,6 +134,19 @@ final class AllocationChecks implements SharedLimitChecks {
         return fits || deferOrDeny(row, requested, outcome);
     }
 
+    /** Returns false after a denial. The overdraft's answer retries a deferred order, so that needs no request. */
+    private boolean checkOverdrafts(Candidate candidate, LimitType type, long addedQuantity, Outcome outcome) {
+        if (addedQuantity <= 0 || !overdrafts.blocksAccount(candidate.accountId)) {
+            return true;
+        }
+        if (!canWait || isHomeUnresponsive(candidate.accountId)) {
+            long usage = balances.getUsage(candidate.accountId, type, candidate.symbolId);
+            return outcome.deny(Reason.ALLOCATION_UNAVAILABLE, usage, usage, addedQuantity);
+        }
+        needsTransfer = true;
+        return true;
+    }
+
     /** An answer decides only the orders that arrived before its request. Later ones may follow a cancel elsewhere. */
     private boolean deferOrDeny(int row, long requested, Outcome outcome) {
         int answer = arrivalIndex <= allocations.get(row, REQUEST_INDEX) ? answers.findAnswer(row) : NO_ROW;
@@ -146,7 +162,9 @@ final class AllocationChecks implements SharedLimitChecks {
                 return false;
             }
         }
-        if (!canWait || answers.hasKind(answer, AllocationKind.GRANT_REACHABLE) || isHomeUnresponsive(row)) {
+        if (!canWait
+                || answers.hasKind(answer, AllocationKind.GRANT_REACHABLE)
+                || isHomeUnresponsive(allocations.getAccountId(row))) {
             return outcome.deny(
                     Reason.ALLOCATION_UNAVAILABLE, addSaturated(usage, balances.getUnused(row)), usage, requested);
         }
@@ -192,9 +210,8 @@ final class AllocationChecks implements SharedLimitChecks {
     }
 
     /** Orders that each waited for a lost home group would fill their strategy's in-flight window, and delay the rest. */
-    private boolean isHomeUnresponsive(int row) {
-        return mailbox.isUnresponsive(
-                accountGroups.getGroupId(allocations.getAccountId(row), AccountGroupTable.HOME_INDEX));
+    private boolean isHomeUnresponsive(int accountId) {
+        return mailbox.isUnresponsive(accountGroups.getGroupId(accountId, AccountGroupTable.HOME_INDEX));
     }
 
     private long getRowCapacity() {

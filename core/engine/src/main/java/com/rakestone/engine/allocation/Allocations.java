@@ -138,6 +138,11 @@ public final class Allocations {
         }
     }
 
+    /** Follows the last step of the pending reviews. */
+    public void finishReviews() {
+        home.answerPostponedOverdrafts();
+    }
+
     /** Follows an execution or a new opening position. */
     public void reviewPosition(int position) {
         int accountId = state.positions.getInt(position, PositionTable.ACCOUNT_ID);

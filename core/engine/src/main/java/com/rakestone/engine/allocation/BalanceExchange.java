@@ -89,6 +89,10 @@ final class BalanceExchange {
                         HolderTable.RECALLED_ROUND,
                         HolderTable.ANSWERED_ROUND)
                 .forEach(column -> holders.set(holder, column, 0));
+        int overdraft = state.shared.postponedOverdrafts.findRow(0, holder);
+        if (overdraft != NO_ROW) {
+            state.shared.postponedOverdrafts.deleteRow(overdraft);
+        }
         if (holders.isSet(holder, HolderTable.IS_FROZEN)) {
             transfers.sendMessage(holder, AllocationKind.FREEZE, 0);
         }

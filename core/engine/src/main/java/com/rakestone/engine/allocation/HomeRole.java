@@ -26,6 +26,7 @@ final class HomeRole implements GroupRole {
     private final AllocationTable allocations;
     private final HolderTable holders;
     private final KeyedTable unsettled;
+    private final KeyedTable postponedOverdrafts;
     private final PeerTable peers;
     private final EntryContext context;
     private final Balances balances;
@@ -40,6 +41,7 @@ final class HomeRole implements GroupRole {
         allocations = shared.tables().allocations;
         holders = shared.tables().holders;
         unsettled = shared.tables().unsettled;
+        postponedOverdrafts = shared.tables().postponedOverdrafts;
         peers = shared.tables().peers;
         context = shared.entry();
         cursor = shared.state().review;
@@ -90,12 +92,8 @@ final class HomeRole implements GroupRole {
         }
         switch (message.kind()) {
             case DEMAND -> demands.addDemand(holder, message.amount());
-            case REFILL -> sendGrant(row, holder, isWithholding() ? 0 : demands.getSurplus(row, 0));
-            case OVERDRAFT ->
-                sendGrant(
-                        row,
-                        holder,
-                        Math.max(0, Amounts.addSaturated(message.amount(), -transfers.getGranted(holder))));
+            case REFILL -> grantRefill(row, holder);
+            case OVERDRAFT -> grantOverdraft(row, holder, message.amount());
             case RELEASE -> transfers.applyRelease(holder, message.amount());
             case RETAIN, HELD -> transfers.bookGrant(holder, message.amount());
             case HELD_FROZEN -> holders.setFlag(holder, HolderTable.IS_FROZEN, true);
@@ -143,6 +141,14 @@ final class HomeRole implements GroupRole {
         }
     }
 
+    void answerPostponedOverdrafts() {
+        if (postponedOverdrafts.size() > 0) {
+            postponedOverdrafts.forEachRow(overdraft -> transfers.sendMessage(
+                    postponedOverdrafts.getInt(overdraft, KeyedTable.KEY), AllocationKind.GRANT, 0));
+            postponedOverdrafts.deleteAllRows();
+        }
+    }
+
     void fireDueTimer() {
         long reviewTimeNs = group.get(GroupTable.NEXT_ALLOCATION_REVIEW_NS);
         if (reviewTimeNs != 0 && reviewTimeNs <= context.journalTimeNs) {
@@ -187,11 +193,28 @@ final class HomeRole implements GroupRole {
                 || (group.isSet(GroupTable.JOURNAL_GENERATION) && deficits.hasFrozenMember(symbolRow));
     }
 
+    /** The answer lets the member use its other symbols' allocations again, so it follows the review that freezes them. */
+    private void grantOverdraft(int row, int holder, long usage) {
+        long amount = Math.max(0, Amounts.addSaturated(usage, -transfers.getGranted(holder)));
+        bookGrant(row, holder, amount);
+        if (cursor.isSet(ReviewTable.IS_PENDING) && balances.getCaps().isExhausted(row)) {
+            transfers.sendMessage(holder, AllocationKind.SHARE, amount);
+            postponedOverdrafts.findOrInsertRow(0, holder);
+        } else {
+            transfers.sendMessage(holder, AllocationKind.GRANT, amount);
+        }
+    }
+
+    private void grantRefill(int row, int holder) {
+        long amount = isWithholding() ? 0 : demands.getSurplus(row, 0);
+        bookGrant(row, holder, amount);
+        transfers.sendMessage(holder, AllocationKind.GRANT, amount);
+    }
+
     /** An overdraft is granted even into a deficit. The freeze then reaches the member before the grant does. */
-    private void sendGrant(int row, int holder, long amount) {
+    private void bookGrant(int row, int holder, long amount) {
         transfers.bookGrant(holder, amount);
         deficits.freezeOnDeficit(row);
-        transfers.sendMessage(holder, AllocationKind.GRANT, amount);
     }
 
     private void scheduleReview(int row) {

@@ -18,11 +18,13 @@ final class MemberRole implements GroupRole {
     private final Balances balances;
     private final KeyedTable postponedRecalls;
     private final WideRecalls wideRecalls;
+    private final Overdrafts overdrafts;
     private final IntConsumer recallAnswerer = this::answerRecall;
 
     MemberRole(AllocationContext shared) {
         this.shared = shared;
         wideRecalls = new WideRecalls(shared);
+        overdrafts = new Overdrafts(shared.state());
         allocations = shared.tables().allocations;
         balances = shared.balances();
         postponedRecalls = shared.tables().postponedRecalls;
@@ -43,7 +45,10 @@ final class MemberRole implements GroupRole {
         if (allocations.isBaseRow(row)) {
             IntStream.of(balances.findSymbolRowsBelow(row, 0)).forEach(this::reviewAllocation);
         } else if (balances.getUnused(row) < 0) {
+            overdrafts.setOverdrawn(row, true);
             sendRequest(row, AllocationKind.OVERDRAFT, balances.getUsage(row));
+        } else if (!allocations.isSet(row, REQUEST_INDEX)) {
+            overdrafts.setOverdrawn(row, false);
         }
     }
 
@@ -57,6 +62,7 @@ final class MemberRole implements GroupRole {
         switch (message.kind()) {
             case GRANT, GRANT_REMAINDER, GRANT_REACHABLE -> {
                 changeAmount(row, message.amount());
+                overdrafts.setOverdrawn(row, balances.getUnused(row) < 0);
                 shared.tables().answers.putAnswer(row, message.kind(), message.limitAmount(), message.usageElsewhere());
             }
             case SHARE -> changeAmount(row, message.amount());

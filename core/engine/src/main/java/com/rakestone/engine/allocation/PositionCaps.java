@@ -41,6 +41,11 @@ final class PositionCaps {
         return isCapped(allocations.getAccountId(row), allocations.getType(row));
     }
 
+    boolean isExhausted(int row) {
+        return isCapped(row)
+                && state.accounts.isSet(allocations.getAccountId(row), AccountTable.IS_OPEN_NOTIONAL_EXHAUSTED);
+    }
+
     /** Requires {@link #isCapped}. {@code position} may be {@code NO_ROW}. */
     long computeCap(int accountId, int symbolId, int position) {
         return state.accounts.isSet(accountId, AccountTable.IS_OPEN_NOTIONAL_EXHAUSTED)

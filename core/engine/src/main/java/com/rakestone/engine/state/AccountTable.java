@@ -76,6 +76,9 @@ public final class AccountTable extends NamedTable {
     /** The journal time until which the home group grants no surplus of this account's capped position limits. */
     public static final Column SURPLUS_PAUSE_END_NS = LAYOUT.addLong("surplus_pause_end_ns");
 
+    /** The account's allocations with {@link AllocationTable#IS_OVERDRAWN}. */
+    public static final Column OVERDRAFT_COUNT = LAYOUT.addLong("overdraft_count");
+
     AccountTable(int initialCapacity) {
         super(LAYOUT, NAME, NAME_HASH, initialCapacity);
     }

@@ -26,6 +26,9 @@ public final class AllocationState {
     /** The set of (recall scope, allocation) whose answer must follow a release of other symbols. */
     public final KeyedTable wideRecalls = new KeyedTable(KeyedTable.createKeyedLayout(), 0);
 
+    /** The set of (0, holder) whose overdraft is answered when the pending review of the limits has ended. */
+    public final KeyedTable postponedOverdrafts = new KeyedTable(KeyedTable.createKeyedLayout(), 0);
+
     void addTables(TableSet tables) {
         tables.addTable("account_groups", accountGroups)
                 .addTable("peers", peers)
@@ -38,6 +41,7 @@ public final class AllocationState {
                 .addTable("unsettled", unsettled)
                 .addTable("postponed_recalls", postponedRecalls)
                 .addTable("open_notional_answers", openNotionalAnswers)
-                .addTable("wide_recalls", wideRecalls);
+                .addTable("wide_recalls", wideRecalls)
+                .addTable("postponed_overdrafts", postponedOverdrafts);
     }
 }

@@ -28,6 +28,9 @@ public final class AllocationTable extends KeyedTable {
     /** In a member group: the allocations exceed the limit, so no order may add to the usage. */
     public static final Column IS_FROZEN = LAYOUT.addFlag("is_frozen");
 
+    /** In a member group: a position's usage has exceeded the allocation, and no answer has covered it yet. */
+    public static final Column IS_OVERDRAWN = LAYOUT.addFlag("is_overdrawn");
+
     /** The journal index of this group's unfinished request for allocation; 0 for none. */
     public static final Column REQUEST_INDEX = LAYOUT.addLong("request_index");
 

@@ -28,6 +28,9 @@ public final class PeerTable extends TopologyTable {
     /** This group was restored, and the peer has not repeated all its balances. */
     public static final Column IS_AWAITING_BALANCES = LAYOUT.addFlag("is_awaiting_balances");
 
+    /** The sum of {@link AccountTable#OVERDRAFT_COUNT} over the accounts whose home group is the peer. */
+    public static final Column OVERDRAFT_COUNT = LAYOUT.addLong("overdraft_count");
+
     PeerTable() {
         super(LAYOUT, 1);
     }
