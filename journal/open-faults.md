@@ -76,6 +76,8 @@ and their violations were not kept. [engine-thread-cost.md](engine-thread-cost.m
 See [open-notional.md](open-notional.md), [strategy-limits.md](strategy-limits.md), [valuations.md](valuations.md) and [self-trade-prevention.md](self-trade-prevention.md).
 
 - The groups' shares of the firm's limits are fixed. A group can deny orders while another has headroom, and while one is over its share, the others still use theirs.
+- In `per-venue`, the other groups trade within their allocations until the freeze that a bust causes reaches them, so they can add to its excess. This applies to position limits too.
+- With a limit on the open notional, a member group that has an unanswered overdraft and cannot reach the home group denies reducing orders too.
 - In `per-venue`, a strategy's limits apply in each group separately.
 - In `per-venue`, metrics, the live page and the firm's usage count unused position allocations as open notional. Near the firm's limit, those beyond the
   8,192 that one recall visits can deny an order that fits, and so can any of them for an account that does not span groups.

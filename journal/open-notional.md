@@ -30,7 +30,6 @@ The limit was at first refused for an account that spans groups. Only the last o
 
 The home group counts its own usage plus what it has granted as the symbol's worst case, which bounds the true one. A symbol's position limit is then at most
 its **cap**: the largest position that the headroom allows. Over the limit every cap is 0, as in the reduce-only mode, so a higher band or a bust is an ordinary cut.
-The members check nothing new.
 
 - **Base rows hold nothing**, because a grant for every symbol has no notional. A new limit recalls them, and until every member has answered, only reducing orders pass.
   So the first order of a symbol in a member group waits for a transfer.
@@ -41,6 +40,28 @@ The members check nothing new.
 
 Two versions denied orders that fitted. A surplus that was granted after a member's answer counted as usage, so surpluses now pause during such a recall. And a member
 chose the reason from its own copy of the position limit, which can lag, so the home group now states which limit binds.
+
+### A bust in a member group
+
+One of 100,056 seeds, `--layout per-venue --seed 7002401831`, broke promise 3: an ack took the open notional to 23,320 under a limit of 22,900.
+A member returned its unused allocation of AAA, and the home group granted that headroom for BBB. Meanwhile a bust took the member 10 beyond
+its allocation of AAA, an **overdraft**. It then acked the order for BBB, six entries after the bust in its own journal.
+
+The wrong assumption was that the members need check nothing new. With the other limits, an overdraft and the orders that it must stop share one
+allocation. The open notional joins all symbols, and the firm's joins all accounts. There were two gaps:
+
+| Gap | Fix |
+|---|---|
+| The member used its other allocations while the overdraft was unanswered. | Orders that add quantity wait for the answer: those of the account, or under the firm's limit those of every account with that home group. |
+| The home group answered at once, but froze the other symbols in a later review. The seed's order was acked in between. | If the account has no headroom, the answer follows the review. |
+
+Freezing every symbol in the overdraft's own entry was rejected by reasoning: under the firm's limit, that step would visit every position.
+The cost is that a member cannot tell which orders are reducing, so those wait too, and are denied if the home group is unreachable.
+
+The checks had almost no chance to find it. The ledger check exempts busts, and the journal check covers positions only if one group has all of the account's
+acks of a day; here the home group's venue was detached. `SharedLimitPropertyTest` checked the sums without busts, and an overdraft is a pending cut, which exempts them.
+It now also checks each ack of a member against that member's busts, which failed at its first seed before the fix. So did eight of the nine cases of
+`OverdraftTest`, including the firm's limit and a position load.
 
 ## Reduce-only
 
