@@ -1,5 +1,7 @@
 package com.rakestone.engine;
 
+import com.rakestone.protocol.RequestRecord;
+import com.rakestone.protocol.OutboundMessage;
 import static com.rakestone.engine.EventAssertions.assertDenied;
 import static com.rakestone.engine.EventAssertions.assertEvents;
 import static com.rakestone.engine.TestOrder.buy;
@@ -397,21 +399,52 @@ class SequencedSessionTest {
     }
 
     @Test
-    void detachedSessionKeepsItsExposureUntilALaterDay() {
+    void detachedSessionKeepsItsExposureUntilEveryVersionOfItsOrdersIsCanceled() {
         link.logOn();
         fixture.submitOrder(buy(1, 10, 20));
-        link.applyControl(SessionControlType.DISCONNECT);
-        closeDay();
-        fixture.applyCommand(new Command.DetachSessions(1));
+        fixture.replaceOrder(buy(2, 5, 20), 1);
+        detachSession();
+        fixture.applyCommand(new Command.OpenDay(SECOND_DAY));
         link.logOn();
+        link.fireTimer(200);
+
+        List<OutboundMessage> output = link.takeOutput();
+        assertThat(output)
+                .extracting(SequencedLink::describeMessage)
+                .containsExactly("7 CANCEL 0 of 1", "8 CANCEL 0 of 2", "9 TEST_REQUEST");
+        assertThat(RequestRecord.getTradingDay(output.get(0).getWords(), 0)).isEqualTo(EngineFixture.FIRST_DAY);
+
+        link.receive(CANCEL_REJECTED, 1, Reason.UNKNOWN_ORDER);
         link.fireTimer(200);
         assertThat(fixture.getExposure().workingNotional()).isEqualTo(200);
 
-        fixture.applyCommand(new Command.OpenDay(SECOND_DAY));
+        link.logOn();
+        link.fireTimer(200);
+        assertThat(link.takeMessages()).containsExactly("12 CANCEL 0 of 2", "13 TEST_REQUEST");
+        assertEvents(link.receive(CANCELED, 2));
         link.fireTimer(200);
         link.fireTimer(200);
         assertThat(fixture.getExposure().workingNotional()).isZero();
         assertThat(fixture.getActiveAlarms()).isEmpty();
+    }
+
+    @Test
+    void refusedCancelOfADetachedOrderIsRepeatedOnItsDayAndRaisesAnAlarmOnALaterOne() {
+        link.logOn();
+        fixture.submitOrder(buy(1, 10, 20));
+        detachSession();
+        link.logOn();
+        link.fireTimer(200);
+        link.takeMessages();
+        refuseCancelAndAwaitTimeout();
+        assertThat(link.takeMessages()).anyMatch(message -> message.endsWith("CANCEL 0 of 1"));
+        assertThat(fixture.getExposure().workingNotional()).isEqualTo(200);
+
+        fixture.applyCommand(new Command.OpenDay(SECOND_DAY));
+        refuseCancelAndAwaitTimeout();
+        assertThat(fixture.getExposure().workingNotional()).isZero();
+        assertThat(fixture.output.alarms)
+                .anyMatch(alarm -> alarm.detail().contains("could not cancel order 1 of strategy 1"));
     }
 
     @Test
@@ -510,6 +543,19 @@ class SequencedSessionTest {
                 .lastRequestNumber(0)
                 .maxRequestsPerSecond(0)
                 .sessionId(1));
+    }
+
+    private void detachSession() {
+        link.applyControl(SessionControlType.DISCONNECT);
+        closeDay();
+        fixture.applyCommand(new Command.DetachSessions(1));
+    }
+
+    private void refuseCancelAndAwaitTimeout() {
+        link.receive(CANCEL_REJECTED, 1, Reason.VENUE_REJECTED);
+        link.confirmSlots();
+        link.fireTimer(SequencedLink.REPORT_TIMEOUT_MS);
+        link.fireTimer(SequencedLink.REPORT_TIMEOUT_MS);
     }
 
     private void tradeOneOrder() {

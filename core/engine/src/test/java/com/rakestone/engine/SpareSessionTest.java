@@ -171,6 +171,18 @@ class SpareSessionTest {
         assertThat(lateSpare.queue.isStandingBy()).isTrue();
     }
 
+    @Test
+    void detachedSpareWithExposureStaysInTheTopology() {
+        openOrderOnSpare(buy(2, 10, 20));
+        fixture.applyCommand(new Command.CloseDay());
+        IntStream.rangeClosed(2, 4).forEach(venueId -> fixture.getVenue(venueId).confirmRequests());
+        fixture.applyCommand(new Command.DetachSessions(1));
+
+        Command removal = new Command.ApplyTopology(EngineFixture.createTopology(Capacities.DEFAULTS));
+
+        assertThat(fixture.sendCommand(removal).detail()).contains("session 5 (VENUE1) is detached");
+    }
+
     private void openOrderOnSpare(TestOrder order) {
         fixture.failOver();
         spare.logOn();

@@ -81,16 +81,22 @@ final class SessionChanges {
                                 .map(Topology.Route::sessionId))
                 .forEach(sessionId -> requireAgreementWithVenue(state, sessionId));
         for (Topology.Route route : current.routes()) {
-            if (sessions.isSet(route.sessionId(), SessionTable.IS_DETACHED)
-                    && !plannedRoutes.contains(route)
-                    && state.carriedExposure
-                            .streamSessionRows(route.sessionId())
-                            .findAny()
-                            .isPresent()) {
-                throw new CommandRefusal(sessions.describeSession(route.sessionId())
-                        + " is detached with reserved exposure, so the route of account '" + route.account()
-                        + "' must stay until the venue answers");
+            if (!plannedRoutes.contains(route)) {
+                String subject = "the route of account '" + route.account() + "'";
+                requireNoCarriedExposure(state, route.sessionId(), subject);
+                requireNoCarriedExposure(state, sessions.getInt(route.sessionId(), SessionTable.SPARE_SESSION_ID), subject);
             }
+        }
+        sessions.streamTopologyIds()
+                .filter(sessionId -> sessions.isSet(sessionId, SessionTable.MAIN_SESSION_ID) && !plannedIds.contains(sessionId))
+                .forEach(spareId -> requireNoCarriedExposure(state, spareId, "it"));
+    }
+
+    private static void requireNoCarriedExposure(State state, int sessionId, String subject) {
+        if (state.sessions.isSet(sessionId, SessionTable.IS_DETACHED)
+                && state.carriedExposure.streamSessionRows(sessionId).findAny().isPresent()) {
+            throw new CommandRefusal(state.sessions.describeSession(sessionId)
+                    + " is detached with reserved exposure, so " + subject + " must stay until the venue answers");
         }
     }
 

@@ -13,9 +13,12 @@ public final class OutboundSlotTable extends KeyedTable {
 
     /** A further slot of a cancel, which must not repeat the cancel's ID. */
     public static final Column IS_RETRY = LAYOUT.addFlag("is_retry");
+    /** The row in {@link DetachedOrderTable} that the slot cancels. It is valid while that row names this slot. */
+    public static final Column DETACHED_ORDER = LAYOUT.addRowNumber("detached_order");
+
     /** See {@link OutboundMessage.Type}. */
     public static final Column ARGUMENT = LAYOUT.addLong("argument");
-    /** 0 for a session message. */
+    /** 0 for a session message, and for the cancel of a detached order. */
     public static final Column REQUEST_NUMBER = LAYOUT.addLong("request_number");
 
     public static final Column WALL_CLOCK_NS = LAYOUT.addLong("wall_clock_ns");

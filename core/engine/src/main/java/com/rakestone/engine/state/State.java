@@ -22,6 +22,7 @@ public final class State {
     public final SequencedSessionTable sequencedSessions = new SequencedSessionTable();
     public final OutboundSlotTable outboundSlots = new OutboundSlotTable();
     public final RecentExecutionTable recentExecutions = new RecentExecutionTable(group);
+    public final DetachedOrderTable detachedOrders = new DetachedOrderTable();
     public final CarriedExposureTable carriedExposure = new CarriedExposureTable();
     public final RouteTable routes = new RouteTable();
     public final PermissionTable permissions = new PermissionTable();
@@ -124,7 +125,7 @@ public final class State {
                 .addTable("sequenced_sessions", sequencedSessions)
                 .addTable("outbound_slots", outboundSlots)
                 .addTable("sent_requests", sentRequests)
-                .addTable("recent_executions", recentExecutions);
+                .addTable("detached_orders", detachedOrders).addTable("recent_executions", recentExecutions);
         shared.addTables(tables);
     }
 

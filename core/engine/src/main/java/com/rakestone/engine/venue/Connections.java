@@ -24,6 +24,7 @@ final class Connections {
     private final JournalRestore restore;
     private final Slots slots;
     private final LostRequests lostRequests;
+    private final DetachedOrders detachedOrders;
 
     Connections(EngineServices services, SessionHandler sessionHandler, JournalRestore restore) {
         this.services = services;
@@ -34,6 +35,7 @@ final class Connections {
         layers = services.state().sequencedSessions;
         slots = new Slots(services);
         lostRequests = new LostRequests(services, slots);
+        detachedOrders = new DetachedOrders(services);
     }
 
     /** Each connection takes a new slot for its Logon, because the venue may have consumed that of the previous one. */
@@ -80,6 +82,7 @@ final class Connections {
             startReportTimeout(sessionId);
             restore.checkSession(sessionId, 0);
             lostRequests.applyUnjournaledGapFills(sessionId);
+            detachedOrders.repeatCancels(sessionId);
             sessionHandler.markSessionUp(sessionId);
             sessionHandler.announceSpare(sessionId);
         }

@@ -87,13 +87,19 @@ public final class SequencedQueue implements OutboundQueue {
         int row = slots.findRow(sessionId, slot);
         long number = slots.get(row, OutboundSlotTable.REQUEST_NUMBER);
         int request = number == 0 ? NO_ROW : state.requests.findRow(sessionId, number);
-        boolean isSkipped = request == NO_ROW && (isResent || number != 0);
+        int detachedOrder = slots.getInt(row, OutboundSlotTable.DETACHED_ORDER);
+        boolean isSkipped = detachedOrder == NO_ROW
+                ? request == NO_ROW && (isResent || number != 0)
+                : !state.detachedOrders.hasSlot(detachedOrder, sessionId, slot);
         target.reset(
                 isSkipped ? OutboundMessage.Type.GAP_FILL : slots.getType(row),
                 slot,
                 slots.get(row, OutboundSlotTable.ARGUMENT),
                 slots.get(row, OutboundSlotTable.WALL_CLOCK_NS),
                 isResent);
+        if (detachedOrder != NO_ROW && !isSkipped) {
+            state.detachedOrders.copyCancel(detachedOrder, target.getWords(), target.getOffset());
+        }
         if (request == NO_ROW) {
             return;
         }

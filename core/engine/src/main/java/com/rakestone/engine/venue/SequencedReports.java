@@ -32,6 +32,7 @@ final class SequencedReports {
     private final JournalRestore restore;
     private final Slots slots;
     private final LostRequests lostRequests;
+    private final DetachedOrders detachedOrders;
     private final SequencedExecutions executions;
 
     /** {@code message} holds each message while it is applied. */
@@ -51,6 +52,7 @@ final class SequencedReports {
         sentRequests = state.sentRequests;
         lifecycle = services.lifecycle();
         lostRequests = new LostRequests(services, slots);
+        detachedOrders = new DetachedOrders(services);
         executions = new SequencedExecutions(services, message, reports);
         report.message = message;
     }
@@ -76,6 +78,9 @@ final class SequencedReports {
         if (order == NO_ROW && isReportOfAbsentOrder()) {
             raiseBreak("order " + message.clientOrderId + " of strategy " + message.strategyId
                     + " is live, after its cancel was rejected as unknown");
+        }
+        if (order == NO_ROW) {
+            detachedOrders.applyReport(sessionId, message);
         }
         if (message.isExecution()) {
             executions.applyExecution(sessionId, order);

@@ -33,6 +33,7 @@ final class SequencedTimers {
     private final Connections connections;
     private final Slots slots;
     private final LostRequests lostRequests;
+    private final DetachedOrders detachedOrders;
     private final SessionOrders sessionOrders;
     private final SessionResets resets;
 
@@ -47,13 +48,15 @@ final class SequencedTimers {
         layers = state.sequencedSessions;
         slots = new Slots(services);
         lostRequests = new LostRequests(services, slots);
+        detachedOrders = new DetachedOrders(services);
         sessionOrders = new SessionOrders(services);
         resets = new SessionResets(services);
     }
 
     void applyTimer(int sessionId) {
         slots.dropStaleRequests(sessionId);
-        if (layers.getPhase(sessionId) == Phase.OPEN && slots.isDailyResetDue(sessionId)) {
+        boolean isDetached = sessions.isSet(sessionId, SessionTable.IS_DETACHED);
+        if (layers.getPhase(sessionId) == Phase.OPEN && !isDetached && slots.isDailyResetDue(sessionId)) {
             // A reset discards the reports that the venue holds, so it follows a complete recovery.
             layers.setFlag(sessionId, SequencedSessionTable.IS_RESET_PENDING, true);
             connections.logOut(sessionId);
@@ -65,7 +68,9 @@ final class SequencedTimers {
             // A SessionDownEntry can follow the entry that opened the session.
             sessionHandler.markSessionUp(sessionId);
             expireRequests(sessionId);
-            releaseDetachedSession(sessionId);
+            if (isDetached) {
+                releaseDetachedSession(sessionId);
+            }
         }
         if (sessions.isSet(sessionId, IS_CLOSING) || sessions.isSet(sessionId, IS_RESYNC_REQUESTED)) {
             endOrders(sessionId);
@@ -97,16 +102,16 @@ final class SequencedTimers {
         long timeoutMs = layers.get(sessionId, SequencedSessionTable.REPORT_TIMEOUT_MS);
         if (hasElapsed(sessionId, SequencedSessionTable.CHECKPOINT_TIME_NS, timeoutMs)
                 && !layers.isSet(sessionId, GAP_END_NUMBER)) {
-            lostRequests.expireRequests(sessionId, layers.get(sessionId, SequencedSessionTable.CHECKPOINT_SLOT));
+            long lastSlot = layers.get(sessionId, SequencedSessionTable.CHECKPOINT_SLOT);
+            lostRequests.expireRequests(sessionId, lastSlot);
+            detachedOrders.expireCancels(sessionId, lastSlot);
             connections.startReportTimeout(sessionId);
         }
     }
 
-    /** A detached session's orders are deleted and cannot be canceled, so their exposure waits for a later day. */
     private void releaseDetachedSession(int sessionId) {
-        if (sessions.isSet(sessionId, SessionTable.IS_DETACHED)
-                && layers.get(sessionId, SequencedSessionTable.LAST_REQUEST_DAY) != state.group.getTradingDay()
-                && !sessions.isSet(sessionId, IS_RESYNC_REQUESTED)) {
+        detachedOrders.sendCancels(sessionId);
+        if (!detachedOrders.hasOrders(sessionId) && !sessions.isSet(sessionId, IS_RESYNC_REQUESTED)) {
             resets.resetSession(sessionId, 0);
         }
     }
@@ -116,7 +121,7 @@ final class SequencedTimers {
         boolean isResync = sessions.isSet(sessionId, IS_RESYNC_REQUESTED);
         long endOfDayCount = sessions.get(sessionId, IS_CLOSING);
         boolean isOpen = layers.getPhase(sessionId) == Phase.OPEN;
-        if (sessions.get(sessionId, UNANSWERED_COUNT) > endOfDayCount || (isResync && !isOpen)) {
+        if (sessions.get(sessionId, UNANSWERED_COUNT) > endOfDayCount || (isResync && (!isOpen || detachedOrders.hasOrders(sessionId)))) {
             return;
         }
         Reason reason = isResync ? Reason.VENUE_BREAK : Reason.DAY_EXPIRED;

@@ -122,6 +122,9 @@ public final class SessionResets {
 
     /** The day is closed, so no order waits for this entry, whose work grows with the session's orders. */
     private void detachSession(int sessionId) {
+        if (sessions.isSequenced(sessionId)) {
+            new DetachedOrders(services).recordOrders(sessionId);
+        }
         // Orders come first, because retiring a pending replace would lower the reservation.
         sessionOrders.finishOrders(sessionId, Integer.MAX_VALUE, carriedExposure::carryOrder);
         sessionOrders.retireRequests(sessionId, Long.MAX_VALUE, Integer.MAX_VALUE);

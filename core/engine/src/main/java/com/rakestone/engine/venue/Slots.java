@@ -60,7 +60,7 @@ final class Slots {
 
     /** Gives slots to the waiting requests, in order, while the session is open and the window has room. */
     void assignRequestSlots(int sessionId) {
-        // With a spare, a detached session can have requests. A slot would keep it detached for the whole day.
+        // With a spare, a detached session can have requests, which move to the spare.
         if (layers.getPhase(sessionId) != Phase.OPEN
                 || isDailyResetDue(sessionId)
                 || state.sessions.isSet(sessionId, SessionTable.IS_DETACHED)) {
@@ -111,6 +111,10 @@ final class Slots {
 
     long getUnconfirmedCount(int sessionId) {
         return layers.get(sessionId, NEXT_SLOT) - layers.get(sessionId, CONFIRMED_SLOT) - 1;
+    }
+
+    long countFreeSlots(int sessionId) {
+        return Math.max(0, computeWindow(sessionId) - getUnconfirmedCount(sessionId));
     }
 
     /** Returns whether the day needs a Logon with ResetSeqNumFlag. None may follow the day's first request. */

@@ -66,8 +66,8 @@ final class OutboundStream {
         long endPosition = tail.getPlain();
         for (long position = head.getAcquire(); position < endPosition; position++) {
             OutboundMessage message = getMessage(position);
-            if (message.hasRequest()
-                    && queue.isWithheld(RequestRecord.getNumber(message.getWords(), message.getOffset()), 0)) {
+            long number = message.hasRequest() ? RequestRecord.getNumber(message.getWords(), message.getOffset()) : 0;
+            if (number != 0 && queue.isWithheld(number, 0)) {
                 RequestRecord.markWithheld(message.getWords(), message.getOffset());
             }
         }

@@ -9,7 +9,6 @@ import com.rakestone.simulation.cluster.ClusterOptions;
 import com.rakestone.simulation.cluster.Operator;
 import com.rakestone.simulation.cluster.ReplicaGroup;
 import com.rakestone.simulation.cluster.SimulatedCluster;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -30,9 +29,6 @@ final class DayOperations {
 
     /** The latest day that every group has opened. */
     private int commonDay = ClusterOptions.FIRST_TRADING_DAY;
-
-    /** A day that must not reopen; 0 if none. */
-    private int finalDay;
 
     DayOperations(SimulatedCluster cluster, Consumer<String> counter) {
         this.cluster = cluster;
@@ -58,15 +54,7 @@ final class DayOperations {
         cluster.runUntil(() -> cluster.getGroups().stream().allMatch(ReplicaGroup::isDayClosed));
     }
 
-    /** A detached FIX session cannot cancel its orders, so it stays down until a later day. */
-    void forbidReopening() {
-        finalDay = Collections.max(daysByGroupId.values());
-    }
-
     void reopenDay() {
-        if (daysByGroupId.containsValue(finalDay)) {
-            return;
-        }
         Outcomes.listDoneResults(
                         () -> createRoll().reopenDay(operator.createOrigin()).groupResults())
                 .forEach(result -> closedGroupIds.remove(result.groupId()));

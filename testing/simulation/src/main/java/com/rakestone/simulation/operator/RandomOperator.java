@@ -112,27 +112,12 @@ public final class RandomOperator {
         days.awaitClosedDay();
     }
 
-    /**
-     * A FIX venue has no cancel port, and must keep its sequence numbers. A reset discards the venue's unsent reports, and
-     * an idle spare fetches them only once a minute, so with either no order may outlive its day.
-     */
-    private boolean isSupportedByFix(Operation operation, VenueNode venue) {
-        return switch (operation) {
-            case DIRECT_CANCEL, LEDGER_LOSS -> false;
-            case DAY_CLOSE_WITH_DEAD_VENUE ->
-                cluster.getConfiguration().getVenue(venue.getId()).getFix().sequenceReset()
-                                == FixVenueSettings.SequenceReset.NEVER
-                        && cluster.getConfiguration().sessions().stream()
-                                .allMatch(session -> session.getMainSessionId().isEmpty());
-            default -> true;
-        };
-    }
-
     private void runOperation(Operation operation) {
         Operator operator = cluster.getOperator();
         ReplicaGroup group = Choices.pickElement(random, cluster.getGroups());
         VenueNode venue = Choices.pickElement(random, cluster.getVenues());
-        if (venue.isFix() && !isSupportedByFix(operation, venue)) {
+        // A FIX venue has no cancel port, and must keep its sequence numbers.
+        if (venue.isFix() && (operation == Operation.DIRECT_CANCEL || operation == Operation.LEDGER_LOSS)) {
             return;
         }
         LOG.info("Operator: {} (group={}, venue={})", operation, group.id(), venue);

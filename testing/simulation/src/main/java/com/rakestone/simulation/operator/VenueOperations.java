@@ -72,9 +72,6 @@ final class VenueOperations {
         days.closeDay();
         if (executeForVenue(venue, new Command.DetachSessions(venue.getId()), "SESSION_DETACHED")) {
             invariants.getResets().recordDetach(venue);
-            if (venue.isFix()) {
-                days.forbidReopening();
-            }
         }
     }
 
@@ -85,14 +82,9 @@ final class VenueOperations {
                 releaseRetiredSessions();
                 cluster.runFor(RESYNC_INTERVAL);
                 return areSessionsLoggedOn(session ->
-                        !session.hasBreak() && (!session.isDown() || isFix(session)) && session.unansweredCount() == 0);
+                        !session.hasBreak() && !session.isDown() && session.unansweredCount() == 0);
             });
         }
-    }
-
-    /** A detached FIX session is down until the next day, which opens after the breaks have ended. */
-    private boolean isFix(EngineSummary.Session session) {
-        return cluster.getConfiguration().getVenue(session.venue()).isFix();
     }
 
     /** A removed session keeps its venue's old address. Its alarm asks for this command, which ends no break. */

@@ -1,5 +1,6 @@
 package com.rakestone.simulation.scenario;
 
+import com.rakestone.venue.ledger.LedgerRow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.checker.history.TraceRow;
@@ -144,6 +145,34 @@ class FixScenarioTest extends ClusterScenario {
         settleAndCheck();
     }
 
+    @Test
+    void returningVenueCancelsTheOrderOfADetachedSession() {
+        startFixCluster();
+        TraceRow order = sendOrder();
+        awaitEvent(order, EventType.ACCEPTED);
+        venue.kill();
+        executeCommand(new Command.CloseDay());
+        executeCommand(new Command.DetachSessions(venue.getId()));
+        invariants.getResets().recordDetach(venue);
+        openNextDay();
+
+        venue.start();
+        cluster.runUntil(() -> queryWorkingNotional() == 0);
+
+        assertThat(venue.listRows(LedgerRowType.CANCELED))
+                .extracting(LedgerRow::getOrderId)
+                .containsExactly(order.clientOrderId);
+        settleAndCheck();
+    }
+
+    private void openNextDay() {
+        executeCommand(new Command.CloseDay());
+        cluster.runUntil(group::isDayClosed);
+        int nextDay = group.findPrimary().orElseThrow().getEngine().getTradingDay() + 1;
+        executeCommand(new Command.OpenDay(nextDay));
+        cluster.announceTradingDay(nextDay);
+    }
+
     private void startFixCluster(String... fixSettings) {
         options.builder.fixVenues("ALPHA"::equals, List.of(fixSettings));
         startCluster();
@@ -154,10 +183,7 @@ class FixScenarioTest extends ClusterScenario {
     /** Opens the next day, and returns the successor that logs on before the paused primary's reset is read. */
     private GatewayNode overtakeReset() {
         startFixCluster();
-        executeCommand(new Command.CloseDay());
-        cluster.runUntil(group::isDayClosed);
-        executeCommand(new Command.OpenDay(primary.getEngine().getTradingDay() + 1));
-        cluster.announceTradingDay(primary.getEngine().getTradingDay());
+        openNextDay();
         delayNextLogon();
         GatewayNode successor = awaitTakeover();
         cluster.runUntil(() -> venue.findLoggedOnHost(SESSION_ID).equals(Optional.of(successor.getHost())));

@@ -1,0 +1,66 @@
+package com.rakestone.engine.state;
+
+import com.rakestone.engine.table.Column;
+import com.rakestone.engine.table.KeyedTable;
+import com.rakestone.engine.table.RowLayout;
+import com.rakestone.engine.table.Hashes;
+import com.rakestone.protocol.RequestRecord;
+import java.util.stream.IntStream;
+
+/**
+ * The fields of a cancel for each deleted order of a detached sequenced session, keyed by strategy, day and client order
+ * ID. An order with unanswered replaces has a row for each ID that it may have at the venue.
+ */
+public final class DetachedOrderTable extends KeyedTable {
+    private static final RowLayout LAYOUT = createKeyedLayout();
+
+    public static final Column SESSION_ID = LAYOUT.addBits("session_id", Short.SIZE);
+    public static final Column TRADING_DAY = LAYOUT.addBits("trading_day", Integer.SIZE);
+    private static final Column ACCOUNT_ID = LAYOUT.addRowNumber("account_id");
+    private static final Column QUANTITY = LAYOUT.addLong("quantity");
+    private static final Column ATTRIBUTES = LAYOUT.addLong("attributes");
+
+    /** The slot of the latest cancel; 0 if a cancel is due. */
+    public static final Column SLOT = LAYOUT.addLong("slot");
+
+    DetachedOrderTable() {
+        super(LAYOUT, 0);
+    }
+
+    public void addOrder(OrderTable orders, int order, int tradingDay, long clientOrderId) {
+        int row = findOrInsertRow(orders.getInt(order, OrderTable.STRATEGY_ID), computeKey(tradingDay, clientOrderId));
+        set(row, SESSION_ID, orders.get(order, OrderTable.SESSION_ID));
+        set(row, TRADING_DAY, tradingDay);
+        set(row, ACCOUNT_ID, orders.get(order, OrderTable.ACCOUNT_ID));
+        set(row, QUANTITY, orders.get(order, OrderTable.QUANTITY));
+        set(row, ATTRIBUTES, orders.get(order, OrderTable.ATTRIBUTES));
+    }
+
+    public int findOrder(int strategyId, int tradingDay, long clientOrderId) {
+        return findRow(strategyId, computeKey(tradingDay, clientOrderId));
+    }
+
+    public IntStream streamSessionRows(int sessionId) {
+        return streamRows().filter(row -> getInt(row, SESSION_ID) == sessionId);
+    }
+
+    public boolean hasSlot(int row, int sessionId, long slot) {
+        return getInt(row, SESSION_ID) == sessionId && get(row, SLOT) == slot;
+    }
+
+    public long getClientOrderId(int row) {
+        return get(row, KEY) - computeKey(getInt(row, TRADING_DAY), 0);
+    }
+
+    /** Writes the {@link RequestRecord} of the row's cancel, whose request number is 0. */
+    public void copyCancel(int row, long[] words, int offset) {
+        RequestRecord.putHeader(words, offset, 0, RequestRecord.CANCEL, getInt(row, OWNER), NO_ROW);
+        RequestRecord.putIds(words, offset, getClientOrderId(row), 0, getInt(row, ACCOUNT_ID), getInt(row, TRADING_DAY));
+        RequestRecord.putTerms(words, offset, get(row, QUANTITY), 0, get(row, ATTRIBUTES));
+        RequestRecord.putSendDeadline(words, offset, 0);
+    }
+
+    private static long computeKey(int tradingDay, long clientOrderId) {
+        return clientOrderId + Hashes.combineHash(0, tradingDay);
+    }
+}

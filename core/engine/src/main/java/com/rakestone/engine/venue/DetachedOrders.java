@@ -1,0 +1,121 @@
+package com.rakestone.engine.venue;
+
+import static com.rakestone.engine.state.DetachedOrderTable.SLOT;
+import static com.rakestone.engine.state.DetachedOrderTable.TRADING_DAY;
+
+import com.rakestone.engine.api.Alarm;
+import com.rakestone.engine.api.VenueQueue;
+import com.rakestone.engine.order.EngineServices;
+import com.rakestone.engine.state.DetachedOrderTable;
+import com.rakestone.engine.state.OrderTable;
+import com.rakestone.engine.state.OutboundSlotTable;
+import com.rakestone.engine.state.RequestTable;
+import com.rakestone.engine.state.SequencedSessionTable;
+import com.rakestone.engine.state.State;
+import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.OutboundMessage;
+import com.rakestone.protocol.sbe.InboundType;
+import com.rakestone.protocol.sbe.Reason;
+
+/**
+ * Cancels the deleted orders of a detached sequenced session when its venue returns. The venue does not learn that the
+ * gateway's trading day has ended, so they could still fill. See journal/fix-sessions.md.
+ */
+final class DetachedOrders {
+    private final EngineServices services;
+    private final State state;
+    private final DetachedOrderTable rows;
+    private final Slots slots;
+
+    DetachedOrders(EngineServices services) {
+        this.services = services;
+        state = services.state();
+        rows = state.detachedOrders;
+        slots = new Slots(services);
+    }
+
+    /** Must precede the deletion of the session's orders and requests. */
+    void recordOrders(int sessionId) {
+        int tradingDay = state.group.getTradingDay();
+        OrderTable orders = state.orders;
+        new SessionOrders(services)
+                .finishOrders(
+                        sessionId,
+                        Integer.MAX_VALUE,
+                        order -> rows.addOrder(orders, order, tradingDay, orders.getCurrentId(order)));
+        for (long number = state.requests.findNextNumber(sessionId, 0);
+                number != VenueQueue.NO_REQUEST;
+                number = state.requests.findNextNumber(sessionId, number)) {
+            int sentRequest = state.sentRequests.findByNumber(sessionId, number);
+            if (state.sentRequests.getKind(sentRequest) == RequestTable.REPLACE) {
+                long replaceId = state.getRequestId(state.sentRequests.getRequest(sentRequest));
+                rows.addOrder(orders, state.sentRequests.getOrder(sentRequest), tradingDay, replaceId);
+            }
+        }
+    }
+
+    boolean hasOrders(int sessionId) {
+        return rows.streamSessionRows(sessionId).findAny().isPresent();
+    }
+
+    /** Sends the due cancels that fit the window of the open session. */
+    void sendCancels(int sessionId) {
+        int[] dueRows = rows.streamSessionRows(sessionId)
+                .filter(row -> !rows.isSet(row, SLOT))
+                .limit(slots.countFreeSlots(sessionId))
+                .toArray();
+        for (int row : dueRows) {
+            rows.set(row, SLOT, state.sequencedSessions.get(sessionId, SequencedSessionTable.NEXT_SLOT));
+            int slotRow = slots.assignSlot(sessionId, OutboundMessage.Type.CANCEL, rows.getClientOrderId(row));
+            state.outboundSlots.set(slotRow, OutboundSlotTable.DETACHED_ORDER, row);
+        }
+        if (dueRows.length > 0) {
+            slots.sendTestRequest(sessionId);
+        }
+    }
+
+    /** Deletes the row that {@code message} names, if it shows that the venue has no open order with that ID. */
+    void applyReport(int sessionId, InboundMessage message) {
+        int row = rows.findOrder(message.strategyId, message.tradingDay, message.clientOrderId);
+        boolean isFinished = message.type == InboundType.CANCELED
+                || (message.type == InboundType.CANCEL_REJECTED
+                        && rows.isSet(row, SLOT)
+                        && (message.reason == Reason.UNKNOWN_ORDER || message.reason == Reason.TOO_LATE));
+        if (isFinished && rows.get(row, DetachedOrderTable.SESSION_ID) == sessionId) {
+            rows.deleteRow(row);
+        }
+    }
+
+    /** Makes every unanswered cancel due again, because the numbering may have restarted since its slot. */
+    void repeatCancels(int sessionId) {
+        rows.streamSessionRows(sessionId).forEach(row -> rows.set(row, SLOT, 0));
+    }
+
+    /**
+     * Repeats the refused or unanswered cancels up to {@code lastSlot}. A venue may refuse those of an earlier day
+     * permanently, so they raise an alarm instead.
+     */
+    void expireCancels(int sessionId, long lastSlot) {
+        int[] expiredRows = rows.streamSessionRows(sessionId)
+                .filter(row -> rows.isSet(row, SLOT) && rows.get(row, SLOT) <= lastSlot)
+                .toArray();
+        for (int row : expiredRows) {
+            if (rows.get(row, TRADING_DAY) == state.group.getTradingDay()) {
+                rows.set(row, SLOT, 0);
+            } else {
+                raiseAlarm(sessionId, row);
+                rows.deleteRow(row);
+            }
+        }
+    }
+
+    private void raiseAlarm(int sessionId, int row) {
+        services.alarms()
+                .raiseOnce(
+                        Alarm.Kind.MALFORMED_ENTRY,
+                        state.sessions.describeSession(sessionId) + " could not cancel order "
+                                + rows.getClientOrderId(row) + " of strategy " + rows.get(row, DetachedOrderTable.OWNER)
+                                + " from tradingDay " + rows.get(row, TRADING_DAY)
+                                + "; check the open orders at the venue");
+    }
+}
