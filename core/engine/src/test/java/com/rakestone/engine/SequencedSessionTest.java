@@ -275,6 +275,24 @@ class SequencedSessionTest {
     }
 
     @Test
+    void resetWaitsUntilTheMessagesOfAnEarlierConnectionHaveExpired() {
+        link.resetPolicy = SequenceResetPolicy.LOGON_FLAG;
+        tradeOneOrder();
+        link.fireTimer(1000);
+        link.connect();
+        link.receive(LOGON, 0);
+        link.receive(RESEND_REQUEST, 4);
+        link.confirmSlots();
+        openNextDay();
+
+        link.fireTimer(179_000);
+        assertThat(link.queue.getPhase()).isEqualTo(Phase.OPEN);
+
+        link.fireTimer(1000);
+        assertThat(link.queue.getPhase()).isNotEqualTo(Phase.OPEN);
+    }
+
+    @Test
     void reportsOfThePreviousDayAreRecoveredBeforeTheResetFlag() {
         link.resetPolicy = SequenceResetPolicy.LOGON_FLAG;
         tradeOneOrder();

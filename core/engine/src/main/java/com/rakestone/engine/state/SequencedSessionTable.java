@@ -60,6 +60,9 @@ public final class SequencedSessionTable extends SmallTable {
     /** When the session last stopped being open. */
     public static final Column LAST_OPEN_TIME_NS = LAYOUT.addLong("last_open_time_ns");
 
+    /** Until then, an earlier connection may still deliver a message, whose number a reset would make valid again. */
+    public static final Column EARLIEST_RESET_TIME_NS = LAYOUT.addLong("earliest_reset_time_ns");
+
     public static final Column LAST_SLOT_TIME_NS = LAYOUT.addLong("last_slot_time_ns");
     public static final Column RETRY_TIME_NS = LAYOUT.addLong("retry_time_ns");
     /** NEXT_INBOUND_NUMBER at RETRY_TIME_NS. */

@@ -171,6 +171,9 @@ final class InboundSequence {
                     sessionId, "the venue requests " + message.argument + " again, and had confirmed " + confirmedSlot);
             return false;
         }
+        if (message.argument < layers.get(sessionId, LOGON_SLOT)) {
+            slots.deferDailyReset(sessionId);
+        }
         layers.add(sessionId, SequencedSessionTable.RESEND_COUNT, 1);
         layers.set(sessionId, SequencedSessionTable.RESEND_BEGIN_SLOT, message.argument);
         layers.set(sessionId, SequencedSessionTable.RESEND_END_SLOT, layers.get(sessionId, NEXT_SLOT));
@@ -220,7 +223,7 @@ final class InboundSequence {
         }
         connections.endConnection(sessionId);
         boolean isVenueAhead = message.argument >= layers.get(sessionId, NEXT_SLOT) && message.argument <= MAX_NUMBER;
-        if ((isVenueAhead || slots.isDailyResetDue(sessionId)) && mayResetNumbers(sessionId)) {
+        if ((isVenueAhead || slots.lacksDailyReset(sessionId)) && mayResetNumbers(sessionId)) {
             // The venue may insist on ResetSeqNumFlag, or has read a delayed Logon with that flag.
             layers.setFlag(sessionId, SequencedSessionTable.IS_RESET_PENDING, true);
         } else if (isVenueAhead) {

@@ -1,5 +1,6 @@
 package com.rakestone.engine.venue;
 
+import java.util.concurrent.TimeUnit;
 import static com.rakestone.engine.state.SequencedSessionTable.CONFIRMED_SLOT;
 import static com.rakestone.engine.state.SequencedSessionTable.LAST_ASSIGNED_NUMBER;
 import static com.rakestone.engine.state.SequencedSessionTable.LAST_REQUEST_DAY;
@@ -30,6 +31,9 @@ final class Slots {
 
     /** Behind a throttle, a quarter of a second's requests have slots. */
     private static final int THROTTLED_WINDOWS_PER_SECOND = 4;
+
+    /** QuickFIX engines reject a message whose SendingTime is over 2 minutes old. */
+    private static final long MAX_MESSAGE_AGE_NS = TimeUnit.MINUTES.toNanos(3);
 
     private final State state;
     private final EntryContext context;
@@ -117,8 +121,21 @@ final class Slots {
         return Math.max(0, computeWindow(sessionId) - getUnconfirmedCount(sessionId));
     }
 
-    /** Returns whether the day needs a Logon with ResetSeqNumFlag. None may follow the day's first request. */
+    /** The venue lacks slots of an earlier connection, so that connection's socket may still deliver them. */
+    void deferDailyReset(int sessionId) {
+        long lastWriteTimeNs = state.sessions.isSet(sessionId, SessionTable.UNANSWERED_COUNT)
+                ? context.journalTimeNs
+                : layers.get(sessionId, SequencedSessionTable.LAST_OPEN_TIME_NS);
+        layers.set(sessionId, SequencedSessionTable.EARLIEST_RESET_TIME_NS, lastWriteTimeNs + MAX_MESSAGE_AGE_NS);
+    }
+
     boolean isDailyResetDue(int sessionId) {
+        return lacksDailyReset(sessionId)
+                && context.journalTimeNs >= layers.get(sessionId, SequencedSessionTable.EARLIEST_RESET_TIME_NS);
+    }
+
+    /** Returns whether the day needs a Logon with ResetSeqNumFlag. None may follow the day's first request. */
+    boolean lacksDailyReset(int sessionId) {
         return layers.hasResetPolicy(sessionId, SequenceResetPolicy.LOGON_FLAG)
                 && layers.get(sessionId, SequencedSessionTable.NUMBERING_DAY) != state.group.getTradingDay()
                 && layers.get(sessionId, LAST_REQUEST_DAY) != state.group.getTradingDay();

@@ -74,6 +74,28 @@ class FixScenarioTest extends ClusterScenario {
         assertThat(listEventTypes(order)).containsExactly(EventType.ACKED, EventType.ACCEPTED, EventType.FILLED);
     }
 
+    /** B, across a day roll. After a sequence reset, the venue would expect the order's number again. */
+    @Test
+    void orderThatEndedUnsentDoesNotExecuteFromTheOldSocketOnTheNextDay() {
+        startFixCluster();
+        cluster.setPartitioned(primary, List.of(venue), true);
+        TraceRow order = sendOrder(strategy, venue, CROSSING_PRICE);
+        awaitMessage(primary, 'D');
+        primary.setPaused(true);
+        awaitTakeover();
+        sendCancel(order);
+        awaitEvent(order, EventType.CANCELED);
+        openNextDay();
+        cluster.runFor(Duration.ofMillis(500));
+
+        cluster.getLink(primary, venue).setBlocked(false);
+        cluster.runFor(Duration.ofSeconds(2));
+
+        assertArrivedOrders();
+        primary.kill();
+        settleAndCheck();
+    }
+
     /** C. A delayed Logon with ResetSeqNumFlag rewinds the venue, which then requests the day's orders again. */
     @Test
     void delayedResetRaisesABreakInsteadOfASecondExecution() {
