@@ -1,5 +1,7 @@
 package com.rakestone.engine;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import com.rakestone.protocol.RequestRecord;
 import com.rakestone.protocol.OutboundMessage;
 import static com.rakestone.engine.EventAssertions.assertDenied;
@@ -265,11 +267,11 @@ class SequencedSessionTest {
         openNextDay();
         fixture.submitOrder(buy(1, 10, 20));
         link.fireTimer(0);
-        assertThat(link.takeMessages()).containsExactly("7 LOGOUT");
-        link.connect();
+        link.confirmSlots();
+        assertThat(link.takeMessages()).containsExactly("1 LOGON 1");
         link.nextInboundNumber = 1;
         link.receive(LOGON, 0);
-        assertThat(link.takeMessages()).containsExactly("1 LOGON 1", "2 TEST_REQUEST");
+        assertThat(link.takeMessages()).containsExactly("2 TEST_REQUEST");
         link.confirmSlots();
         assertThat(link.takeMessages()).containsExactly("3 NEW_ORDER 1");
     }
@@ -286,10 +288,12 @@ class SequencedSessionTest {
         openNextDay();
 
         link.fireTimer(179_000);
+        link.confirmSlots();
         assertThat(link.queue.getPhase()).isEqualTo(Phase.OPEN);
 
         link.fireTimer(1000);
-        assertThat(link.queue.getPhase()).isNotEqualTo(Phase.OPEN);
+        link.confirmSlots();
+        assertThat(link.queue.getPhase()).isEqualTo(Phase.RESET_SENT);
     }
 
     @Test
@@ -308,6 +312,33 @@ class SequencedSessionTest {
         link.fireTimer(0);
         link.connect();
         assertThat(link.takeMessages()).containsExactly("1 LOGON 1");
+    }
+
+    @Test
+    void reportThatPrecedesTheReplyToAResetIsBooked() {
+        startDailyReset();
+        link.tradingDay = EngineFixture.FIRST_DAY;
+
+        link.receive(InboundType.TEST_REQUEST, 0);
+        assertEvents(link.receiveExecution(InboundType.BUSTED, 1, 72, 71, 5), "BUSTED -1 PREVIOUS_DAY");
+        link.nextInboundNumber = 1;
+        link.receive(LOGON, 0);
+
+        assertThat(link.takeMessages()).containsExactly("1 LOGON 1", "2 TEST_REQUEST");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"LOGOUT", "MESSAGE_REJECT", "HEARTBEAT"})
+    void resetWithoutAReplyIsRepeatedOnANewConnection(InboundType response) {
+        startDailyReset();
+
+        link.receive(response, 1);
+        link.fireTimer(response == HEARTBEAT ? 3000 : 0);
+
+        assertThat(link.queue.getPhase()).isEqualTo(Phase.DOWN);
+        link.connect();
+        assertThat(link.takeMessages()).containsExactly("1 LOGON 1");
+        assertThat(fixture.getActiveAlarms()).isEmpty();
     }
 
     @Test
@@ -561,6 +592,14 @@ class SequencedSessionTest {
                 .lastRequestNumber(0)
                 .maxRequestsPerSecond(0)
                 .sessionId(1));
+    }
+
+    private void startDailyReset() {
+        link.resetPolicy = SequenceResetPolicy.LOGON_FLAG;
+        tradeOneOrder();
+        openNextDay();
+        link.fireTimer(0);
+        link.confirmSlots();
     }
 
     private void detachSession() {

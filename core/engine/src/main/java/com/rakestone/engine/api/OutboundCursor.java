@@ -9,6 +9,7 @@ public final class OutboundCursor {
     private long nextSlot;
     private long nextResentSlot;
     private long resendCount;
+    private int numberingDay;
 
     public OutboundCursor(long epoch, long logonNumber) {
         this.epoch = epoch;
@@ -23,6 +24,10 @@ public final class OutboundCursor {
     public boolean hasNextMessage(OutboundQueue queue) {
         if (!isLatestConnection(queue) || queue.getPhase() == OutboundQueue.Phase.DOWN) {
             return false;
+        }
+        if (numberingDay != queue.getNumberingDay()) {
+            numberingDay = queue.getNumberingDay();
+            nextSlot = queue.getLogonSlot();
         }
         if (resendCount != queue.getResendCount()) {
             resendCount = queue.getResendCount();

@@ -18,7 +18,10 @@ public interface OutboundQueue {
 
     Phase getPhase();
 
-    /** Returns the connection's first slot. */
+    /** Returns the trading day of the last Logon with ResetSeqNumFlag. */
+    int getNumberingDay();
+
+    /** Returns the slot of the connection's latest Logon. */
     long getLogonSlot();
 
     long getNextSlot();
@@ -48,6 +51,8 @@ public interface OutboundQueue {
         RECOVERING,
         OPEN,
         /** The connection ends after the assigned slots. */
-        LOGOUT_SENT
+        LOGOUT_SENT,
+        /** An open session has sent a Logon with ResetSeqNumFlag. Inbound messages keep their old numbers until the reply. */
+        RESET_SENT
     }
 }

@@ -1,5 +1,6 @@
 package com.rakestone.engine.venue;
 
+import com.rakestone.engine.state.SessionTable;
 import static com.rakestone.engine.state.SequencedSessionTable.HAS_NUMBERING_BREAK;
 import static com.rakestone.engine.state.SequencedSessionTable.IS_RESET_PENDING;
 import static com.rakestone.engine.state.SequencedSessionTable.LOGON_SLOT;
@@ -47,15 +48,39 @@ final class Connections {
             return;
         }
         if (layers.isSet(sessionId, IS_RESET_PENDING)) {
-            slots.restartNumbering(sessionId);
-            layers.set(sessionId, SequencedSessionTable.NUMBERING_DAY, group.getTradingDay());
+            slots.restartInboundNumbering(sessionId);
         } else if (isReplayDue(sessionId)) {
             startReplay(sessionId);
+        }
+        sendLogon(sessionId, Phase.LOGON_SENT);
+    }
+
+    boolean mayStartReset(int sessionId) {
+        return layers.getPhase(sessionId) == Phase.OPEN
+                && slots.isDailyResetDue(sessionId)
+                && !layers.isSet(sessionId, SequencedSessionTable.GAP_END_NUMBER)
+                && !services.state().sessions.isSet(sessionId, SessionTable.IS_DETACHED);
+    }
+
+    /**
+     * Resets the numbers on the open connection, which first delivers every report that the reset discards at the venue.
+     * If the venue does not reply, the next connection's Logon resets them.
+     */
+    void startReset(int sessionId) {
+        recordEndOfOpenPhase(sessionId);
+        layers.setFlag(sessionId, IS_RESET_PENDING, true);
+        sendLogon(sessionId, Phase.RESET_SENT);
+    }
+
+    private void sendLogon(int sessionId, Phase phase) {
+        if (layers.isSet(sessionId, IS_RESET_PENDING)) {
+            slots.continueAt(sessionId, 1);
+            layers.set(sessionId, SequencedSessionTable.NUMBERING_DAY, group.getTradingDay());
         }
         layers.set(sessionId, SequencedSessionTable.RESEND_COUNT, 0);
         layers.set(sessionId, SequencedSessionTable.GAP_END_NUMBER, 0);
         layers.set(sessionId, LOGON_SLOT, layers.get(sessionId, SequencedSessionTable.NEXT_SLOT));
-        layers.setPhase(sessionId, Phase.LOGON_SENT);
+        layers.setPhase(sessionId, phase);
         slots.assignSlot(sessionId, OutboundMessage.Type.LOGON, layers.get(sessionId, IS_RESET_PENDING));
     }
 

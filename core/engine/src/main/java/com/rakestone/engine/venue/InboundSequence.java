@@ -54,10 +54,28 @@ final class InboundSequence {
         boolean awaitsLogon = layers.getPhase(sessionId) == Phase.LOGON_SENT;
         if (message.type == InboundType.GARBLED) {
             raiseAlarm(sessionId, "received garbled input");
+        } else if (layers.getPhase(sessionId) == Phase.RESET_SENT) {
+            applyMessageDuringReset(sessionId);
         } else if (message.type == InboundType.LOGOUT && (awaitsLogon || layers.isLoggedOn(sessionId))) {
             applyLogout(sessionId, awaitsLogon);
         } else if (awaitsLogon ? message.type == InboundType.LOGON : layers.isLoggedOn(sessionId)) {
             checkNumber(sessionId);
+        }
+    }
+
+    /** The venue may have reset its numbers already, so no message of the old numbering is answered or requested. */
+    private void applyMessageDuringReset(int sessionId) {
+        if (message.type == InboundType.LOGON) {
+            slots.restartInboundNumbering(sessionId);
+            layers.setPhase(sessionId, Phase.LOGON_SENT);
+            checkNumber(sessionId);
+        } else if (message.type == InboundType.LOGOUT || message.type == InboundType.MESSAGE_REJECT) {
+            connections.endConnection(sessionId);
+        } else if (message.sequenceNumber == layers.get(sessionId, NEXT_INBOUND_NUMBER)) {
+            layers.add(sessionId, NEXT_INBOUND_NUMBER, 1);
+            if (message.isReport() || message.type == InboundType.UNEXPECTED) {
+                applyInSequence(sessionId);
+            }
         }
     }
 
@@ -145,6 +163,9 @@ final class InboundSequence {
                         == OutboundMessage.Type.TEST_REQUEST) {
             slots.confirmSlot(sessionId, slot);
             connections.openSession(sessionId);
+            if (connections.mayStartReset(sessionId)) {
+                connections.startReset(sessionId);
+            }
         }
     }
 

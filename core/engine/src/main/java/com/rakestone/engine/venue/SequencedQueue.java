@@ -53,6 +53,11 @@ public final class SequencedQueue implements OutboundQueue {
     }
 
     @Override
+    public int getNumberingDay() {
+        return layers.getInt(sessionId, SequencedSessionTable.NUMBERING_DAY);
+    }
+
+    @Override
     public long getLogonSlot() {
         return layers.get(sessionId, SequencedSessionTable.LOGON_SLOT);
     }

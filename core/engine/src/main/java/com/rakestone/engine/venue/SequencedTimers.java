@@ -18,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 /** The work of a sequenced session's timer entry: heartbeats, retries, timeouts, and the end of a day or of a break. */
 final class SequencedTimers {
     private static final long RETRY_INTERVAL_MS = 1000;
+    private static final long RESET_TIMEOUT_MS = 3000;
 
     /** A Heartbeat is due this much early, because the next timer entry would be too late for it. */
     private static final long HEARTBEAT_MARGIN_MS = 250;
@@ -55,11 +56,12 @@ final class SequencedTimers {
 
     void applyTimer(int sessionId) {
         slots.dropStaleRequests(sessionId);
-        boolean isDetached = sessions.isSet(sessionId, SessionTable.IS_DETACHED);
-        if (layers.getPhase(sessionId) == Phase.OPEN && !isDetached && slots.isDailyResetDue(sessionId)) {
-            // A reset discards the reports that the venue holds, so it follows a complete recovery.
-            layers.setFlag(sessionId, SequencedSessionTable.IS_RESET_PENDING, true);
-            connections.logOut(sessionId);
+        if (connections.mayStartReset(sessionId)) {
+            // The Heartbeat starts the reset, so that none is written to a socket that is already blocked.
+            slots.sendTestRequest(sessionId);
+        } else if (layers.getPhase(sessionId) == Phase.RESET_SENT
+                && hasElapsed(sessionId, SequencedSessionTable.LAST_SLOT_TIME_NS, RESET_TIMEOUT_MS)) {
+            connections.endConnection(sessionId);
         }
         if (layers.isLoggedOn(sessionId)) {
             sendSessionMessages(sessionId);
@@ -68,7 +70,7 @@ final class SequencedTimers {
             // A SessionDownEntry can follow the entry that opened the session.
             sessionHandler.markSessionUp(sessionId);
             expireRequests(sessionId);
-            if (isDetached) {
+            if (sessions.isSet(sessionId, SessionTable.IS_DETACHED)) {
                 releaseDetachedSession(sessionId);
             }
         }

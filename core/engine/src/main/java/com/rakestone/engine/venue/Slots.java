@@ -150,6 +150,10 @@ final class Slots {
 
     void restartNumbering(int sessionId) {
         continueAt(sessionId, 1);
+        restartInboundNumbering(sessionId);
+    }
+
+    void restartInboundNumbering(int sessionId) {
         layers.set(sessionId, SequencedSessionTable.NEXT_INBOUND_NUMBER, 1);
         layers.set(sessionId, SequencedSessionTable.REPLAY_END_NUMBER, 0);
     }

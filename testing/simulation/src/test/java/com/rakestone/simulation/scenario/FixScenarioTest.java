@@ -123,6 +123,21 @@ class FixScenarioTest extends ClusterScenario {
         awaitEvent(sendOrder(), EventType.ACCEPTED);
     }
 
+    @Test
+    void dailyResetKeepsTheConnection() {
+        startFixCluster();
+        AtomicLong logonCount = countFrames(frame -> frame.hasType(WireFrame.Schema.FIX, 'A'));
+        AtomicLong logoutCount = countFrames(frame -> frame.hasType(WireFrame.Schema.FIX, '5'));
+
+        openNextDay();
+        cluster.runFor(Duration.ofMillis(500));
+        awaitEvent(sendOrder(), EventType.ACCEPTED);
+
+        assertThat(logonCount).hasValue(2);
+        assertThat(logoutCount).hasValue(0);
+        settleAndCheck();
+    }
+
     /** D. A session Reject consumes the order's number, and a resend replaces the Reject with a GapFill. */
     @Test
     void orderWhoseRejectIsLostEndsUnsent() {
@@ -205,7 +220,11 @@ class FixScenarioTest extends ClusterScenario {
     /** Opens the next day, and returns the successor that logs on before the paused primary's reset is read. */
     private GatewayNode overtakeReset() {
         startFixCluster();
+        // The first reset uses the open connection. Its loss makes the primary repeat it on a new one.
+        cluster.getLink(primary, venue).setDelayNs(Duration.ofMillis(5).toNanos());
         openNextDay();
+        awaitMessage(primary, 'A');
+        cluster.resetConnections(primary, venue);
         delayNextLogon();
         GatewayNode successor = awaitTakeover();
         cluster.runUntil(() -> venue.findLoggedOnHost(SESSION_ID).equals(Optional.of(successor.getHost())));
