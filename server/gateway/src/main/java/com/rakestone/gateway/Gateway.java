@@ -113,6 +113,7 @@ public final class Gateway implements AutoCloseable {
                 storage,
                 options.replica().versions(),
                 options.state().heap(),
+                identity.listFixSessionIds(),
                 environment.hostAlarms());
         control = new PipelineControl(channels, replica, statusCollector, createRecoveryAgents());
         adminAgent = createAdminStage();

@@ -1,5 +1,6 @@
 package com.rakestone.gateway;
 
+import com.rakestone.config.SessionConfiguration;
 import com.rakestone.config.Address;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.GroupConfiguration;
@@ -75,6 +76,13 @@ public record GatewayIdentity(ClusterConfiguration configuration, ClusterSecret 
 
     int getSessionCount() {
         return configuration.getSessionsOfGroup(groupId).size();
+    }
+
+    List<Integer> listFixSessionIds() {
+        return configuration.getSessionsOfGroup(groupId).stream()
+                .filter(session -> session.fix().isPresent())
+                .map(SessionConfiguration::id)
+                .toList();
     }
 
     SessionEndpoints createSessionEndpoints() {

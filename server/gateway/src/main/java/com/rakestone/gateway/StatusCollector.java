@@ -39,6 +39,7 @@ record StatusCollector(
         Storage storage,
         VersionRange supportedVersions,
         HeapBudget heap,
+        List<Integer> fixSessionIds,
         Supplier<List<String>> hostAlarms) {
 
     private record EngineStatus(EngineSummary summary, int activeVersion, Capacities capacities) {}
@@ -119,7 +120,7 @@ record StatusCollector(
                 Optional.of(engineStatus.summary()),
                 venueStatus.sessions(),
                 listAlarms(status.peers(), engineStatus),
-                replication);
+                replication, fixSessionIds);
     }
 
     private List<String> listAlarms(List<PeerStatus> peers, EngineStatus engineStatus) {

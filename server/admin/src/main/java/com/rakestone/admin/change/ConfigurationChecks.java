@@ -1,5 +1,11 @@
 package com.rakestone.admin.change;
 
+import com.rakestone.protocol.Rule;
+import com.rakestone.admin.status.VersionStatus;
+import com.rakestone.admin.status.ReplicaStatus;
+import com.rakestone.config.SessionConfiguration;
+import java.util.Optional;
+import java.util.List;
 import com.rakestone.admin.AdminException;
 import com.rakestone.admin.GroupCommands;
 import com.rakestone.admin.GroupRequests;
@@ -20,6 +26,7 @@ record ConfigurationChecks(GroupRequests requests, GroupStates states) {
         requireRegisteredGroups(abandonedGroupIds);
         changesByGroupId.forEach(this::requireSessionsStay);
         changesByGroupId.forEach(this::requireSameProtocols);
+        changesByGroupId.forEach(this::requireFixSupport);
         if (states.streamStates().anyMatch(state -> state.dayState() != EngineSummary.DayState.CLOSED)) {
             changesByGroupId.forEach(this::requireNoRemoval);
         }
@@ -69,6 +76,40 @@ record ConfigurationChecks(GroupRequests requests, GroupStates states) {
                 refuseChange("session " + session.sessionId() + " cannot change its protocol; give it a new id");
             }
         }
+    }
+
+    /** Any replica can become the primary, and each reads the FIX settings only when it starts. */
+    private void requireFixSupport(int groupId, TopologyChange change) {
+        List<Integer> addedIds = requests.configuration().getSessionsOfGroup(groupId).stream()
+                .filter(session -> session.fix().isPresent())
+                .map(SessionConfiguration::id)
+                .filter(id -> change.current().sessions().stream().noneMatch(session -> session.sessionId() == id))
+                .toList();
+        if (addedIds.isEmpty()) {
+            return;
+        }
+        int replicaCount = requests.configuration().getGroup(groupId).replicas().size();
+        for (int replicaId = 0; replicaId < replicaCount; replicaId++) {
+            ReplicaStatus status = requests.client().getReplicaStatus(groupId, replicaId, requests.timeout());
+            for (int sessionId : addedIds) {
+                findMissingFixSupport(status, sessionId)
+                        .ifPresent(problem -> refuseChange("FIX session " + sessionId + " cannot be added: replica "
+                                + status.replicaId() + " of group " + groupId + " " + problem));
+            }
+        }
+    }
+
+    private static Optional<String> findMissingFixSupport(ReplicaStatus status, int sessionId) {
+        int requiredVersion = Rule.SEQUENCED_SESSIONS.getVersion();
+        if (!status.isReachable()) {
+            return Optional.of("is unreachable");
+        }
+        if (status.replication().versions().map(VersionStatus::active).orElse(0) < requiredVersion) {
+            return Optional.of("needs 'rakestone activate-version " + requiredVersion + "'");
+        }
+        return status.fixSessionIds().contains(sessionId)
+                ? Optional.empty()
+                : Optional.of("started without it; restart that gateway with the edited file");
     }
 
     /** A move between groups looks like an addition to the new group, so no single group can refuse all of it. */

@@ -29,7 +29,7 @@ final class EngineProblems {
         for (SessionState state : List.of(SessionState.BREAK, SessionState.DOWN)) {
             source.getVenuesBySessionId().forEach((sessionId, venue) -> {
                 if (source.getSessionState(sessionId) == state) {
-                    problems.add(describeSession(sessionId, venue, state, alarms));
+                    problems.add(describeSession(sessionId, venue, source.fixSessionIds().contains(sessionId), state, alarms));
                 }
             });
         }
@@ -66,8 +66,7 @@ final class EngineProblems {
                 new Problem(
                         CRITICAL,
                         description,
-                        "check the venue and the network; to cancel its orders, rakestone venue cancel-all --direct --venue "
-                                + quoteWord(venue));
+                        "check the venue and the network");
             case OVER_LIMIT -> new Problem(CRITICAL, description, "rakestone exposure --positions");
             case LOW_DISK_SPACE ->
                 new Problem(CRITICAL, description, "move the archive-*.lz4 files off the primary's disk");
@@ -91,7 +90,7 @@ final class EngineProblems {
     }
 
     /** Removes the session's alarm from {@code alarms}, so that one fault is one problem. */
-    private static Problem describeSession(int sessionId, String venue, SessionState state, List<Alarm> alarms) {
+    private static Problem describeSession(int sessionId, String venue, boolean isFix, SessionState state, List<Alarm> alarms) {
         boolean hasBreak = state == SessionState.BREAK;
         Alarm.Kind kind = hasBreak ? Alarm.Kind.VENUE_BREAK : Alarm.Kind.SESSION_DOWN;
         String session = "session " + sessionId + " (" + venue + ")";
@@ -105,7 +104,14 @@ final class EngineProblems {
                 ownAlarm.map(Alarm::detail).filter(text -> !text.isEmpty()).orElse(summary);
         Problem problem = describeAlarm(new Alarm(kind, detail), venue);
         // A lost connection raises its alarm only after a second.
-        return ownAlarm.isPresent() ? problem : new Problem(problem.severity(), summary, problem.nextStep());
+        return new Problem(
+                problem.severity(),
+                ownAlarm.isPresent() ? problem.description() : summary,
+                problem.nextStep() + (hasBreak ? "" : "; to cancel its orders, " + selectCancelStep(venue, isFix)));
+    }
+
+    private static String selectCancelStep(String venue, boolean isFix) {
+        return isFix ? "use the venue's own facility" : "rakestone venue cancel-all --direct --venue " + quoteWord(venue);
     }
 
     private static Problem describeHalt(ResultData.ActiveHalt halt, EngineSummary engine) {

@@ -57,7 +57,7 @@ record GroupDiagnosis(List<ReplicaStatus> replicas, Optional<ReplicaStatus> refe
                                 + reachable.get(0).replicaId() + " answers";
                     default -> "no primary: two of three replicas must be recovered and reach each other to elect one";
                 },
-                "start or reconnect the replicas; to cancel working orders, rakestone venue cancel-all --direct");
+                "start or reconnect the replicas; to cancel working orders, rakestone venue cancel-all --direct, or a FIX venue's own facility");
     }
 
     private static Optional<Problem> findOutageWithPrimary(ReplicaStatus source) {

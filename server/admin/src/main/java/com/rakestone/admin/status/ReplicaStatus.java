@@ -14,6 +14,7 @@ import java.util.stream.Stream;
  * @param detail what the replica is waiting for, if anything
  * @param engine empty until the engine has loaded its state
  * @param alarms the alarms of this process; the group's are in {@code engine}
+ * @param fixSessionIds the FIX sessions that this process can run, because its file had them at its start
  */
 public record ReplicaStatus(
         int replicaId,
@@ -24,7 +25,8 @@ public record ReplicaStatus(
         Optional<EngineSummary> engine,
         List<SessionStatus> sessions,
         List<String> alarms,
-        ReplicationStatus replication) {
+        ReplicationStatus replication,
+        List<Integer> fixSessionIds) {
 
     /** A replica never reports UNREACHABLE itself; the client does. */
     public enum Role {
@@ -45,7 +47,7 @@ public record ReplicaStatus(
                 Optional.empty(),
                 List.of(),
                 List.of(),
-                ReplicationStatus.UNKNOWN);
+                ReplicationStatus.UNKNOWN, List.of());
     }
 
     public boolean isPrimary() {
@@ -106,6 +108,6 @@ public record ReplicaStatus(
     public ReplicaStatus withAlarm(String alarm) {
         List<String> allAlarms =
                 Stream.concat(alarms.stream(), Stream.of(alarm)).toList();
-        return new ReplicaStatus(replicaId, role, epoch, detail, journal, engine, sessions, allAlarms, replication);
+        return new ReplicaStatus(replicaId, role, epoch, detail, journal, engine, sessions, allAlarms, replication, fixSessionIds);
     }
 }

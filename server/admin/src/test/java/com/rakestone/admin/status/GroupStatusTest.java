@@ -96,6 +96,16 @@ class GroupStatusTest {
     }
 
     @Test
+    void directCancelIsSuggestedOnlyForAVenueThatHasIt() {
+        StatusBuilder primary = new StatusBuilder(0, PRIMARY).withJournaledOutage();
+
+        assertThat(evaluateGroup(primary).toString()).contains("cancel-all --direct --venue ALPHA");
+        assertThat(evaluateGroup(primary.withFixSession()).toString())
+                .contains("the venue's own facility")
+                .doesNotContain("--direct");
+    }
+
+    @Test
     void connectedSessionThatIsJournaledAsDownIsDown() {
         assertThat(evaluateGroup(new StatusBuilder(0, PRIMARY).withJournaledOutage())
                         .getSessionState(1))

@@ -21,6 +21,7 @@ public final class StatusBuilder {
     private final List<Alarm> alarms = new ArrayList<>();
     private boolean isEveryOrderHalted;
     private boolean isSessionDown;
+    private List<Integer> fixSessionIds = List.of();
     private boolean hasBreak;
     private long epoch = 3;
     private boolean isCaughtUp = true;
@@ -72,6 +73,11 @@ public final class StatusBuilder {
         return this;
     }
 
+    StatusBuilder withFixSession() {
+        fixSessionIds = List.of(1);
+        return this;
+    }
+
     public ReplicaStatus build() {
         EngineSummary engine = new EngineSummary(
                 5,
@@ -98,6 +104,6 @@ public final class StatusBuilder {
                 Optional.of(engine),
                 List.of(new SessionStatus(1, "ALPHA", true, isCaughtUp && role == ReplicaStatus.Role.PRIMARY)),
                 List.of(),
-                new ReplicationStatus(isCaughtUp, Optional.of(0L), peers, List.of(), Optional.empty()));
+                new ReplicationStatus(isCaughtUp, Optional.of(0L), peers, List.of(), Optional.empty()), fixSessionIds);
     }
 }

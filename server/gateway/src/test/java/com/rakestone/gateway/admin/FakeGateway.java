@@ -79,7 +79,7 @@ final class FakeGateway implements GatewayControl, DecodedOutput {
                 Optional.of(engine.getSummary()),
                 List.of(),
                 List.of(),
-                ReplicationStatus.UNKNOWN));
+                ReplicationStatus.UNKNOWN, List.of()));
     }
 
     @Override
