@@ -1,9 +1,5 @@
 package com.rakestone.engine;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import com.rakestone.protocol.RequestRecord;
-import com.rakestone.protocol.OutboundMessage;
 import static com.rakestone.engine.EventAssertions.assertDenied;
 import static com.rakestone.engine.EventAssertions.assertEvents;
 import static com.rakestone.engine.TestOrder.buy;
@@ -27,6 +23,8 @@ import com.rakestone.engine.api.OutboundQueue.Phase;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.UnsupportedJournalException;
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.OutboundMessage;
+import com.rakestone.protocol.RequestRecord;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.ColdStartEntryEncoder;
 import com.rakestone.protocol.sbe.InboundType;
@@ -40,6 +38,8 @@ import com.rakestone.protocol.sbe.Side;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The session layer: numbers, gaps, timers, days and breaks. After a first logon, the next slot and number are 3. */
 class SequencedSessionTest {

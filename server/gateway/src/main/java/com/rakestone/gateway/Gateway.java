@@ -127,9 +127,13 @@ public final class Gateway implements AutoCloseable {
     /** Opens the data directory, loads the latest snapshot and binds the ports. */
     public static Gateway open(GatewayIdentity identity, GatewayOptions options, GatewayEnvironment environment) {
         HeapBudget heap = options.state().heap();
-        heap.findShortage(heap.preallocation(), identity.getSessionCount()).ifPresent(shortage -> {
-            throw new InvalidInputException(shortage);
-        });
+        heap.findShortage(
+                        heap.preallocation(),
+                        identity.getSessionCount(),
+                        identity.listFixSessionIds().size())
+                .ifPresent(shortage -> {
+                    throw new InvalidInputException(shortage);
+                });
         Deque<AutoCloseable> resources = new ArrayDeque<>();
         resources.push(environment.syncMarker());
         SnapshotInvalidation invalidation = new SnapshotInvalidation();

@@ -1,11 +1,11 @@
 package com.rakestone.gateway;
 
-import com.rakestone.config.SessionConfiguration;
 import com.rakestone.config.Address;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.GroupConfiguration;
 import com.rakestone.config.NodeTuning;
 import com.rakestone.config.ReplicaConfiguration;
+import com.rakestone.config.SessionConfiguration;
 import com.rakestone.config.VenueConfiguration;
 import com.rakestone.gateway.allocation.PeerGroup;
 import com.rakestone.gateway.session.SessionEndpoints;

@@ -120,14 +120,16 @@ record StatusCollector(
                 Optional.of(engineStatus.summary()),
                 venueStatus.sessions(),
                 listAlarms(status.peers(), engineStatus),
-                replication, fixSessionIds);
+                replication,
+                fixSessionIds);
     }
 
     private List<String> listAlarms(List<PeerStatus> peers, EngineStatus engineStatus) {
         List<String> alarms = new ArrayList<>(hostAlarms.get());
         heap.findShortage(
                         engineStatus.capacities(),
-                        engineStatus.summary().sessions().size())
+                        engineStatus.summary().sessions().size(),
+                        fixSessionIds.size())
                 .ifPresent(alarms::add);
         if (storage.isDiskSpaceLow()) {
             alarms.add("disk space is low: " + storage.getFreeDiskBytes() + " bytes are free");

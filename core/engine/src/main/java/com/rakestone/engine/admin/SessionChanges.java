@@ -84,11 +84,13 @@ final class SessionChanges {
             if (!plannedRoutes.contains(route)) {
                 String subject = "the route of account '" + route.account() + "'";
                 requireNoCarriedExposure(state, route.sessionId(), subject);
-                requireNoCarriedExposure(state, sessions.getInt(route.sessionId(), SessionTable.SPARE_SESSION_ID), subject);
+                requireNoCarriedExposure(
+                        state, sessions.getInt(route.sessionId(), SessionTable.SPARE_SESSION_ID), subject);
             }
         }
         sessions.streamTopologyIds()
-                .filter(sessionId -> sessions.isSet(sessionId, SessionTable.MAIN_SESSION_ID) && !plannedIds.contains(sessionId))
+                .filter(sessionId ->
+                        sessions.isSet(sessionId, SessionTable.MAIN_SESSION_ID) && !plannedIds.contains(sessionId))
                 .forEach(spareId -> requireNoCarriedExposure(state, spareId, "it"));
     }
 

@@ -1,9 +1,9 @@
 package com.rakestone.engine.state;
 
 import com.rakestone.engine.table.Column;
+import com.rakestone.engine.table.Hashes;
 import com.rakestone.engine.table.KeyedTable;
 import com.rakestone.engine.table.RowLayout;
-import com.rakestone.engine.table.Hashes;
 import com.rakestone.protocol.RequestRecord;
 import java.util.stream.IntStream;
 
@@ -55,7 +55,8 @@ public final class DetachedOrderTable extends KeyedTable {
     /** Writes the {@link RequestRecord} of the row's cancel, whose request number is 0. */
     public void copyCancel(int row, long[] words, int offset) {
         RequestRecord.putHeader(words, offset, 0, RequestRecord.CANCEL, getInt(row, OWNER), NO_ROW);
-        RequestRecord.putIds(words, offset, getClientOrderId(row), 0, getInt(row, ACCOUNT_ID), getInt(row, TRADING_DAY));
+        RequestRecord.putIds(
+                words, offset, getClientOrderId(row), 0, getInt(row, ACCOUNT_ID), getInt(row, TRADING_DAY));
         RequestRecord.putTerms(words, offset, get(row, QUANTITY), 0, get(row, ATTRIBUTES));
         RequestRecord.putSendDeadline(words, offset, 0);
     }

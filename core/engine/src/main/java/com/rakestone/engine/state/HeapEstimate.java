@@ -16,7 +16,8 @@ public final class HeapEstimate {
      * Returns the size of the full tables, plus that of the largest once more. The second copy covers whichever occurs:
      * a table that grows, the rows that a snapshot preserves, or the state images of all open orders.
      */
-    public static long computePeakBytes(Capacities preallocation, Capacities capacities, int sessionCount) {
+    public static long computePeakBytes(
+            Capacities preallocation, Capacities capacities, int sessionCount, int sequencedSessionCount) {
         long[] initialSizes = computeTableSizes(preallocation, State.PREALLOCATED_SESSION_COUNT);
         long[] fullSizes = computeTableSizes(capacities, sessionCount);
         long totalSize = 0;
@@ -28,7 +29,21 @@ public final class HeapEstimate {
         }
         // The tables of self-trade prevention are not preallocated. An open order has at most one row in each.
         long bytesPerOrder = SAMPLE.ownBooks.heaps.getBytesPerRow() + SAMPLE.ownBooks.roots.getBytesPerRow();
-        return totalSize + largestSize + capacities.maxOpenOrders() * bytesPerOrder * 3 / 2;
+        return totalSize
+                + largestSize
+                + capacities.maxOpenOrders() * bytesPerOrder * 3 / 2
+                + computeSessionLayerSize(sequencedSessionCount) * 3 / 2;
+    }
+
+    /** These tables are not preallocated either. Each session counts with a full window of unanswered requests. */
+    private static long computeSessionLayerSize(int sequencedSessionCount) {
+        if (sequencedSessionCount == 0) {
+            return 0;
+        }
+        long slotCount = (long) sequencedSessionCount * OutboundSlotTable.MAX_UNCONFIRMED_COUNT;
+        return RecentExecutionTable.MAX_ROW_COUNT * SAMPLE.recentExecutions.getBytesPerRow()
+                + slotCount * SAMPLE.outboundSlots.getBytesPerRow()
+                + (slotCount + SentRequestTable.MAX_SIZE_FOR_ABSENT_ORDERS) * SAMPLE.sentRequests.getBytesPerRow();
     }
 
     /** Cancels are accepted beyond the session's limit. An order has at most one, its NEW request and its replaces. */

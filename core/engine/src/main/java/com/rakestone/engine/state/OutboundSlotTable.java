@@ -7,6 +7,9 @@ import com.rakestone.protocol.OutboundMessage;
 
 /** The unconfirmed slots of the sequenced sessions, keyed by (session ID, slot). A slot without a row is a gap fill. */
 public final class OutboundSlotTable extends KeyedTable {
+    /** Bounds a resend, and the orders that only the venue can end. */
+    public static final int MAX_UNCONFIRMED_COUNT = 8192;
+
     private static final OutboundMessage.Type[] TYPES = OutboundMessage.Type.values();
     private static final RowLayout LAYOUT = createKeyedLayout();
     private static final Column TYPE = LAYOUT.addBits("type", Byte.SIZE);

@@ -15,7 +15,7 @@ public final class SentRequestTable extends KeyedTable {
     /** The kind of the row of an order that has ended because the venue did not know it. It stays until the next day. */
     private static final int ABSENT_ORDER = 5;
 
-    private static final int MAX_SIZE_FOR_ABSENT_ORDERS = 1 << 17;
+    static final int MAX_SIZE_FOR_ABSENT_ORDERS = 1 << 17;
 
     private static final RowLayout LAYOUT = createKeyedLayout();
     private static final Column SESSION_ID = LAYOUT.addBits("session_id", Short.SIZE);

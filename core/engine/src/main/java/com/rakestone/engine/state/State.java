@@ -125,7 +125,8 @@ public final class State {
                 .addTable("sequenced_sessions", sequencedSessions)
                 .addTable("outbound_slots", outboundSlots)
                 .addTable("sent_requests", sentRequests)
-                .addTable("detached_orders", detachedOrders).addTable("recent_executions", recentExecutions);
+                .addTable("detached_orders", detachedOrders)
+                .addTable("recent_executions", recentExecutions);
         shared.addTables(tables);
     }
 

@@ -1,6 +1,5 @@
 package com.rakestone.engine.venue;
 
-import com.rakestone.engine.state.SessionTable;
 import static com.rakestone.engine.state.SequencedSessionTable.HAS_NUMBERING_BREAK;
 import static com.rakestone.engine.state.SequencedSessionTable.IS_RESET_PENDING;
 import static com.rakestone.engine.state.SequencedSessionTable.LOGON_SLOT;
@@ -11,6 +10,7 @@ import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.SequencedSessionTable;
+import com.rakestone.engine.state.SessionTable;
 import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.sbe.BreakCause;
 import com.rakestone.protocol.sbe.SequenceResetPolicy;

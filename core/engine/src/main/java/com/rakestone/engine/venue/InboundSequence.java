@@ -9,6 +9,7 @@ import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.OutboundQueue.Phase;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.GroupTable;
+import com.rakestone.engine.state.OutboundSlotTable;
 import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
@@ -119,7 +120,7 @@ final class InboundSequence {
         switch (message.type) {
             case HEARTBEAT -> applyHeartbeat(sessionId);
             case TEST_REQUEST -> {
-                if (slots.getUnconfirmedCount(sessionId) < 2L * Slots.MAX_UNCONFIRMED_COUNT) {
+                if (slots.getUnconfirmedCount(sessionId) < 2L * OutboundSlotTable.MAX_UNCONFIRMED_COUNT) {
                     slots.assignSlot(sessionId, OutboundMessage.Type.HEARTBEAT, message.sequenceNumber);
                 }
             }

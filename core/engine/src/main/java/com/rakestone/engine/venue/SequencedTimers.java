@@ -123,7 +123,8 @@ final class SequencedTimers {
         boolean isResync = sessions.isSet(sessionId, IS_RESYNC_REQUESTED);
         long endOfDayCount = sessions.get(sessionId, IS_CLOSING);
         boolean isOpen = layers.getPhase(sessionId) == Phase.OPEN;
-        if (sessions.get(sessionId, UNANSWERED_COUNT) > endOfDayCount || (isResync && (!isOpen || detachedOrders.hasOrders(sessionId)))) {
+        if (sessions.get(sessionId, UNANSWERED_COUNT) > endOfDayCount
+                || (isResync && (!isOpen || detachedOrders.hasOrders(sessionId)))) {
             return;
         }
         Reason reason = isResync ? Reason.VENUE_BREAK : Reason.DAY_EXPIRED;

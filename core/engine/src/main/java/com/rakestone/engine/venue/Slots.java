@@ -1,6 +1,6 @@
 package com.rakestone.engine.venue;
 
-import java.util.concurrent.TimeUnit;
+import static com.rakestone.engine.state.OutboundSlotTable.MAX_UNCONFIRMED_COUNT;
 import static com.rakestone.engine.state.SequencedSessionTable.CONFIRMED_SLOT;
 import static com.rakestone.engine.state.SequencedSessionTable.LAST_ASSIGNED_NUMBER;
 import static com.rakestone.engine.state.SequencedSessionTable.LAST_REQUEST_DAY;
@@ -20,12 +20,10 @@ import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.sbe.SequenceResetPolicy;
+import java.util.concurrent.TimeUnit;
 
 /** Assigns, confirms and restarts the outbound numbers of the sequenced sessions. An order or replace gets one slot, ever. */
 final class Slots {
-    /** Bounds a resend, and the orders that only the venue can end. */
-    static final int MAX_UNCONFIRMED_COUNT = 8192;
-
     /** Leaves room for the session messages that an idle session has not confirmed yet. */
     private static final int MIN_THROTTLED_WINDOW = 32;
 

@@ -1,21 +1,21 @@
 package com.rakestone.admin.change;
 
-import com.rakestone.protocol.Rule;
-import com.rakestone.admin.status.VersionStatus;
-import com.rakestone.admin.status.ReplicaStatus;
-import com.rakestone.config.SessionConfiguration;
-import java.util.Optional;
-import java.util.List;
 import com.rakestone.admin.AdminException;
 import com.rakestone.admin.GroupCommands;
 import com.rakestone.admin.GroupRequests;
 import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.Outcome;
+import com.rakestone.admin.status.ReplicaStatus;
+import com.rakestone.admin.status.VersionStatus;
+import com.rakestone.config.SessionConfiguration;
 import com.rakestone.config.VenueProtocolName;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.Topology;
+import com.rakestone.protocol.Rule;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;

@@ -29,7 +29,8 @@ final class EngineProblems {
         for (SessionState state : List.of(SessionState.BREAK, SessionState.DOWN)) {
             source.getVenuesBySessionId().forEach((sessionId, venue) -> {
                 if (source.getSessionState(sessionId) == state) {
-                    problems.add(describeSession(sessionId, venue, source.fixSessionIds().contains(sessionId), state, alarms));
+                    problems.add(describeSession(
+                            sessionId, venue, source.fixSessionIds().contains(sessionId), state, alarms));
                 }
             });
         }
@@ -62,11 +63,7 @@ final class EngineProblems {
                         description,
                         "rakestone reconcile, then rakestone session resync --venue " + quoteWord(venue)
                                 + " --reason TEXT");
-            case SESSION_DOWN ->
-                new Problem(
-                        CRITICAL,
-                        description,
-                        "check the venue and the network");
+            case SESSION_DOWN -> new Problem(CRITICAL, description, "check the venue and the network");
             case OVER_LIMIT -> new Problem(CRITICAL, description, "rakestone exposure --positions");
             case LOW_DISK_SPACE ->
                 new Problem(CRITICAL, description, "move the archive-*.lz4 files off the primary's disk");
@@ -90,7 +87,8 @@ final class EngineProblems {
     }
 
     /** Removes the session's alarm from {@code alarms}, so that one fault is one problem. */
-    private static Problem describeSession(int sessionId, String venue, boolean isFix, SessionState state, List<Alarm> alarms) {
+    private static Problem describeSession(
+            int sessionId, String venue, boolean isFix, SessionState state, List<Alarm> alarms) {
         boolean hasBreak = state == SessionState.BREAK;
         Alarm.Kind kind = hasBreak ? Alarm.Kind.VENUE_BREAK : Alarm.Kind.SESSION_DOWN;
         String session = "session " + sessionId + " (" + venue + ")";
@@ -111,7 +109,9 @@ final class EngineProblems {
     }
 
     private static String selectCancelStep(String venue, boolean isFix) {
-        return isFix ? "use the venue's own facility" : "rakestone venue cancel-all --direct --venue " + quoteWord(venue);
+        return isFix
+                ? "use the venue's own facility"
+                : "rakestone venue cancel-all --direct --venue " + quoteWord(venue);
     }
 
     private static Problem describeHalt(ResultData.ActiveHalt halt, EngineSummary engine) {

@@ -47,7 +47,8 @@ public record ReplicaStatus(
                 Optional.empty(),
                 List.of(),
                 List.of(),
-                ReplicationStatus.UNKNOWN, List.of());
+                ReplicationStatus.UNKNOWN,
+                List.of());
     }
 
     public boolean isPrimary() {
@@ -108,6 +109,7 @@ public record ReplicaStatus(
     public ReplicaStatus withAlarm(String alarm) {
         List<String> allAlarms =
                 Stream.concat(alarms.stream(), Stream.of(alarm)).toList();
-        return new ReplicaStatus(replicaId, role, epoch, detail, journal, engine, sessions, allAlarms, replication, fixSessionIds);
+        return new ReplicaStatus(
+                replicaId, role, epoch, detail, journal, engine, sessions, allAlarms, replication, fixSessionIds);
     }
 }

@@ -104,6 +104,7 @@ public final class StatusBuilder {
                 Optional.of(engine),
                 List.of(new SessionStatus(1, "ALPHA", true, isCaughtUp && role == ReplicaStatus.Role.PRIMARY)),
                 List.of(),
-                new ReplicationStatus(isCaughtUp, Optional.of(0L), peers, List.of(), Optional.empty()), fixSessionIds);
+                new ReplicationStatus(isCaughtUp, Optional.of(0L), peers, List.of(), Optional.empty()),
+                fixSessionIds);
     }
 }

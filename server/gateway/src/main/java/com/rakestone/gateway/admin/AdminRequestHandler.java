@@ -8,6 +8,7 @@ import com.rakestone.admin.CommandOrigin;
 import com.rakestone.admin.GroupCommands;
 import com.rakestone.admin.Outcome;
 import com.rakestone.admin.status.ReplicaStatus;
+import com.rakestone.config.VenueProtocolName;
 import com.rakestone.engine.CommandEncoder;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.KeyIdentity;
@@ -168,8 +169,15 @@ final class AdminRequestHandler {
                 ? options.heap()
                         .findShortage(
                                 apply.topology().capacities(),
-                                apply.topology().sessions().size())
+                                apply.topology().sessions().size(),
+                                countFixSessions(apply.topology()))
                 : Optional.empty();
+    }
+
+    private static int countFixSessions(Topology topology) {
+        return (int) topology.sessions().stream()
+                .filter(session -> VenueProtocolName.fromJournaledAddress(session.address()) == VenueProtocolName.FIX)
+                .count();
     }
 
     private CompletableFuture<AdminReply> transferPrimary(AdminRequest.TransferPrimary request, KeyIdentity key) {

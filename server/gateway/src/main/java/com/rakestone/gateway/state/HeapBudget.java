@@ -19,8 +19,9 @@ public record HeapBudget(Capacities preallocation, long maxHeapBytes) {
     public static final HeapBudget UNCHECKED = new HeapBudget(Capacities.MINIMAL, Long.MAX_VALUE);
 
     /** Returns a message unless a group with {@code sessionCount} venue sessions can fill {@code capacities}. */
-    public Optional<String> findShortage(Capacities capacities, int sessionCount) {
-        long requiredBytes = RESERVED_BYTES + Engine.estimatePeakHeapBytes(preallocation, capacities, sessionCount);
+    public Optional<String> findShortage(Capacities capacities, int sessionCount, int fixSessionCount) {
+        long requiredBytes =
+                RESERVED_BYTES + Engine.estimatePeakHeapBytes(preallocation, capacities, sessionCount, fixSessionCount);
         if (requiredBytes <= maxHeapBytes) {
             return Optional.empty();
         }

@@ -79,7 +79,8 @@ final class FakeGateway implements GatewayControl, DecodedOutput {
                 Optional.of(engine.getSummary()),
                 List.of(),
                 List.of(),
-                ReplicationStatus.UNKNOWN, List.of()));
+                ReplicationStatus.UNKNOWN,
+                List.of()));
     }
 
     @Override

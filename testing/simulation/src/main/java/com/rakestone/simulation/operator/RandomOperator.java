@@ -1,6 +1,5 @@
 package com.rakestone.simulation.operator;
 
-import com.rakestone.config.FixVenueSettings;
 import com.rakestone.engine.api.Command;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.replication.Membership;

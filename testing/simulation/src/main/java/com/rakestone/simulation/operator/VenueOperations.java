@@ -81,8 +81,8 @@ final class VenueOperations {
                 resyncLostLedgers();
                 releaseRetiredSessions();
                 cluster.runFor(RESYNC_INTERVAL);
-                return areSessionsLoggedOn(session ->
-                        !session.hasBreak() && !session.isDown() && session.unansweredCount() == 0);
+                return areSessionsLoggedOn(
+                        session -> !session.hasBreak() && !session.isDown() && session.unansweredCount() == 0);
             });
         }
     }

@@ -67,7 +67,8 @@ class FixVenueAdditionScenarioTest extends ClusterScenario {
                 old.gateway(),
                 old.capacities(),
                 old.groups(),
-                Stream.concat(old.venues().stream(), Stream.of(template.getVenue("CHARLIE"))).toList(),
+                Stream.concat(old.venues().stream(), Stream.of(template.getVenue("CHARLIE")))
+                        .toList(),
                 template.sessions(),
                 old.adminKeys(),
                 old.strategies()));
@@ -80,6 +81,11 @@ class FixVenueAdditionScenarioTest extends ClusterScenario {
     }
 
     private int countSessions() {
-        return group.findPrimary().orElseThrow().getEngine().getSummary().sessions().size();
+        return group.findPrimary()
+                .orElseThrow()
+                .getEngine()
+                .getSummary()
+                .sessions()
+                .size();
     }
 }
