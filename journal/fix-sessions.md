@@ -58,10 +58,63 @@ Cancels of earlier orders, and the orders that the frozen primary had numbered, 
   too late after every timeout. Such a reject now ends the earlier replaces. 3,000 seeds then showed no disagreement.
 - A resend first gap-filled the replaces of an order that had a cancel pending. That is safe, but each became `UNANSWERED_REQUEST` for no gain.
 - After a cold start, any acceptance without an unanswered order counted as lost history. Some venues send it after the first fill.
-- ResetSeqNumFlag first went on the day's first Logon, which discarded the fills that the venue held for a detached session. The session now recovers,
-  logs out, and then resets.
+- ResetSeqNumFlag first went on the day's first Logon, which discarded the fills that the venue held for a detached session. The session now recovers
+  first.
 - A restore first continued from the backup's numbers, which the venue has reset since last night's backup. It now replays from 1, and skips the reports
   that the backup has.
+
+## Failures of later sweeps
+
+All five reproduce on commit f38a14e6.
+
+| Seed | Symptom | Cause | Fix |
+|---|---|---|---|
+| `shared` 7003600555 | A wait of 1,298 ms | During a handover, the old primary gap-filled expired orders, and could no longer journal that. Only a cancel-all ended them; the report timeout would have taken 2 to 4 s. | After a recovery, each unanswered request that would be gap-filled now counts as gap-filled. Canceling every unanswered order would hit the valid ones of a slow venue. |
+| `per-venue` 7126 | A spare was refused | `day close` had queued its end-of-day request, which counted as use. | That request no longer counts. |
+| `per-account` 7003701668 | An uncaught `SimulatedCrashException` | The simulator's: QuickFIX/J catches the venue's crash in `onLogout`, so the next read of the ledger threw it. | That read stops the venue too. |
+| `per-account` 7003701271 | `DROPPED_FILL` | [A detached session](#detached-sessions) | |
+| `shared` 8100150 | A false venue break | [The daily reset](#the-daily-reset) | |
+
+### Detached sessions
+
+A detach deletes the session's orders. A FIX session then released their exposure when a later day opened, on the assumption that they had expired. But the
+runbook opens that day at once, and the venue does not follow it. In the seed, an order filled after the release had let its account move to another group, so
+the fill had no strategy to go to. Such orders were also outside every limit and kill.
+
+| Option | Verdict |
+|---|---|
+| Let the simulated venue expire the orders, or forbid the move in random runs | Hides a fault that a real venue with longer hours would show |
+| OrderMassCancelRequest | Absent from FIX 4.2, and optional in 4.4 |
+| **Keep the fields of each order's cancel, and send it when the venue returns** | Chosen. It takes 60 bytes for each ID that an order may have at the venue. |
+
+The exposure is released once the venue has canceled each ID, or called it unknown or too late. A reopened day therefore works too. Any other answer, or none, repeats the cancel on the
+order's own day. On a later day it raises an alarm and releases the exposure, because a venue may refuse yesterday's IDs permanently.
+
+### The daily reset
+
+Safety rests on the venue consuming each number once, and a reset makes every number valid again. In seed 8100150, QuickFIX/J still read an isolated primary's
+socket (B) after the next day's reset. It took yesterday's order 5, which had ended as unsent, for today's message 5. The first guess from the symptom, a harmless
+false break, was wrong: in the scenario test that order executes.
+
+Only a number that the venue has requested again can still be in an old socket after it is consumed. So the gateway starts no reset within 3 minutes of a
+connection whose slots were requested again; QuickFIX engines reject a message after 2. If the day's first order comes sooner, that day continues the old numbers, which the venue has just accepted.
+
+The reset also discarded any report that the venue made between the gateway's Logout and its next Logon. The reply has number 1 either way, so no alarm is possible.
+
+| Option | Verdict |
+|---|---|
+| Read until the venue's Logout | Shortens the interval, but leaves the reconnection in it |
+| **TestRequest, Heartbeat, then a Logon with ResetSeqNumFlag on the open connection** | Chosen. Every earlier report precedes the reply. A Logout, a Reject or 3 s without a reply falls back to a reset at the next logon. |
+| An alarm at each fallback | Daily at a venue that takes the flag only at a logon, and nearly always false |
+
+The default, `sequence_reset = "scheduled"`, sends the flag only for an operator's `session resync`, so it never had this interval.
+
+### Adding a venue, and the heap
+
+`config apply` asks each replica for the FIX sessions that its file had at its start, and refuses a new one that any replica lacks. The primary alone
+cannot decide that: its peers tell it only their versions.
+
+The session layer's tables count as 24 MiB, plus 1.3 MiB for each session. The default capacities with 16 sessions already needed 1,580 of 1,600 MiB, so the default heap is now 1,664 MiB.
 
 ## Cost to simulated sessions
 

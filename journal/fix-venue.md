@@ -25,18 +25,18 @@ its creation takes it out of the second. Only the socket handler is imitated.
 | Found | Where | Outcome |
 |---|---|---|
 | After a cold start, an acceptance that followed its fill, or belonged to a detached session, was taken as proof of a lost journal. It started a restore. | Engine; seeds 168 and 206 of the first 300 | Fixed |
-| A reset at the day's first logon discarded the fills that the venue had stored while the session was down. | Engine; seed 175 | The session now recovers first. A report between its Logout and the reset is still lost. |
+| A reset at the day's first logon discarded the fills that the venue had stored while the session was down. | Engine; seed 175 | The session now recovers first, and [resets on the same connection](fix-sessions.md#the-daily-reset). |
 | A filled order with a lost replace ended with `CANCELED` at the close. | Engine; 1 of 1,500 seeds | Fixed |
 | A deposed primary's reset before the day's first order raised a break. | Engine; seed 3030 | Fixed. After an order it is a break by design, in about 1 of 1,000 seeds, so random runs refuse a delayed reset. |
 | An order that its spare admitted got a slot on a detached session, which then stayed down all day. | Engine; 5 of 3,000 seeds | Fixed |
-| A detached FIX session stays down if its day is reopened. | Engine | By design; the random operator no longer reopens such a day. |
+| A detached FIX session stays down if its day is reopened. | Engine | First taken as by design; [fixed](fix-sessions.md#detached-sessions) later |
 | An order left 0.1 ms after its deadline, from the adapter's buffer behind a full socket. | Adapter; 1 of 1,200 seeds | Open. The buffer holds up to 32 KiB, so the check counts a FIX request as sent at its SendingTime. |
 
 The first 60 seeds had 26 failures, 25 of them false: the checker did not know that the gateway delivers `ACCEPTED` before a fill that preceded it,
 or rejects a replace that it skipped. Each allowance needs a row with epoch 0 or the reason `UNANSWERED_REQUEST`, so histories of the simulated protocol are checked as before.
 
 FIX runs need `--venue-protocol fix`: every sweep of a few thousand seeds found something, and drawing the protocol would change every existing seed.
-The last sweep passed 2,000 `shared` seeds, 700 `per-account` seeds, and all but [one](open-faults.md#the-fix-session-layer) of 700 `per-venue` seeds. Without the option, 40 seeds had the same `run_hash` before and after these changes.
+The last sweep passed 2,000 `shared` seeds, 700 `per-account` seeds, and all but [one](fix-sessions.md#failures-of-later-sweeps) of 700 `per-venue` seeds. Without the option, 40 seeds had the same `run_hash` before and after these changes.
 
 | Counterexample | Mutation | Detected by |
 |---|---|---|

@@ -89,10 +89,11 @@ See [open-notional.md](open-notional.md), [strategy-limits.md](strategy-limits.m
 
 ## The FIX session layer
 
-- In 1 of 700 `per-venue` seeds with FIX, a spare was refused as not unused, with `MALFORMED_ENTRY`. The cause was not traced; a day close before the spare's first entry would explain it.
 - Events lack the venue's OrderID, ExecID text, time and reject text. Only the audit trail has them.
 - A restore cannot cancel the orders that only the venue knows, and recovers no day before the venue's last sequence reset.
-- A report that the venue makes between the gateway's Logout and its Logon with ResetSeqNumFlag is lost without an alarm. `reconcile` finds a lost execution.
+- With `sequence_reset = "logon"`, a venue that refuses the reset on the open connection, or a disconnect during it, causes a reset at the next logon. A bust or
+  correction that the venue makes in between is lost without an alarm. `reconcile` finds it.
+- A venue that resets its numbers on its own or insists on ResetSeqNumFlag, while it still reads a deposed primary's socket, can execute an order of the previous day that ended as unsent. Its check of SendingTime is the only protection.
 - With `sequence_reset = "logon"`, a deposed primary's delayed reset Logon that arrives after the day's first order is a break that needs `session resync`.
 - A spare session with open orders is held by a frozen primary, as its main session is.
 - A bust or correction without an account and a symbol is not booked if its fill is older than the last 131,072, and a fill repeated after that many is booked twice.
@@ -103,13 +104,12 @@ See [open-notional.md](open-notional.md), [strategy-limits.md](strategy-limits.m
 - If a venue rewrites the Account field, a restore books the fills of orders that the backup lacks under the venue's account name.
 - Slots from timers and ResendRequests have no bound while a venue confirms nothing.
 - Up to 32 KiB of encoded orders can leave after their deadline or a halt, behind a full socket.
-- `config apply` accepts a FIX venue before the rolling restart. Its orders are acked for a second, and `day close` then waits for the session.
-- The heap estimate omits the session layer's tables: about 15 MiB for the executions, and 1 MiB for each busy session.
+- The heap estimate omits 60 bytes for each order of a detached session, and for each request that a venue has confirmed but not answered.
+- A gap fill whose entry is lost at a takeover still waits for the report timeout if its cause was `possible_duplicates = "gap-fill"`, or a halt that has since ended.
 
 ## The FIX adapter
 
 - No relay carries a FIX session. A path that accepts TCP connections and carries nothing keeps the session down without a handover.
-- `status` suggests `venue cancel-all --direct` for a FIX session that is down, although that command refuses FIX venues.
 - A report with a value above 1,023 bytes, more than 256 fields, or a raw data field that contains the separator is a venue break.
 - A venue that needs over 3 s to answer during a recovery has its logon dropped and repeated.
 - A bust of a replaced order that has been deleted has the replace's ID as its order ID.
