@@ -35,7 +35,7 @@ The adapter journals connects, disconnects, a timer and each inbound message, an
 | A gap-filled replace | Cancels its order | Rejecting only the replace would release exposure that a deposed primary can still use. |
 | Repeated executions | The group's last 131,072 IDs, about 10 MiB | A whole day's IDs are unbounded. |
 | A scheduled reset | Accepted when the venue's numbers show it, between trading days | Restarting at `day open` would replay, and book again, the previous day of a venue that has not reset yet. |
-| The venue's IDs and text | In the journal and the audit trail | Events are fixed-length in the store, on the wire and in both clients. This is not built. |
+| The venue's IDs and text | In the journal, the audit trail and the events | See [venue-details.md](venue-details.md). |
 
 ## Spare sessions
 

@@ -89,7 +89,6 @@ See [open-notional.md](open-notional.md), [strategy-limits.md](strategy-limits.m
 
 ## The FIX session layer
 
-- Events lack the venue's OrderID, ExecID text, time and reject text. Only the audit trail has them.
 - A restore cannot cancel the orders that only the venue knows, and recovers no day before the venue's last sequence reset.
 - With `sequence_reset = "logon"`, a venue that refuses the reset on the open connection, or a disconnect during it, causes a reset at the next logon. A bust or
   correction that the venue makes in between is lost without an alarm. `reconcile` finds it.

@@ -16,6 +16,7 @@ from rakestone import (
     Reason,
     Route,
     Side,
+    VenueDetails,
     format_price,
     parse_price,
 )
@@ -62,6 +63,14 @@ class SpecificationTest(unittest.TestCase):
         body = struct.pack("<qqqqqqHBBq24s24sB", *fields, b"MAIN", b"XYZ", Side.SELL)
         event = decode_event(1, MessageType.NAMED_EXECUTION_EVENT, body)
         self.assertEqual(event, Event(1, *fields, account="MAIN", symbol="XYZ", side=Side.SELL))
+
+    def test_venue_details_follow_an_event_and_must_be_complete(self) -> None:
+        fields = (7, 1, 1, 5, 10, 20, 0, EventType.FILLED, Reason.NONE, 99)
+        body = struct.pack("<qqqqqqHBBq24s24sBqBBB", *fields, b"MAIN", b"XYZ", Side.SELL, 123, 3, 2, 4) + b"O-7E9text"
+        event = decode_event(1, MessageType.NAMED_EXECUTION_EVENT, body)
+        self.assertEqual((event.side, event.venue_details), (Side.SELL, VenueDetails("O-7", "E9", 123, "text")))
+        with self.assertRaisesRegex(ValueError, "have 8 characters, expected 9"):
+            decode_event(1, MessageType.NAMED_EXECUTION_EVENT, body[:-1])
 
     def test_reason_codes_match_the_specification(self) -> None:
         (row,) = re.findall(r"^\| Reason \|.*", SPECIFICATION, re.MULTILINE)

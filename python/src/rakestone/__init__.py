@@ -30,6 +30,7 @@ from .messages import (
     StateImage,
     TerminationReason,
     TimeInForce,
+    VenueDetails,
 )
 from .options import PREVIOUS_DAY, ClientOptions, ResumePoint
 from .prices import format_price, parse_price, to_decimal
@@ -68,6 +69,7 @@ __all__ = [
     "TimeInForce",
     "TlsMode",
     "UnansweredRequestsWarning",
+    "VenueDetails",
     "format_price",
     "parse_price",
     "to_decimal",

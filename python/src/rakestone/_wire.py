@@ -6,7 +6,7 @@ from struct import Struct
 from typing import Any
 
 from .instructions import decode_instructions
-from .messages import AccountLimits, Event, EventType, OpenOrder, Position, Reason, Side, TimeInForce
+from .messages import AccountLimits, Event, EventType, OpenOrder, Position, Reason, Side, TimeInForce, VenueDetails
 
 PROTOCOL_VERSION = 3
 ROLE_STRATEGY = 2
@@ -81,6 +81,7 @@ HALT_NOTICE = Struct("<24sHB?")
 LIMITS_NOTICE = Struct("<i24sHH")
 RISK_STATUS_END = Struct("<q")
 SCOPE_LIMIT_NOTICE = Struct("<qBB")
+VENUE_DETAILS = Struct("<qBBB")
 EVENT_LAYOUTS: dict[int, Struct] = {
     MessageType.ORDER_EVENT: Struct("<qqqqqqHBB"),
     MessageType.EXECUTION_EVENT: Struct("<qqqqqqHBBq"),
@@ -104,6 +105,7 @@ _REASONS = dict.fromkeys(range(256), Reason.UNKNOWN) | {reason.value: reason for
 _EVENT_TYPES = {event_type.value: event_type for event_type in EventType}
 _COMMON_FIELD_COUNT = 9
 _EXTENSION_DEFAULTS = tuple(Event._field_defaults.values())
+_DETAILS_INDEX = list(Event._field_defaults).index("venue_details")
 _NO_DENIAL = (0, 0, 0, False)
 
 
@@ -121,8 +123,12 @@ def encode_name(field_name: str, name: str) -> bytes:
 
 def decode_event(group_id: int, message_type: int, body: bytes) -> Event:
     """Avoids enum calls and the constructor of `Event`, which took most of its time (journal/order-cache.md)."""
-    fields = EVENT_LAYOUTS[message_type].unpack(body)
+    layout = EVENT_LAYOUTS[message_type]
+    fields = layout.unpack_from(body)
     extension = _EXTENSION_DEFAULTS if len(fields) == _COMMON_FIELD_COUNT else _decode_extension(message_type, fields)
+    if len(body) > layout.size:
+        details = _decode_venue_details(body, layout.size)
+        extension = (*extension[:_DETAILS_INDEX], details, *extension[_DETAILS_INDEX + 1 :])
     event_type = _EVENT_TYPES.get(fields[7]) or EventType(fields[7])
     return tuple.__new__(Event, (group_id, *fields[:7], event_type, _REASONS[fields[8]], *extension))
 
@@ -138,6 +144,16 @@ def _decode_extension(message_type: int, fields: tuple[Any, ...]) -> tuple[objec
         execution_id, account, symbol, side = extension
         extension = (execution_id, *_NO_DENIAL, 0, decode_name(account), decode_name(symbol), Side(side))
     return extension + _EXTENSION_DEFAULTS[len(extension) :]
+
+
+def _decode_venue_details(body: bytes, offset: int) -> VenueDetails:
+    transact_time_ns, order_id_length, execution_id_length, text_length = VENUE_DETAILS.unpack_from(body, offset)
+    texts = body[offset + VENUE_DETAILS.size :].decode("ascii")
+    text_offset = order_id_length + execution_id_length
+    if len(texts) != text_offset + text_length:
+        raise ValueError(f"the venue details have {len(texts)} characters, expected {text_offset + text_length}")
+    order_id, execution_id = texts[:order_id_length], texts[order_id_length:text_offset]
+    return VenueDetails(order_id, execution_id, transact_time_ns, texts[text_offset:])
 
 
 def decode_open_order(body: bytes) -> OpenOrder:

@@ -182,6 +182,15 @@ class ScopeLimit(NamedTuple):
     """None if it was removed."""
 
 
+class VenueDetails(NamedTuple):
+    """OrderID, ExecID, TransactTime as Unix time, and Text of a FIX message. One that it lacks is empty or 0."""
+
+    order_id: str
+    execution_id: str
+    transact_time_ns: int
+    text: str
+
+
 class Event(NamedTuple):
     """A field that does not apply is 0. So is `sequence` in the answer to a retry and in `ID_CONFLICT`."""
 
@@ -205,6 +214,8 @@ class Event(NamedTuple):
     account: str = ""
     symbol: str = ""
     side: Side | None = None
+    venue_details: VenueDetails | None = None
+    """None unless a FIX message caused the event."""
     # Only with a cache.
     order: Order | None = None
     """The order after this event; None if there is none, or it has left the cache."""

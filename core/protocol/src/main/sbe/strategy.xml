@@ -106,6 +106,8 @@
     <data name="detail" id="3" type="Text"/>
   </sbe:message>
 
+  <!-- From protocol version 3, the encoding of the class VenueDetails follows an event that a FIX message caused. -->
+
   <!-- Every event except DENIED, FILLED, BUSTED and REPLACED. -->
   <sbe:message name="OrderEvent" id="23">
     <field name="fields" id="1" type="EventFields"/>

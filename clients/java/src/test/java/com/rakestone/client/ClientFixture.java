@@ -28,6 +28,7 @@ final class ClientFixture implements ClientListener {
     final List<FakeReplica> replicas = new ArrayList<>();
     final List<GroupRoute> routes = new ArrayList<>();
     final List<String> events = new ArrayList<>();
+    final List<Event> eventCopies = new ArrayList<>();
     final List<StateImage> images = new ArrayList<>();
     final List<ClientTerminatedException> terminations = new ArrayList<>();
     private final CachedNanoClock clock = new CachedNanoClock();
@@ -130,6 +131,7 @@ final class ClientFixture implements ClientListener {
 
     @Override
     public void onEvent(int groupId, Event event) {
+        eventCopies.add(event.copy());
         events.add("group " + groupId + " #" + event.sequence + " " + event.type + " " + event.clientOrderId);
     }
 

@@ -3,6 +3,7 @@ package com.rakestone.client;
 import static com.rakestone.client.ClientFixture.renderCancels;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rakestone.protocol.VenueDetails;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.LogonDecoder;
 import com.rakestone.protocol.sbe.LogoutReason;
@@ -31,6 +32,20 @@ class FailoverTest {
 
         assertThat(newPrimary.takeRequests()).isEqualTo(renderCancels(3, 4));
         assertThat(fixture.events).containsExactly("group 1 #1 ACKED 1", "group 1 #2 DENIED 2");
+    }
+
+    @Test
+    void eachEventCopyKeepsItsOwnVenueDetails() {
+        VenueDetails first = new VenueDetails().setValues("O-1", "E-1", 1, "no locate");
+        VenueDetails second = new VenueDetails().setValues("O-22", "", 0, "closed");
+        oldPrimary.sendReject(1, first);
+
+        FakeReplica newPrimary = fixture.electPrimary(1, 4, 2);
+        newPrimary.sendReject(2, second);
+        newPrimary.sendEvent(3, EventType.REJECTED, 3);
+        fixture.exchangeFrames();
+
+        assertThat(fixture.eventCopies).extracting(event -> event.venueDetails).containsExactly(first, second, null);
     }
 
     @Test

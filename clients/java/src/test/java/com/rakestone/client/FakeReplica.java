@@ -2,6 +2,8 @@ package com.rakestone.client;
 
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventCodec;
+import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.VenueDetails;
 import com.rakestone.protocol.sbe.CancelAllDecoder;
 import com.rakestone.protocol.sbe.CancelOrderDecoder;
 import com.rakestone.protocol.sbe.EventType;
@@ -102,6 +104,15 @@ final class FakeReplica {
         event.sequence = sequence;
         UnsafeBuffer frame = new UnsafeBuffer(new byte[EventCodec.MAX_FRAME_LENGTH]);
         connection.offerFrames(frame, 0, EventCodec.encodeFrame(event, frame.byteArray(), 0));
+    }
+
+    void sendReject(long sequence, VenueDetails details) {
+        Event event = new Event().reset(EventType.REJECTED, sequence);
+        event.sequence = sequence;
+        UnsafeBuffer frame = new UnsafeBuffer(new byte[EventCodec.MAX_FRAME_LENGTH + VenueDetails.MAX_LENGTH]);
+        EventCodec.encodeFrame(event, frame.byteArray(), 0);
+        EventCodec.appendVenueDetails(details, frame.byteArray(), 0);
+        connection.offerFrames(frame, 0, Frame.getFrameLength(frame, 0));
     }
 
     private boolean recordFrame(int type, DirectBuffer buffer, int offset, int length) {

@@ -4,6 +4,7 @@ import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventRecord;
 import com.rakestone.protocol.OrderKeys;
 import com.rakestone.protocol.VarintReader;
+import com.rakestone.protocol.VenueDetails;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 
@@ -11,6 +12,7 @@ import com.rakestone.protocol.sbe.Reason;
 final class EventPageDecoder {
     private final Page page;
     private final VarintReader reader;
+    private final VenueDetails venueDetails;
     private final long[] outcomeIdsByLowByte = new long[EventPageEncoder.ID_TABLE_LENGTH];
     private int endOffset;
     private int typeCode;
@@ -21,12 +23,16 @@ final class EventPageDecoder {
     private long previousOutcomeId;
     private long fingerprint;
 
+    /** The sequence of the event that {@link #venueDetails} belong to; 0 for none. */
+    private long venueDetailsSequence;
+
     /** The detail fields of the current event that are not consumed yet, the next one in bit 0. */
     private int detailMask;
 
     EventPageDecoder(Page page) {
         this.page = page;
         reader = new VarintReader(page.bytes);
+        venueDetails = new VenueDetails(page.bytes);
         rewind();
     }
 
@@ -38,6 +44,7 @@ final class EventPageDecoder {
         journalIndex = 0;
         journalTimeNs = 0;
         previousOutcomeId = 0;
+        venueDetailsSequence = 0;
         // The encoder refers to no other slot that the page has not filled.
         outcomeIdsByLowByte[0] = 0;
         detailMask = 0;
@@ -55,6 +62,10 @@ final class EventPageDecoder {
         typeCode = header & EventPageEncoder.TYPE_MASK;
         if (typeCode == 0) {
             typeCode = reader.readUnsignedByte();
+            if (typeCode == EventPageEncoder.VENUE_DETAILS_TYPE) {
+                readVenueDetails();
+                return advance();
+            }
         }
         sequence++;
         readPosition(header & EventPageEncoder.POSITION_MASK);
@@ -105,11 +116,18 @@ final class EventPageDecoder {
         event.usedAmount = readDetail();
         event.requestedAmount = readDetail();
         event.venueId = (int) readDetail();
+        event.venueDetails = sequence == venueDetailsSequence ? venueDetails : null;
         return event;
     }
 
     private boolean isOutcome() {
         return EventRecord.isOutcome(typeCode);
+    }
+
+    private void readVenueDetails() {
+        int offset = reader.getOffset();
+        reader.setOffset(offset + venueDetails.setOffset(offset).getEncodedLength());
+        venueDetailsSequence = sequence + 1;
     }
 
     private void readPosition(int mode) {

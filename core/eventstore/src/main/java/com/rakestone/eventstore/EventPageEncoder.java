@@ -3,6 +3,7 @@ package com.rakestone.eventstore;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventRecord;
 import com.rakestone.protocol.Varints;
+import com.rakestone.protocol.VenueDetails;
 import java.util.Arrays;
 
 /**
@@ -21,6 +22,7 @@ import java.util.Arrays;
  * Varints are zigzag LEB128. The detail fields, from bit 0: reason, quantity, price, executionId, limitAmount,
  * usedAmount, requestedAmount, venueId. Instead of executionId, REPLACED and ACKED have their record's third value, and DENIED has isNotional.
  * Instead of limitAmount, an execution has its order key.
+ * From rule version 3, two zero bytes and the {@link VenueDetails} precede an event that has them.
  * A page of version 1 has the same encoding, without ID_FLAG and with only the mode NEW_TIME.
  */
 final class EventPageEncoder {
@@ -33,6 +35,11 @@ final class EventPageEncoder {
     static final int NEXT_ENTRY = 0x20;
     static final int SAME_ENTRY = 0x30;
     static final int ID_TABLE_LENGTH = 1 << Byte.SIZE;
+
+    /** Follows a first byte of 0. No event has this type. */
+    static final int VENUE_DETAILS_TYPE = 0;
+
+    private static final int VENUE_DETAILS_PREFIX_LENGTH = 2;
 
     /** The varint of a larger delta has at least eight bytes. */
     private static final long MAX_ID_DELTA = 1L << 48;
@@ -83,6 +90,12 @@ final class EventPageEncoder {
                 && freeLength >= computeMaxAckLength(words, recordOffset);
     }
 
+    boolean hasCapacity(long[] words, int recordOffset, VenueDetails venueDetails) {
+        // An execution's order key is the only field that an ack lacks.
+        int maxEventLength = computeMaxAckLength(words, recordOffset) + Varints.MAX_LENGTH;
+        return page.getFreeLength() >= VENUE_DETAILS_PREFIX_LENGTH + venueDetails.getEncodedLength() + maxEventLength;
+    }
+
     private int computeMaxAckLength(long[] words, int recordOffset) {
         long header = words[recordOffset + EventRecord.HEADER];
         return 2
@@ -97,6 +110,14 @@ final class EventPageEncoder {
                 + Varints.getSignedLength(words[recordOffset + EventRecord.SECOND_VALUE])
                 + Varints.getSignedLength(words[recordOffset + EventRecord.THIRD_VALUE])
                 + Varints.getSignedLength(EventRecord.getVenueId(header));
+    }
+
+    /** {@link #appendEvent} must follow, in the same page. */
+    void appendVenueDetails(VenueDetails venueDetails) {
+        int offset = page.getUsedLength();
+        bytes[offset++] = 0;
+        bytes[offset++] = VENUE_DETAILS_TYPE;
+        page.setUsedLength(offset + venueDetails.copyTo(bytes, offset));
     }
 
     /** Appends the {@link EventRecord} at {@code recordOffset}, and returns the page's used length. */

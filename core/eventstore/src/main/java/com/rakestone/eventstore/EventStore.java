@@ -3,9 +3,11 @@ package com.rakestone.eventstore;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventHistory;
 import com.rakestone.protocol.EventRecord;
+import com.rakestone.protocol.VenueDetails;
 import com.rakestone.storage.disk.StorageException;
 import java.nio.ByteBuffer;
 import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The trading day's events and request outcomes, in constant memory. See docs/internals/event-store.md.
@@ -84,14 +86,24 @@ public final class EventStore implements EventHistory, AutoCloseable {
     @Override
     public void append(int strategyId, Event event, long fingerprint) {
         EventRecord.encodeEvent(strategyId, event, fingerprint, encodedEvent, 0);
-        appendRecords(encodedEvent, 0, EventRecord.WORD_COUNT);
+        if (event.venueDetails == null) {
+            appendRecords(encodedEvent, 0, EventRecord.WORD_COUNT);
+        } else {
+            appendReport(encodedEvent, 0, event.venueDetails);
+        }
+    }
+
+    /** As {@link #appendRecords}, for the one record at {@code offset}, which has {@code venueDetails}. */
+    public void appendReport(long[] words, int offset, VenueDetails venueDetails) {
+        eventHash += venueDetails.hashCode();
+        appendGroup(words, offset, offset + EventRecord.WORD_COUNT, venueDetails);
     }
 
     /** Hashes the {@link EventRecord}s in a range of {@code words}, and stores those that have a sequence. */
     public void appendRecords(long[] words, int startOffset, int endOffset) {
         int groupLength = IndexPrefetcher.MAX_RECORD_COUNT * EventRecord.WORD_COUNT;
         for (int offset = startOffset; offset < endOffset; offset += groupLength) {
-            appendGroup(words, offset, Math.min(offset + groupLength, endOffset));
+            appendGroup(words, offset, Math.min(offset + groupLength, endOffset), null);
         }
     }
 
@@ -160,7 +172,7 @@ public final class EventStore implements EventHistory, AutoCloseable {
         resources.readers.runDueActions();
     }
 
-    private void appendGroup(long[] words, int startOffset, int endOffset) {
+    private void appendGroup(long[] words, int startOffset, int endOffset, @Nullable VenueDetails venueDetails) {
         DayHistory day = days.getCurrentDay();
         indexPrefetcher.prefetchIds(day, words, startOffset, endOffset);
         long hash = eventHash;
@@ -170,7 +182,8 @@ public final class EventStore implements EventHistory, AutoCloseable {
                 hash = Long.rotateLeft((hash + EventRecord.computeHash(words, offset)) * HASH_MULTIPLIER, Integer.SIZE);
             }
             if (words[offset + EventRecord.SEQUENCE] != 0) {
-                day.getOrCreateHistory(EventRecord.getStrategyId(header)).appendEvent(words, offset, index);
+                day.getOrCreateHistory(EventRecord.getStrategyId(header))
+                        .appendEvent(words, offset, venueDetails, index);
             }
         }
         eventHash = hash;

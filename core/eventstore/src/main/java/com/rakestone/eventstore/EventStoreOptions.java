@@ -5,7 +5,7 @@ import static com.rakestone.protocol.Arguments.requireAtLeast;
 /**
  * The sizes of an {@link EventStore}. {@code pageLength} and {@code segmentPageCount} are part of the stored format.
  *
- * @param pageLength the bytes in a page: at least 256, and a multiple of the disk's sector length
+ * @param pageLength the bytes in a page: at least 256, or 512 for the longest venue details, and a multiple of the disk's sector length
  * @param segmentPageCount the pages in one file of the page log
  * @param chunkPageCount the pages in one background read or write
  * @param bufferPageCount the latest pages that stay in memory, written or not

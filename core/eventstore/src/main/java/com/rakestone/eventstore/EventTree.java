@@ -1,11 +1,13 @@
 package com.rakestone.eventstore;
 
 import com.rakestone.protocol.EventRecord;
+import com.rakestone.protocol.VenueDetails;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One strategy's events as an append-only B+ tree. Only the rightmost page of each level is open and in memory; a full
@@ -76,17 +78,34 @@ final class EventTree {
     }
 
     /** Appends the {@link EventRecord} at {@code offset}. {@code highWaterMark} covers the outcomes before it. */
-    void appendEvent(long[] words, int offset, long highWaterMark) {
-        if (!encoder.hasCapacity(words, offset)) {
-            version.incrementAndGet();
-            VarHandle.storeStoreFence();
-            sealPage(eventPage);
-            startEventPage(eventPage, words[offset + EventRecord.SEQUENCE], highWaterMark);
-            encoder.resetDeltas();
-            publishedLength = eventPage.getUsedLength();
-            version.incrementAndGet();
+    void appendEvent(long[] words, int offset, @Nullable VenueDetails venueDetails, long highWaterMark) {
+        if (venueDetails != null) {
+            appendVenueDetails(words, offset, venueDetails, highWaterMark);
+        } else if (!encoder.hasCapacity(words, offset)) {
+            startNextPage(words[offset + EventRecord.SEQUENCE], highWaterMark);
         }
         PUBLISHED_LENGTH.lazySet(this, encoder.appendEvent(words, offset));
+    }
+
+    private void appendVenueDetails(long[] words, int offset, VenueDetails venueDetails, long highWaterMark) {
+        if (!encoder.hasCapacity(words, offset, venueDetails)) {
+            startNextPage(words[offset + EventRecord.SEQUENCE], highWaterMark);
+            if (!encoder.hasCapacity(words, offset, venueDetails)) {
+                throw new IllegalArgumentException("pageLength=%d is too short for venue details of %d bytes"
+                        .formatted(eventPage.bytes.length, venueDetails.getEncodedLength()));
+            }
+        }
+        encoder.appendVenueDetails(venueDetails);
+    }
+
+    private void startNextPage(long firstSequence, long highWaterMark) {
+        version.incrementAndGet();
+        VarHandle.storeStoreFence();
+        sealPage(eventPage);
+        startEventPage(eventPage, firstSequence, highWaterMark);
+        encoder.resetDeltas();
+        publishedLength = eventPage.getUsedLength();
+        version.incrementAndGet();
     }
 
     /** Copies the last event page whose {@code key} is at most {@code maxKey}. Returns false if {@code loader} does. */

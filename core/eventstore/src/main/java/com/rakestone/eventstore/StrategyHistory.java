@@ -1,8 +1,10 @@
 package com.rakestone.eventstore;
 
 import com.rakestone.protocol.EventRecord;
+import com.rakestone.protocol.VenueDetails;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicLongFieldUpdater;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One strategy's events of the day, and the choice of index for each outcome. The event stage appends; any thread
@@ -59,7 +61,7 @@ final class StrategyHistory {
                 .putLong(maxTreeId);
     }
 
-    void appendEvent(long[] words, int offset, SecondaryIndex secondaryIndex) {
+    void appendEvent(long[] words, int offset, @Nullable VenueDetails venueDetails, SecondaryIndex secondaryIndex) {
         long sequence = words[offset + EventRecord.SEQUENCE];
         long clientOrderId = words[offset + EventRecord.CLIENT_ORDER_ID];
         if (sequence != lastSequence + 1) {
@@ -67,7 +69,7 @@ final class StrategyHistory {
                     .formatted(strategyId, sequence, lastSequence + 1));
         }
         lastSequence++;
-        tree.appendEvent(words, offset, highWaterMark);
+        tree.appendEvent(words, offset, venueDetails, highWaterMark);
         if (EventRecord.isOutcome(EventRecord.getTypeCode(words[offset + EventRecord.HEADER]))
                 && !tryIndexInTree(clientOrderId)) {
             secondaryIndex.addEntry(IdHash.compute(strategyId, clientOrderId), sequence);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventHistory;
+import com.rakestone.protocol.VenueDetails;
 import com.rakestone.protocol.sbe.EventType;
 import java.util.HashSet;
 import java.util.Set;
@@ -50,6 +51,20 @@ class EventStoreTest {
 
         assertThat(store.hasCapacity()).isTrue();
         assertThat(store.isReadyForCapture()).isFalse();
+    }
+
+    @Test
+    void eventHashCoversVenueDetails() {
+        EventStore otherStore = new StoreFixture(1).store;
+        Event reject = new Event().reset(EventType.REJECTED, 1);
+        reject.sequence = 1;
+
+        reject.venueDetails = new VenueDetails().setValues("O", "E", 1, "a");
+        store.append(1, reject, 0);
+        reject.venueDetails.setValues("O", "E", 1, "b");
+        otherStore.append(1, reject, 0);
+
+        assertThat(store.getEventHash()).isNotEqualTo(otherStore.getEventHash());
     }
 
     @Test

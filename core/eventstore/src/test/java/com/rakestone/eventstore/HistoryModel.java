@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventHistory;
 import com.rakestone.protocol.EventRecord;
+import com.rakestone.protocol.VenueDetails;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 import java.util.ArrayList;
@@ -56,6 +57,12 @@ final class HistoryModel {
                         key.clientOrderId());
         event.sequence = sequence;
         randomizeFields(event, random);
+        if (!isOutcome && sequence % 3 == 0) {
+            event.venueDetails = new VenueDetails()
+                    .setValues(
+                            "O" + sequence, "E" + strategyId, event.journalTimeNs, "t".repeat((int) (sequence % 100)))
+                    .copy();
+        }
         store.append(strategyId, event, computeFingerprint(event));
         events.get(strategyId).add(event);
         if (isOutcome) {
@@ -147,6 +154,7 @@ final class HistoryModel {
                 event.limitAmount,
                 event.usedAmount,
                 event.requestedAmount,
-                event.venueId);
+                event.venueId,
+                String.valueOf(event.venueDetails));
     }
 }

@@ -52,6 +52,9 @@ public final class Event {
     /** FILLED and BUSTED, with a reason or a cache. Null if the gateway does not know the names. */
     public @Nullable ExecutedOrder executedOrder;
 
+    /** The venue's IDs, time and text. Null unless a FIX message caused the event. It is reused, like the event. */
+    public @Nullable VenueDetails venueDetails;
+
     /** In a client with a cache or an observer key: the order after this event. Null if there is none, or it has left the cache. */
     public @Nullable OrderState order;
 
@@ -84,8 +87,9 @@ public final class Event {
         if (this.reason != reason) {
             this.reason = reason;
         }
-        if (executedOrder != null || order != null || wallClockNs != 0) {
+        if (executedOrder != null || venueDetails != null || order != null || wallClockNs != 0) {
             executedOrder = null;
+            venueDetails = null;
             order = null;
             wallClockNs = 0;
         }
@@ -137,6 +141,7 @@ public final class Event {
         isNotional = source.isNotional;
         venueId = source.venueId;
         executedOrder = source.executedOrder;
+        venueDetails = source.venueDetails == null ? null : source.venueDetails.copy();
         orderKey = source.orderKey;
         order = source.order;
         wallClockNs = source.wallClockNs;
@@ -172,6 +177,10 @@ public final class Event {
         }
         if (order != null) {
             appendOrder(text, order);
+        }
+        String venueFields = venueDetails == null ? "" : venueDetails.toString();
+        if (!venueFields.isEmpty()) {
+            text.append(' ').append(venueFields);
         }
         return text.toString();
     }

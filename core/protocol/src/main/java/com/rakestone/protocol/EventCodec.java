@@ -23,10 +23,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts between an {@link Event} and its wire messages. An instance belongs to one thread. */
 public final class EventCodec {
+    /** Without {@link VenueDetails}. */
     public static final int MAX_FRAME_LENGTH = Frame.HEADER_LENGTH + NamedAckEventEncoder.BLOCK_LENGTH;
 
     /** The first strategy protocol version that has NamedExecutionEvent. */
     public static final int NAMED_EXECUTION_VERSION = 3;
+
+    /** The first strategy protocol version in which {@link VenueDetails} can follow an event's fields. */
+    public static final int VENUE_DETAILS_VERSION = 3;
 
     private static final EventType[] TYPES_BY_CODE = IntStream.range(0, 256)
             .mapToObj(code -> EventType.get((short) code))
@@ -35,7 +39,9 @@ public final class EventCodec {
             IntStream.range(0, 256).mapToObj(code -> Reason.get((short) code)).toArray(Reason[]::new);
 
     /** One copy costs less than reading each field from a {@link DirectBuffer}. */
-    private final byte[] body = new byte[MAX_FRAME_LENGTH];
+    private final byte[] body = new byte[MAX_FRAME_LENGTH + VenueDetails.MAX_LENGTH];
+
+    private final VenueDetails venueDetails = new VenueDetails(body);
 
     /** Returns the length of the frame that {@link #encodeFrame} writes for {@code event}. */
     public static int getFrameLength(Event event) {
@@ -46,7 +52,7 @@ public final class EventCodec {
         return Frame.HEADER_LENGTH + getBodyLength(getFrameType(typeCode));
     }
 
-    /** Writes {@code event} as a frame, header included, and returns the frame length. */
+    /** Writes {@code event} as a frame, header included and venue details excluded, and returns the frame length. */
     public static int encodeFrame(Event event, byte[] bytes, int frameOffset) {
         encodeIdentity(
                 bytes, frameOffset, event.sequence, event.journalIndex, event.journalTimeNs, event.clientOrderId);
@@ -90,6 +96,19 @@ public final class EventCodec {
                     (byte) OrderKeys.getTimeInForce(event.getOrderKey()).value();
         }
         return MAX_FRAME_LENGTH;
+    }
+
+    /** Extends the event frame at {@code frameOffset} with {@code details}, and returns the added length. */
+    public static int appendVenueDetails(VenueDetails details, byte[] bytes, int frameOffset) {
+        int bodyLength = Frame.getBodyLength(bytes, frameOffset);
+        int detailsLength = details.copyTo(bytes, frameOffset + Frame.HEADER_LENGTH + bodyLength);
+        Frame.putHeader(bytes, frameOffset, Frame.getType(bytes, frameOffset), bodyLength + detailsLength);
+        return detailsLength;
+    }
+
+    /** Returns whether the event frame at {@code frameOffset} ends with {@link VenueDetails}. */
+    public static boolean hasVenueDetails(DirectBuffer buffer, int frameOffset) {
+        return Frame.getBodyLength(buffer, frameOffset) > getBodyLength(Frame.getType(buffer, frameOffset));
     }
 
     /** Returns whether the frame at {@code frameOffset} is an ack. */
@@ -167,7 +186,8 @@ public final class EventCodec {
         if (length < bodyLength) {
             return false;
         }
-        buffer.getBytes(offset, body, 0, bodyLength);
+        int copiedLength = Math.min(length, body.length);
+        buffer.getBytes(offset, body, 0, copiedLength);
         event.reset(
                 TYPES_BY_CODE[getUnsignedByte(body, EventFieldsEncoder.typeEncodingOffset())],
                 getLong(body, EventFieldsEncoder.clientOrderIdEncodingOffset()),
@@ -194,7 +214,11 @@ public final class EventCodec {
         } else if (frameType == NamedAckEventEncoder.TEMPLATE_ID) {
             event.orderId = getLong(body, NamedAckEventEncoder.orderIdEncodingOffset());
         }
-        return true;
+        if (length == bodyLength) {
+            return true;
+        }
+        event.venueDetails = venueDetails.setOffset(bodyLength);
+        return bodyLength + venueDetails.getEncodedLength() <= copiedLength;
     }
 
     private static int getFrameType(int typeCode) {

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.protocol.sbe.Side;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -41,5 +43,26 @@ class EventCodecTest {
         assertThat(codec.decodeBody(frameType, buffer, Frame.HEADER_LENGTH, bodyLength, decoded))
                 .isTrue();
         assertThat(decoded.copy()).usingRecursiveComparison().isEqualTo(event);
+    }
+
+    @Test
+    void venueDetailsFollowANamedExecutionAndMustBeComplete() {
+        Event event = new Event().reset(EventType.FILLED, 1);
+        event.executedOrder = new Event.ExecutedOrder("MAIN", "XYZ", Side.BUY);
+        event.venueDetails = new VenueDetails().setValues("O-7", "", 1_000_000, "a \"b\"");
+        UnsafeBuffer frame = new UnsafeBuffer(new byte[EventCodec.MAX_FRAME_LENGTH + VenueDetails.MAX_LENGTH]);
+        int fixedLength =
+                EventCodec.encodeNamedExecution(event, event.executedOrder, frame.byteArray(), 0) - Frame.HEADER_LENGTH;
+        int bodyLength = fixedLength + EventCodec.appendVenueDetails(event.venueDetails, frame.byteArray(), 0);
+
+        Event decoded = new Event();
+        for (int length = fixedLength + 1; length <= bodyLength; length++) {
+            assertThat(codec.decodeBody(Frame.getType(frame, 0), frame, Frame.HEADER_LENGTH, length, decoded))
+                    .isEqualTo(length == bodyLength);
+        }
+
+        assertThat(decoded.toString())
+                .isEqualTo(event.toString())
+                .endsWith("BUY venue_order_id=\"O-7\" venue_time=1970-01-01T00:00:00.001Z venue_text=\"a \\\"b\\\"\"");
     }
 }

@@ -27,7 +27,10 @@ public final class EventWriter implements AutoCloseable {
         records.putLong(event.executionId);
         records.endRecord();
         previousTimeNs = receiveTimeNs;
-        previous.copyFrom(event);
+        previous.sequence = event.sequence;
+        previous.journalIndex = event.journalIndex;
+        previous.journalTimeNs = event.journalTimeNs;
+        previous.clientOrderId = event.clientOrderId;
     }
 
     @Override

@@ -2,6 +2,7 @@ package com.rakestone.engine.api;
 
 import com.rakestone.protocol.EventRecord;
 import com.rakestone.protocol.RecordBuffer;
+import com.rakestone.protocol.VenueDetails;
 import com.rakestone.protocol.sbe.LogoutReason;
 import org.agrona.DirectBuffer;
 
@@ -14,6 +15,9 @@ public interface EngineOutput {
     default RecordBuffer getEventRecords() {
         return new RecordBuffer(EventRecord.WORD_COUNT);
     }
+
+    /** The next record of {@link #getEventRecords} has these details. The instance is reused. */
+    default void onVenueDetails(VenueDetails details) {}
 
     /** If the logon requested a state image, {@link ImageSource} produces it. */
     void onLogonAccepted(AcceptedLogon logon);

@@ -9,8 +9,10 @@ import com.rakestone.engine.table.Hashes;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventHistory;
 import com.rakestone.protocol.EventRecord;
+import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.RecordBuffer;
 import com.rakestone.protocol.Rule;
+import com.rakestone.protocol.VenueDetails;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 import org.jspecify.annotations.Nullable;
@@ -23,12 +25,17 @@ public final class EventPublisher {
     private final GroupTable group;
     private final EntryContext context;
     private final EventHistory history;
+    private final EngineOutput output;
     private final RecordBuffer records;
     private final @Nullable DecodedOutput decodedOutput;
     private final Event decodedEvent = new Event();
+    private final VenueDetails venueDetails = new VenueDetails();
 
     /** One instance per type code, so that {@link Event#reset} rarely stores a reference. */
     private final Event[] reusedEvents = new Event[1 << Byte.SIZE];
+
+    /** The type of the event that gets {@link #venueDetails}; 0 for none. */
+    private int reportTypeCode;
 
     EventPublisher(
             StrategyTable strategies,
@@ -40,6 +47,7 @@ public final class EventPublisher {
         this.history = history;
         this.strategies = strategies;
         this.group = group;
+        this.output = output;
         records = output.getEventRecords();
         decodedOutput = output instanceof DecodedOutput decoded ? decoded : null;
         for (EventType type : EventType.values()) {
@@ -56,6 +64,17 @@ public final class EventPublisher {
         return reusedEvents[type.value()].reset(type, clientOrderId, reason);
     }
 
+    /** Gives the next event of {@code type} the venue's values in {@code message}, until {@link #discardVenueDetails}. */
+    public void attachVenueDetails(EventType type, InboundMessage message) {
+        reportTypeCode = type.value();
+        venueDetails.setValues(message.venueOrderId, message.venueExecutionId, message.transactTimeNs, message.text);
+    }
+
+    /** Must follow the booking of a report, which may have published no event. */
+    public void discardVenueDetails() {
+        reportTypeCode = 0;
+    }
+
     /** Publishes a sequenced event on the order path. The parameters are the words of its {@link EventRecord}. */
     public void publishRecord(
             long header, long clientOrderId, long firstValue, long secondValue, long thirdValue, long fingerprint) {
@@ -63,6 +82,11 @@ public final class EventPublisher {
         long strategy = strategies.getOffset(EventRecord.getStrategyId(header));
         long sequence = StrategyTable.LAST_SEQUENCE.get(strategyWords, strategy) + 1;
         StrategyTable.LAST_SEQUENCE.setWord(strategyWords, strategy, sequence);
+        boolean hasVenueDetails = EventRecord.getTypeCode(header) == reportTypeCode;
+        if (hasVenueDetails) {
+            reportTypeCode = 0;
+            output.onVenueDetails(venueDetails);
+        }
         int offset = records.claimRecord();
         long[] words = records.getWords();
         words[offset + EventRecord.HEADER] = header;
@@ -74,7 +98,7 @@ public final class EventPublisher {
         words[offset + EventRecord.SECOND_VALUE] = secondValue;
         words[offset + EventRecord.THIRD_VALUE] = thirdValue;
         words[offset + EventRecord.FINGERPRINT] = fingerprint;
-        completeRecord(words, offset);
+        completeRecord(words, offset, hasVenueDetails);
     }
 
     public void publishEvent(int strategyId, Event event) {
@@ -104,15 +128,15 @@ public final class EventPublisher {
         outcome.sequence = 0;
         int offset = records.claimRecord();
         EventRecord.encodeEvent(strategyId, outcome, EventHistory.NOT_FOUND, records.getWords(), offset);
-        completeRecord(records.getWords(), offset);
+        completeRecord(records.getWords(), offset, false);
     }
 
-    private void completeRecord(long[] words, int offset) {
+    private void completeRecord(long[] words, int offset, boolean hasVenueDetails) {
         if (!group.isActive(Rule.EVENT_STORE_DIGEST)) {
             addToDigest(words, offset);
         }
         if (decodedOutput != null) {
-            deliverRecord(decodedOutput, words, offset);
+            deliverRecord(decodedOutput, words, offset, hasVenueDetails);
         }
     }
 
@@ -123,13 +147,14 @@ public final class EventPublisher {
         words[offset + EventRecord.HEADER] |= EventRecord.DIGESTED_FLAG;
     }
 
-    private void deliverRecord(DecodedOutput output, long[] words, int offset) {
+    private void deliverRecord(DecodedOutput receiver, long[] words, int offset, boolean hasVenueDetails) {
         int strategyId = EventRecord.getStrategyId(words[offset + EventRecord.HEADER]);
         Event event = EventRecord.decodeEvent(words, offset, decodedEvent);
+        event.venueDetails = hasVenueDetails ? venueDetails : null;
         if (event.sequence != 0) {
             history.append(strategyId, event, words[offset + EventRecord.FINGERPRINT]);
         }
         records.removeWords(EventRecord.WORD_COUNT);
-        output.onEvent(strategyId, event);
+        receiver.onEvent(strategyId, event);
     }
 }

@@ -114,6 +114,7 @@ final class InboundSequence {
             slots.sendTestRequest(sessionId);
         }
         applyInSequence(sessionId);
+        services.events().discardVenueDetails();
     }
 
     private void applyInSequence(int sessionId) {

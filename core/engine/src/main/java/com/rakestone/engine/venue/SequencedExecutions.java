@@ -109,6 +109,7 @@ final class SequencedExecutions {
     /** Returns the execution's row, or {@code NO_ROW} if it lacks an ID or a known name. */
     private int bookExecution(EventType type) {
         report.typeCode = type.value();
+        services.events().attachVenueDetails(type, message);
         reports.applyNextReport(report);
         if (report.executionId == 0 || report.accountId < 0 || report.symbolId < 0) {
             return NO_ROW;

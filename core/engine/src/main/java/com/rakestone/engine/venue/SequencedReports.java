@@ -315,6 +315,7 @@ final class SequencedReports {
         report.reasonCode = reason.value();
         // Without this flag, a report without a request number would be matched with a request that has no slot yet.
         report.hasOrderedAnswers = requestNumber == 0;
+        services.events().attachVenueDetails(type, message);
     }
 
     private int findOrder() {

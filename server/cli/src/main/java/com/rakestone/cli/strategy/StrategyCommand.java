@@ -17,9 +17,11 @@ import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.KeyDirectory;
 import com.rakestone.config.StrategyClients;
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.VenueDetails;
 import com.rakestone.transport.Credential;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -152,7 +154,7 @@ abstract class StrategyCommand extends BaseCommand {
 
     static ObjectNode convertToJson(int groupId, Event event) {
         ObjectNode object = AdminJson.MAPPER.valueToTree(event);
-        object.remove(List.of("order_key", "order", "wall_clock_ns"));
+        object.remove(List.of("order_key", "order", "wall_clock_ns", "venue_details"));
         if (event.executedOrder == null) {
             object.remove("executed_order");
         }
@@ -164,6 +166,20 @@ abstract class StrategyCommand extends BaseCommand {
         if (!event.describeCause().isEmpty()) {
             object.put("cause", event.describeCause());
         }
+        if (event.venueDetails != null) {
+            addVenueDetails(event.venueDetails, object);
+        }
         return object.put("price", Report.toDecimal(event.price)).put("group", groupId);
+    }
+
+    /** The keys are the column names of the audit export. */
+    private static void addVenueDetails(VenueDetails details, ObjectNode object) {
+        object.put("venue_order_id", details.getOrderId()).put("venue_execution_id", details.getExecutionId());
+        if (details.getTransactTimeNs() != 0) {
+            object.put(
+                    "venue_time",
+                    Instant.EPOCH.plusNanos(details.getTransactTimeNs()).toString());
+        }
+        object.put("venue_text", details.getText());
     }
 }

@@ -3,6 +3,8 @@ package com.rakestone.gateway.events;
 import com.rakestone.eventstore.EventStore;
 import com.rakestone.gateway.pipeline.AdminStageChannel;
 import com.rakestone.gateway.pipeline.EventChannel;
+import com.rakestone.protocol.EventRecord;
+import com.rakestone.protocol.VenueDetails;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +18,7 @@ final class OutputDispatcher implements OutputQueue.Handler {
     private final AdminStageChannel adminChannel;
     private final StrategyNotifier notifier;
     private @Nullable EventStore eventStore;
+    private @Nullable VenueDetails nextEventDetails;
     private long primaryEpoch;
     private boolean isHistoryInDoubt;
 
@@ -31,8 +34,21 @@ final class OutputDispatcher implements OutputQueue.Handler {
 
     @Override
     public void onEvents(long[] words, int startOffset, int endOffset) {
-        getEventStore().appendRecords(words, startOffset, endOffset);
-        notifier.sendEvents(words, startOffset, endOffset);
+        int offset = startOffset;
+        VenueDetails details = nextEventDetails;
+        if (details != null) {
+            nextEventDetails = null;
+            getEventStore().appendReport(words, offset, details);
+            notifier.sendReport(words, offset, details);
+            offset += EventRecord.WORD_COUNT;
+        }
+        getEventStore().appendRecords(words, offset, endOffset);
+        notifier.sendEvents(words, offset, endOffset);
+    }
+
+    @Override
+    public void onVenueDetails(VenueDetails details) {
+        nextEventDetails = details;
     }
 
     @Override

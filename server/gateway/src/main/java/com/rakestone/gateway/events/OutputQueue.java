@@ -3,6 +3,7 @@ package com.rakestone.gateway.events;
 import com.rakestone.gateway.pipeline.RecordRing;
 import com.rakestone.protocol.EventRecord;
 import com.rakestone.protocol.RecordBuffer;
+import com.rakestone.protocol.VenueDetails;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.agrona.DirectBuffer;
@@ -21,6 +22,9 @@ public final class OutputQueue {
         /** Receives consecutive {@link EventRecord}s. */
         void onEvents(long[] words, int startOffset, int endOffset);
 
+        /** {@code details} belong to the next event, and are valid until it has been received. */
+        void onVenueDetails(VenueDetails details);
+
         void onFrame(long connectionToken, DirectBuffer frame);
 
         void onMessage(OutputMessage message);
@@ -30,15 +34,17 @@ public final class OutputQueue {
     private static final int MESSAGE = 0xF0;
     private static final int FRAGMENT = 0xF1;
     private static final int LAST_FRAGMENT = 0xF2;
+    private static final int LAST_DETAILS_FRAGMENT = 0xF3;
 
-    // The words of a fragment of a frame.
+    // The words of a fragment of a frame or of venue details.
     private static final int TOKEN = 1;
     private static final int PAYLOAD = 2;
     private static final int FRAGMENT_LENGTH = (EventRecord.WORD_COUNT - PAYLOAD) * Long.BYTES;
+    private static final int MIN_FRAME_CAPACITY = VenueDetails.MAX_LENGTH + FRAGMENT_LENGTH;
 
     private final RecordRing ring;
     private final RecordBuffer records = new RecordBuffer(EventRecord.WORD_COUNT);
-    private final MutableDirectBuffer paddedFrame = new ExpandableArrayBuffer();
+    private final MutableDirectBuffer paddedFrame = new ExpandableArrayBuffer(MIN_FRAME_CAPACITY);
     private final Runnable consumerWakeup;
 
     /** Each has a record, which bounds their number. */
@@ -66,6 +72,15 @@ public final class OutputQueue {
     public void appendFrame(long connectionToken, DirectBuffer buffer, int frameOffset, int frameLength) {
         paddedFrame.checkLimit(frameLength + FRAGMENT_LENGTH);
         paddedFrame.putBytes(0, buffer, frameOffset, frameLength);
+        appendFragments(connectionToken, frameLength, LAST_FRAGMENT);
+    }
+
+    /** Appends the details of the next event record, without allocating. */
+    public void appendVenueDetails(VenueDetails details) {
+        appendFragments(0, details.copyTo(paddedFrame.byteArray(), 0), LAST_DETAILS_FRAGMENT);
+    }
+
+    private void appendFragments(long connectionToken, int frameLength, int lastTypeCode) {
         int copiedLength = 0;
         while (copiedLength < frameLength) {
             int offset = records.claimRecord();
@@ -73,7 +88,7 @@ public final class OutputQueue {
             for (int word = PAYLOAD; word < EventRecord.WORD_COUNT; word++, copiedLength += Long.BYTES) {
                 words[offset + word] = paddedFrame.getLong(copiedLength);
             }
-            words[offset + EventRecord.HEADER] = copiedLength < frameLength ? FRAGMENT : LAST_FRAGMENT;
+            words[offset + EventRecord.HEADER] = copiedLength < frameLength ? FRAGMENT : lastTypeCode;
             words[offset + TOKEN] = connectionToken;
         }
     }
@@ -113,7 +128,9 @@ public final class OutputQueue {
 
     /** The consumer's end. */
     static final class Reader implements RecordRing.Handler {
-        private final MutableDirectBuffer frame = new ExpandableArrayBuffer();
+        private final MutableDirectBuffer frame = new ExpandableArrayBuffer(MIN_FRAME_CAPACITY);
+        private final byte[] detailsBytes = new byte[MIN_FRAME_CAPACITY];
+        private final VenueDetails details = new VenueDetails(detailsBytes);
         private final RecordRing ring;
         private final Queue<OutputMessage> messages;
         private final Handler handler;
@@ -165,6 +182,10 @@ public final class OutputQueue {
             if (words[offset + EventRecord.HEADER] == LAST_FRAGMENT) {
                 frameLength = 0;
                 handler.onFrame(words[offset + TOKEN], frame);
+            } else if (words[offset + EventRecord.HEADER] == LAST_DETAILS_FRAGMENT) {
+                frame.getBytes(0, detailsBytes, 0, frameLength);
+                frameLength = 0;
+                handler.onVenueDetails(details);
             }
         }
     }

@@ -11,11 +11,13 @@ import com.rakestone.gateway.pipeline.StrategyChannels;
 import com.rakestone.protocol.EventCodec;
 import com.rakestone.protocol.EventRecord;
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.VenueDetails;
 import com.rakestone.protocol.sbe.LogonAcceptedEncoder;
 import com.rakestone.protocol.sbe.LogoutReason;
 import java.util.List;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes the frames for strategies as {@link Notification}s. Only a serving primary sends any. */
 final class StrategyNotifier {
@@ -45,12 +47,26 @@ final class StrategyNotifier {
 
     void sendEvents(long[] words, int startOffset, int endOffset) {
         for (int offset = startOffset; isServing() && offset < endOffset; offset += EventRecord.WORD_COUNT) {
-            long header = words[offset + EventRecord.HEADER];
-            int strategyId = EventRecord.getStrategyId(header);
-            ChunkQueue queue = getQueue(strategyId);
-            int frameLength = EventCodec.getFrameLength(EventRecord.getTypeCode(header));
-            int frameOffset = claimNotification(queue, Notification.createToken(strategyId, 0), 0, frameLength);
-            EventCodec.encodeRecord(words, offset, queue.getBytes(), frameOffset);
+            encodeEvent(words, offset, null);
+        }
+    }
+
+    void sendReport(long[] words, int offset, VenueDetails details) {
+        if (isServing()) {
+            encodeEvent(words, offset, details);
+        }
+    }
+
+    private void encodeEvent(long[] words, int offset, @Nullable VenueDetails details) {
+        long header = words[offset + EventRecord.HEADER];
+        int strategyId = EventRecord.getStrategyId(header);
+        ChunkQueue queue = getQueue(strategyId);
+        int frameLength = EventCodec.getFrameLength(EventRecord.getTypeCode(header))
+                + (details == null ? 0 : details.getEncodedLength());
+        int frameOffset = claimNotification(queue, Notification.createToken(strategyId, 0), 0, frameLength);
+        EventCodec.encodeRecord(words, offset, queue.getBytes(), frameOffset);
+        if (details != null) {
+            EventCodec.appendVenueDetails(details, queue.getBytes(), frameOffset);
         }
     }
 

@@ -9,6 +9,7 @@ import com.rakestone.gateway.events.OutputMessage;
 import com.rakestone.gateway.events.OutputQueue;
 import com.rakestone.gateway.session.VenueFeed;
 import com.rakestone.protocol.RecordBuffer;
+import com.rakestone.protocol.VenueDetails;
 import com.rakestone.protocol.sbe.LogoutReason;
 import org.agrona.DirectBuffer;
 import org.slf4j.Logger;
@@ -30,6 +31,11 @@ final class OutputRouter implements EngineOutput {
     @Override
     public RecordBuffer getEventRecords() {
         return queue.getEventRecords();
+    }
+
+    @Override
+    public void onVenueDetails(VenueDetails details) {
+        queue.appendVenueDetails(details);
     }
 
     @Override

@@ -7,6 +7,7 @@ import com.rakestone.protocol.EventCodec;
 import com.rakestone.protocol.EventRecord;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.OrderKeys;
+import com.rakestone.protocol.VenueDetails;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.ExecutionEventEncoder;
 import com.rakestone.protocol.sbe.Reason;
@@ -37,6 +38,7 @@ final class EventStream {
     private final HistoryAccess history;
     private final Supplier<ReferenceSnapshot> referenceData;
     private final boolean supportsNamedExecutions;
+    private final boolean supportsVenueDetails;
     private final LogonScope scope;
     private final FrameOutbox outbox;
     private final DiskRead diskRead;
@@ -52,6 +54,7 @@ final class EventStream {
     private final Consumer<Event> frameEncoder = this::encodeFrame;
     private long lastSentSequence;
     private int maxReadCount;
+    private int maxReadLength;
     private int readCount;
     private int readLength;
     private boolean isExhausted;
@@ -66,6 +69,7 @@ final class EventStream {
         this.history = history;
         this.referenceData = referenceData;
         supportsNamedExecutions = outbox.getProtocolVersion() >= EventCodec.NAMED_EXECUTION_VERSION;
+        supportsVenueDetails = outbox.getProtocolVersion() >= EventCodec.VENUE_DETAILS_VERSION;
         this.scope = scope;
         this.outbox = outbox;
         lastSentSequence = resumeSequence;
@@ -95,6 +99,7 @@ final class EventStream {
                 : EventCodec.isLateExecution(buffer, frameOffset);
         if (isNext
                 && !needsNames
+                && (supportsVenueDetails || !EventCodec.hasVenueDetails(buffer, frameOffset))
                 && outbox.offerFrames(buffer, frameOffset, Frame.getFrameLength(buffer, frameOffset))) {
             lastSentSequence = sequence;
         }
@@ -129,8 +134,9 @@ final class EventStream {
             return false;
         }
         if (readCount == 0) {
+            maxReadLength = outbox.getSendSpace();
             long sendableCount =
-                    Math.min(lastKnownSequence - lastSentSequence, outbox.getSendSpace() / EventCodec.MAX_FRAME_LENGTH);
+                    Math.min(lastKnownSequence - lastSentSequence, maxReadLength / EventCodec.MAX_FRAME_LENGTH);
             maxReadCount = (int) Math.min(sendableCount, MAX_EVENTS_PER_READ);
             if (maxReadCount > 0 && readEvents(history.memoryReader) == EventReader.NOT_IN_MEMORY) {
                 diskRead.start();
@@ -154,12 +160,20 @@ final class EventStream {
     }
 
     private void encodeFrame(Event event) {
+        VenueDetails details = supportsVenueDetails ? event.venueDetails : null;
+        int frameOffset = readLength;
+        int maxEndOffset =
+                frameOffset + EventCodec.MAX_FRAME_LENGTH + (details == null ? 0 : details.getEncodedLength());
+        // maxReadCount omits venue details. The first event that exceeds the send space ends the read.
+        if ((frameOffset > 0 && maxEndOffset > maxReadLength) || event.sequence != lastSentSequence + readCount + 1) {
+            return;
+        }
         readCount++;
         if (event.sequence < firstUnfilteredSequence && !EventRecord.isExecution(event.type.value())) {
             return;
         }
         // This grows the array.
-        readFrames.checkLimit(readLength + EventCodec.MAX_FRAME_LENGTH);
+        readFrames.checkLimit(maxEndOffset);
         byte[] bytes = readFrames.byteArray();
         boolean hasKey = supportsNamedExecutions && event.getOrderKey() != OrderKeys.NONE;
         if (event.type == EventType.ACKED) {
@@ -171,6 +185,9 @@ final class EventStream {
             readLength += EventCodec.encodeNamedExecution(event, resolveNames(event), bytes, readLength);
         } else {
             readLength += EventCodec.encodeFrame(event, bytes, readLength);
+        }
+        if (details != null) {
+            readLength += EventCodec.appendVenueDetails(details, bytes, frameOffset);
         }
     }
 

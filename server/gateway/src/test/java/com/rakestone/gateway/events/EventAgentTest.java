@@ -16,9 +16,12 @@ import com.rakestone.protocol.EventCodec;
 import com.rakestone.protocol.EventRecord;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.NameTable;
+import com.rakestone.protocol.VenueDetails;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.ImageEndEncoder;
 import com.rakestone.storage.memory.MemoryDisk;
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
@@ -83,6 +86,43 @@ class EventAgentTest {
         while (store.getAgent().doWork() > 0) {}
         agent.doWork();
         assertThat(agent.hasCapacity()).isTrue();
+    }
+
+    /** The details take more records than the ring has. The store's buffer holds every page. */
+    @Test
+    void longestVenueDetailsAreStoredWithoutAllocation() {
+        EventStore largeStore = EventStore.openEmpty(new EventStoreContext(
+                new MemoryDisk(), fileName -> {}, () -> 0, new EventStoreOptions(512, 16, 2, 8192, 16, 32)));
+        queue.appendMessage(new OutputMessage.SnapshotInstalled(largeStore));
+        queue.appendMessage(new OutputMessage.DayStarted(TRADING_DAY));
+        VenueDetails details = new VenueDetails().setValues("o".repeat(64), "e".repeat(64), 1, "t".repeat(200));
+        publishRejects(100, details);
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+        publishRejects(2000, details);
+
+        // One object for each event would already take 32,000 bytes.
+        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(16_000);
+        Event stored = new Event();
+        largeStore.createReader().read(TRADING_DAY, STRATEGY_ID, 2000, 1, stored::copyFrom);
+        assertThat(stored.venueDetails).isEqualTo(details);
+    }
+
+    private void publishRejects(int eventCount, VenueDetails details) {
+        Event event = new Event().reset(EventType.REJECTED, 1);
+        for (int index = 0; index < eventCount; index++) {
+            event.sequence = ++lastSequence;
+            queue.appendVenueDetails(details);
+            int offset = queue.getEventRecords().claimRecord();
+            EventRecord.encodeEvent(
+                    STRATEGY_ID, event, 0, queue.getEventRecords().getWords(), offset);
+            while (!queue.isDrained()) {
+                queue.publishRecords();
+                agent.doWork();
+                channel.notifications.poll((epoch, buffer, startOffset, endOffset) -> endOffset, Integer.MAX_VALUE);
+            }
+        }
     }
 
     private void appendOutcomes(int eventCount) {

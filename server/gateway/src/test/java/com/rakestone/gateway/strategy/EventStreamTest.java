@@ -2,8 +2,11 @@ package com.rakestone.gateway.strategy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rakestone.protocol.VenueDetails;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -25,6 +28,29 @@ class EventStreamTest {
         }
 
         assertReceivedRange(8, 16_000);
+    }
+
+    /** Three of the longest events exceed the send buffer, although a read may take eight events. */
+    @Test
+    void replayedAndLiveEventsHaveVenueDetailsOfEveryLength() {
+        List<VenueDetails> expected = IntStream.range(0, 400)
+                .mapToObj(index -> "t".repeat(index * 77 % 201))
+                .map(text -> new VenueDetails().setValues(text, text, text.length(), text))
+                .toList();
+        expected.subList(0, 300).forEach(fixture::publishReject);
+        fixture.runCycles(500);
+        assertThat(fixture.isOnDiskOnly(1)).isTrue();
+
+        fixture.logOn(0);
+        for (VenueDetails details : expected.subList(300, 400)) {
+            fixture.publishReject(details);
+            fixture.runCycles(10);
+        }
+
+        assertReceivedRange(1, 400);
+        assertThat(fixture.receivedEvents)
+                .extracting(event -> event.venueDetails)
+                .isEqualTo(expected);
     }
 
     @Test

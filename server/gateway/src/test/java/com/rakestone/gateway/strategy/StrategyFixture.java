@@ -25,6 +25,7 @@ import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventCodec;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.NameTable;
+import com.rakestone.protocol.VenueDetails;
 import com.rakestone.protocol.sbe.CancelAllEncoder;
 import com.rakestone.protocol.sbe.CancelAllEntryDecoder;
 import com.rakestone.protocol.sbe.CancelOrderEncoder;
@@ -275,6 +276,19 @@ final class StrategyFixture {
         history.doWork();
     }
 
+    void publishReject(VenueDetails details) {
+        Event event = new Event().reset(EventType.REJECTED, 1);
+        event.sequence = ++lastSequence;
+        event.venueDetails = details;
+        eventStore.append(STRATEGY_ID, event, 0);
+        int frameOffset = claimNotification(
+                Notification.createToken(STRATEGY_ID, 0),
+                EventCodec.getFrameLength(event) + details.getEncodedLength());
+        EventCodec.encodeFrame(event, channel.notifications.getBytes(), frameOffset);
+        EventCodec.appendVenueDetails(details, channel.notifications.getBytes(), frameOffset);
+        history.doWork();
+    }
+
     void publishRetryAnswers(int eventCount) {
         for (int index = 0; index < eventCount; index++) {
             notifyStage(new Event().reset(EventType.ACKED, 1));
@@ -331,7 +345,7 @@ final class StrategyFixture {
         Event event = new Event();
         if (codec.decodeBody(type, buffer, offset, length, event)) {
             receivedSequences.add(event.sequence);
-            receivedEvents.add(event);
+            receivedEvents.add(event.copy());
         } else if (type == SendWindowDecoder.TEMPLATE_ID) {
             sendWindow = new SendWindowDecoder().wrap(buffer, offset, length, 0).requestCount();
         } else if (type == LogoutDecoder.TEMPLATE_ID) {
