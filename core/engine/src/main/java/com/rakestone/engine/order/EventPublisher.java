@@ -70,7 +70,7 @@ public final class EventPublisher {
         venueDetails.setValues(message.venueOrderId, message.venueExecutionId, message.transactTimeNs, message.text);
     }
 
-    /** Must follow the booking of a report, which may have published no event. */
+    /** Must end a message's entry: its report may have published no event, and no snapshot has the details. */
     public void discardVenueDetails() {
         reportTypeCode = 0;
     }

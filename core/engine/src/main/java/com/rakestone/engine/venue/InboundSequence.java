@@ -114,7 +114,6 @@ final class InboundSequence {
             slots.sendTestRequest(sessionId);
         }
         applyInSequence(sessionId);
-        services.events().discardVenueDetails();
     }
 
     private void applyInSequence(int sessionId) {

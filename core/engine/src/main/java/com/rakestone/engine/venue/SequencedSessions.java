@@ -1,6 +1,7 @@
 package com.rakestone.engine.venue;
 
 import com.rakestone.engine.order.EngineServices;
+import com.rakestone.engine.order.EventPublisher;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.state.SessionTable;
@@ -23,6 +24,7 @@ public final class SequencedSessions {
     private final SessionTable sessions;
     private final SequencedSessionTable layers;
     private final SessionHandler sessionHandler;
+    private final EventPublisher events;
     private final Slots slots;
     private final LostRequests lostRequests;
     private final Connections connections;
@@ -36,6 +38,7 @@ public final class SequencedSessions {
         state = services.state();
         sessions = state.sessions;
         layers = state.sequencedSessions;
+        events = services.events();
         slots = new Slots(services);
         lostRequests = new LostRequests(services, slots);
         connections = new Connections(services, sessionHandler, restore);
@@ -68,6 +71,7 @@ public final class SequencedSessions {
         int sessionId = codec.decodeBody(buffer, bodyOffset, message);
         if (sessionHandler.checkConnectionEntry(sessionId) && sessions.isSequenced(sessionId)) {
             inbound.applyMessage(sessionId);
+            events.discardVenueDetails();
             sendWaitingRequests(sessionId);
         }
     }
