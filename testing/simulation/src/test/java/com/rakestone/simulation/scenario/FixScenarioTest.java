@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Four behaviours of QuickFIX/J that break simpler designs: counterexamples A to D of journal/fix-sessions.md. */
 class FixScenarioTest extends ClusterScenario {
@@ -97,14 +99,15 @@ class FixScenarioTest extends ClusterScenario {
     }
 
     /** C. A delayed Logon with ResetSeqNumFlag rewinds the venue, which then requests the day's orders again. */
-    @Test
-    void delayedResetRaisesABreakInsteadOfASecondExecution() {
-        GatewayNode successor = overtakeReset();
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void delayedResetRaisesABreakInsteadOfASecondExecution(boolean usesNewConnection) {
+        GatewayNode successor = overtakeReset(usesNewConnection);
         cluster.getLink(venue, successor).setBlocked(true);
         TraceRow order = sendOrder();
         cluster.runUntil(() -> !venue.listRows(LedgerRowType.NEW).isEmpty());
 
-        deliverDelayedReset(successor);
+        deliverDelayedReset(successor, usesNewConnection);
         cluster.runFor(Duration.ofSeconds(5));
 
         assertArrivedOrders(order);
@@ -113,11 +116,12 @@ class FixScenarioTest extends ClusterScenario {
                 .contains(Alarm.Kind.VENUE_BREAK);
     }
 
-    @Test
-    void delayedResetBeforeTheFirstOrderIsHarmless() {
-        GatewayNode successor = overtakeReset();
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void delayedResetBeforeTheFirstOrderIsHarmless(boolean usesNewConnection) {
+        GatewayNode successor = overtakeReset(usesNewConnection);
 
-        deliverDelayedReset(successor);
+        deliverDelayedReset(successor, usesNewConnection);
         settleAndCheck();
 
         awaitEvent(sendOrder(), EventType.ACCEPTED);
@@ -218,13 +222,15 @@ class FixScenarioTest extends ClusterScenario {
     }
 
     /** Opens the next day, and returns the successor that logs on before the paused primary's reset is read. */
-    private GatewayNode overtakeReset() {
+    private GatewayNode overtakeReset(boolean usesNewConnection) {
         startFixCluster();
-        // The first reset uses the open connection. Its loss makes the primary repeat it on a new one.
         cluster.getLink(primary, venue).setDelayNs(Duration.ofMillis(5).toNanos());
         openNextDay();
-        awaitMessage(primary, 'A');
-        cluster.resetConnections(primary, venue);
+        if (usesNewConnection) {
+            // The first reset uses the open connection. Its loss makes the primary repeat it on a new one.
+            awaitMessage(primary, 'A');
+            cluster.resetConnections(primary, venue);
+        }
         delayNextLogon();
         GatewayNode successor = awaitTakeover();
         cluster.runUntil(() -> venue.findLoggedOnHost(SESSION_ID).equals(Optional.of(successor.getHost())));
@@ -232,7 +238,16 @@ class FixScenarioTest extends ClusterScenario {
         return successor;
     }
 
-    private void deliverDelayedReset(GatewayNode successor) {
+    private void deliverDelayedReset(GatewayNode successor, boolean usesNewConnection) {
+        if (!usesNewConnection) {
+            // The venue still reads the timed-out socket (B), and replies on the successor's.
+            cluster.getLink(primary, venue).setBlocked(false);
+            awaitMessage(venue, 'A');
+            primary.kill();
+            cluster.resetConnections(successor, venue);
+            cluster.getLink(venue, successor).setBlocked(false);
+            return;
+        }
         cluster.setPartitioned(venue, List.of(standbyA, standbyB), true);
         cluster.resetConnections(successor, venue);
         cluster.runUntil(() -> venue.findLoggedOnHost(SESSION_ID).isEmpty());
