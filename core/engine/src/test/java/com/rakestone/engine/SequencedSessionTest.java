@@ -27,6 +27,7 @@ import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.RequestRecord;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.ColdStartEntryEncoder;
+import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.RestoreEntryEncoder;
@@ -325,6 +326,49 @@ class SequencedSessionTest {
         link.receive(LOGON, 0);
 
         assertThat(link.takeMessages()).containsExactly("1 LOGON 1", "2 TEST_REQUEST");
+    }
+
+    @Test
+    void venueDetailsOfAReportDuringAResetReachNoLaterEvent() {
+        startDailyReset();
+        TestOrder simulatedOrder = fixture.openOrder(buy(1, 10, 20).withVenue(2));
+        link.tradingDay = EngineFixture.FIRST_DAY;
+        // A fill with quantity 0 publishes no FILLED event.
+        link.receiveExecution(InboundType.FILLED, 1, 71, 0, 0);
+        assertThat(link.queue.getPhase()).isEqualTo(Phase.RESET_SENT);
+
+        fixture.getVenue(2).fillOrder(simulatedOrder, 1, 20);
+
+        assertThat(fixture.output.events)
+                .filteredOn(event -> event.type == EventType.FILLED)
+                .hasSize(1)
+                .allMatch(event -> event.venueDetails == null);
+    }
+
+    @Test
+    void gapDuringAResetIsABreakAndTheLaterReportsAreBooked() {
+        startDailyReset();
+        link.tradingDay = EngineFixture.FIRST_DAY;
+
+        link.nextInboundNumber++;
+        link.receiveExecution(InboundType.BUSTED, 1, 72, 71, 5);
+        link.receiveExecution(InboundType.BUSTED, 1, 74, 73, 5);
+
+        assertThat(fixture.getActiveAlarms())
+                .containsExactly(Alarm.Kind.VENUE_BREAK, Alarm.Kind.PREVIOUS_DAY_EXECUTION);
+        assertThat(fixture.output.events)
+                .filteredOn(event -> event.type == EventType.BUSTED)
+                .hasSize(2);
+    }
+
+    @Test
+    void sequenceResetThatSkipsMessagesDuringAResetIsABreak() {
+        startDailyReset();
+
+        link.receive(InboundType.SEQUENCE_RESET, 99);
+
+        assertThat(fixture.getActiveAlarms()).containsExactly(Alarm.Kind.VENUE_BREAK);
+        assertThat(link.takeMessages()).containsExactly("1 LOGON 1");
     }
 
     @ParameterizedTest

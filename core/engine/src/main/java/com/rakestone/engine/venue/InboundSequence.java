@@ -70,10 +70,23 @@ final class InboundSequence {
             slots.restartInboundNumbering(sessionId);
             layers.setPhase(sessionId, Phase.LOGON_SENT);
             checkNumber(sessionId);
-        } else if (message.type == InboundType.LOGOUT || message.type == InboundType.MESSAGE_REJECT) {
+            return;
+        }
+        long expectedNumber = layers.get(sessionId, NEXT_INBOUND_NUMBER);
+        boolean isSequenceReset = message.type == InboundType.SEQUENCE_RESET;
+        long number = isSequenceReset ? message.argument : message.sequenceNumber;
+        if (number > expectedNumber) {
+            services.alarms()
+                    .raiseBreak(
+                            sessionId,
+                            BreakCause.REPORTS_UNAVAILABLE,
+                            expectedNumber,
+                            "MsgSeqNum skips to " + number + " during the daily reset");
+        }
+        if (message.type == InboundType.LOGOUT || message.type == InboundType.MESSAGE_REJECT) {
             connections.endConnection(sessionId);
-        } else if (message.sequenceNumber == layers.get(sessionId, NEXT_INBOUND_NUMBER)) {
-            layers.add(sessionId, NEXT_INBOUND_NUMBER, 1);
+        } else if (number >= expectedNumber && !isSequenceReset) {
+            layers.set(sessionId, NEXT_INBOUND_NUMBER, number + 1);
             if (message.isReport() || message.type == InboundType.UNEXPECTED) {
                 applyInSequence(sessionId);
             }
