@@ -541,6 +541,25 @@ class SequencedSessionTest {
     }
 
     @Test
+    void everyUncanceledDetachedOrderIsReportedDespiteAnEarlierAlarm() {
+        link.logOn();
+        fixture.submitOrder(buy(1, 10, 20));
+        fixture.submitOrder(buy(2, 10, 20));
+        link.receiveResent(0, InboundType.GARBLED, 0);
+        detachSession();
+        fixture.applyCommand(new Command.OpenDay(SECOND_DAY));
+        link.logOn();
+        link.fireTimer(200);
+
+        refuseCancelAndAwaitTimeout();
+
+        assertThat(fixture.getExposure().workingNotional()).isZero();
+        assertThat(fixture.output.alarms)
+                .filteredOn(alarm -> alarm.detail().contains("could not cancel order"))
+                .hasSize(2);
+    }
+
+    @Test
     void venueThatConfirmsNothingGetsABoundedNumberOfHeartbeats() {
         link.logOn();
         IntStream.range(0, 17_000).forEach(count -> link.receive(InboundType.TEST_REQUEST, 0));

@@ -44,6 +44,13 @@ public final class Alarms {
         }
     }
 
+    /** Emits the alarm even if one of its kind is already active. The first one stays active. */
+    public void raiseAlarm(Alarm.Kind kind, String problem) {
+        Alarm alarm = createEntryAlarm(kind, problem);
+        state.alarms.latchAlarm(alarm, 0);
+        output.onAlarm(alarm);
+    }
+
     /** Denies the session's new orders until {@link #endBreak}; in version 1, the group's until {@link #clearAlarms}. */
     public void raiseBreak(int sessionId, BreakCause cause, long number) {
         raiseBreak(sessionId, cause, number, "");
@@ -88,17 +95,15 @@ public final class Alarms {
         output.onAlarm(createEntryAlarm(Alarm.Kind.VENUE_BREAK, "not booked: " + execution));
     }
 
-    /** Emits an alarm for each execution, so that the log lists every correction. The first one stays active. */
+    /** Emits an alarm for each execution, so that the log lists every correction. */
     public void raiseMovedAccountExecution(int accountId, int symbolId, long positionChange) {
-        Alarm alarm = createEntryAlarm(
+        raiseAlarm(
                 Alarm.Kind.MOVED_ACCOUNT_EXECUTION,
                 "account " + state.accounts.getName(accountId) + " has left this group; change its position in "
                         + state.symbols.getName(symbolId) + " by " + positionChange
                         + (state.group.isActive(Rule.POSITIONS_SET_IN_ALARM)
                                 ? " with 'positions set'"
                                 : " with 'positions load --partial'"));
-        state.alarms.latchAlarm(alarm, 0);
-        output.onAlarm(alarm);
     }
 
     public void raiseOverLimit(int accountId) {

@@ -111,7 +111,7 @@ final class DetachedOrders {
 
     private void raiseAlarm(int sessionId, int row) {
         services.alarms()
-                .raiseOnce(
+                .raiseAlarm(
                         Alarm.Kind.MALFORMED_ENTRY,
                         state.sessions.describeSession(sessionId) + " could not cancel order "
                                 + rows.getClientOrderId(row) + " of strategy " + rows.get(row, DetachedOrderTable.OWNER)
