@@ -108,6 +108,8 @@ The reset also discarded any report that the venue made between the gateway's Lo
 | **TestRequest, Heartbeat, then a Logon with ResetSeqNumFlag on the open connection** | Chosen. Every earlier report precedes the reply. A Logout, a Reject or 3 s without a reply falls back to a reset at the next logon. |
 | An alarm at each fallback | Daily at a venue that takes the flag only at a logon, and nearly always false |
 
+A gap before the reply cannot be requested again. It first discarded every later report silently; it is now a venue break, and those reports are booked.
+
 The default, `sequence_reset = "scheduled"`, sends the flag only for an operator's `session resync`, so it never had this interval.
 
 ### Adding a venue, and the heap

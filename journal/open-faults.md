@@ -94,6 +94,7 @@ See [open-notional.md](open-notional.md), [strategy-limits.md](strategy-limits.m
   correction that the venue makes in between is lost without an alarm. `reconcile` finds it.
 - A venue that resets its numbers on its own or insists on ResetSeqNumFlag, while it still reads a deposed primary's socket, can execute an order of the previous day that ended as unsent. Its check of SendingTime is the only protection.
 - With `sequence_reset = "logon"`, a deposed primary's delayed reset Logon that arrives after the day's first order is a break that needs `session resync`.
+- If a venue refuses or does not answer the cancel of a detached order of an earlier day, the order's exposure is released although it may still fill. An alarm names the order.
 - A spare session with open orders is held by a frozen primary, as its main session is.
 - A bust or correction without an account and a symbol is not booked if its fill is older than the last 131,072, and a fill repeated after that many is booked twice.
 - With a constant Account in `order_tags`, a restore does not book the fills of orders that the backup lacks. Their alarm names the order.

@@ -381,3 +381,17 @@ These changed with TLS, FIX and the firm's limits in every layout.
 | `HistoryCheck`, after a raised band or exchange rate | Those seeds are new, and omit the comparison of the gateway's final exposure with the history's. |
 | Random FIX seeds (238d262) | **Weaker**: their venue now refuses a deposed primary's delayed reset, which QuickFIX/J accepts. Only scenarios cover that case, which is in [open-faults.md](open-faults.md). |
 | Tests tagged `slow` | Unchanged, but `mvn verify` omits them, among them the chaos run, two layouts' fixed seeds and the power losses during a snapshot's installation. CI runs them. |
+
+These changed with the reset on an open FIX connection, the cancels of detached orders, overdrafts and venue details.
+
+| Test | Verdict |
+|---|---|
+| `FixScenarioTest.overtakeReset` | The same assertions, but **narrower**: it forced the fallback to a new connection, so no test delayed the normal reset. Both of its tests now also delay the reset on the open connection. |
+| `SequencedSessionTest`, the reset flag | As strict: the exact messages follow the new handshake, and the order still waits for the reset. |
+| `SequencedSessionTest`, a detached session | Stricter: a later day no longer releases the exposure by itself. A new case keeps the check of the order's own day. |
+| `HeapBudgetTest` | As strict: the old cases keep their heap sizes, without FIX sessions. No test compares the FIX estimate with an allocation. |
+| `fix-unanswered-order-kept.patch` | As strict: it removes the same call. |
+| `RandomOperator`, `DayOperations`, `VenueOperations` | Stricter: every FIX venue can be detached, its day can reopen, and its session must come up. |
+| `VenueNode` | As strict: it catches only the injected crash, in one more read. |
+| `SharedLimitPropertyTest`, `RandomGroupTrading` | As strict: the old cases have the same random draws and conditions. |
+| `HistoryModel` | Stricter: it also compares venue details, and draws no further random number. |
