@@ -356,7 +356,7 @@ These changed between a68c664 and 200ef8a.
 | `HaltCheck` | **Weaker** than the rule: it excused a replace during a halt that was smaller than any acked version, so a halt that admitted 100, 50, 80 passed. Since 6a87d77 it compares with the newest version, as the engine does. |
 | `StaleRequests` (7b36d0e) | Slightly weaker. A request must now be late in elapsed time too, which matches the promise for a forward clock jump. That deadline starts when the batch is first sent or synced, so a pause before then extends it. |
 | `RiskOperations` (7b36d0e) | As strict: a limit counts from the first command that may have set it. |
-| `SeedRun`, after a flood | Weaker, for phase 0 of 1 seed in 30: the exemption of overlapping faults lasts while the flooder receives at least 30 events in 60 ms. It covers every strategy, although only the flooder has the backlog. No safety check is affected. |
+| `SeedRun`, after a flood | Weaker, for phase 0 of 1 seed in 30: the exemption of overlapping faults lasts while the flooder receives at least 30 events in 60 ms. It covered every strategy; the others must now receive their events within one second (`LATE_EVENT`). No safety check is affected. |
 | `RetryScenarioTest` | The stalled lookups are tested as before, and with a limit of 250 ms after the first 500 ms, which is stricter. The stall that must cause no handover fell from 126 to 120 ms. |
 | `StateImageHeapTest` | As strict: the cap and the smallest passing heap both grew by 5 MiB, and the images' own bound is unchanged. |
 | `HeapBudgetTest` | As strict: 1,440 MiB is the default heap, and both sides of the second case use one heap size. |

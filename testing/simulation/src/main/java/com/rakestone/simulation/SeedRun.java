@@ -1,5 +1,8 @@
 package com.rakestone.simulation;
 
+import java.util.stream.Collectors;
+import java.util.concurrent.TimeUnit;
+import java.util.Map;
 import com.rakestone.config.Layout;
 import com.rakestone.config.VenueProtocolName;
 import com.rakestone.simulation.cluster.ClusterListener;
@@ -193,13 +196,29 @@ public final class SeedRun implements ClusterListener {
     /**
      * A flood leaves thousands of events, which pages of 256 bytes and buffers of 1 KiB deliver at a few per millisecond.
      * It returns after the first settling period with fewer than {@value #MIN_DRAINED_EVENT_COUNT}, so only a backlog that drains is excused.
+     * Other strategies must still receive their journaled events within one second.
      */
     private void drainEventBacklog(StrategyNode strategy) {
+        long deadlineNs = cluster.getTimeNs() + TimeUnit.SECONDS.toNanos(1);
+        Map<Integer, Long> appliedIndexes = cluster.getGroups().stream()
+                .collect(Collectors.toMap(
+                        ReplicaGroup::id,
+                        group -> group.findPrimary().orElseThrow().getEngine().getAppliedIndex()));
         int eventCount;
         do {
             eventCount = strategy.getLog().getEvents().size();
             cluster.runUntilSettled();
         } while (strategy.getLog().getEvents().size() - eventCount >= MIN_DRAINED_EVENT_COUNT);
+        cluster.getStrategies().stream()
+                .filter(other -> !other.equals(strategy))
+                .flatMap(other -> other.getLog().getEvents().stream())
+                .filter(row -> row.receiveTimeNs > deadlineNs
+                        && row.event.journalIndex <= appliedIndexes.getOrDefault(row.groupId, 0L))
+                .findFirst()
+                .ifPresent(row -> {
+                    throw new AssertionError("LATE_EVENT: strategy " + row.strategyId + " waited over one second for "
+                            + row.event + " behind the backlog of " + strategy);
+                });
     }
 
     /** With ample limits and no halt, every strategy's next order to every venue must be acked. */
