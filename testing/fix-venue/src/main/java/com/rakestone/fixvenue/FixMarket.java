@@ -1,5 +1,7 @@
 package com.rakestone.fixvenue;
 
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.Lock;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.venue.Throttle;
@@ -34,7 +36,7 @@ import quickfix.UnsupportedMessageType;
 
 /**
  * The QuickFIX/J application of a venue. Every request that the session layer delivers becomes a ledger row, whatever
- * its ClOrdID and PossDupFlag. Any thread may call it: matching and the ledger write hold this object's lock, while
+ * its ClOrdID and PossDupFlag. Any thread may call it: matching and the ledger write hold one lock, while
  * decoding and encoding do not.
  */
 public final class FixMarket extends ApplicationAdapter {
@@ -43,6 +45,9 @@ public final class FixMarket extends ApplicationAdapter {
     /** FIX has no epochs. */
     private static final long NO_EPOCH = 0;
 
+    private static final long MAX_LOCK_SPIN_NS = TimeUnit.MICROSECONDS.toNanos(100);
+
+    private final Lock lock = new ReentrantLock();
     private final Map<SessionID, Integer> sessionIds = new HashMap<>();
     private final Map<Integer, ReportSender> senders = new TreeMap<>();
     private final Map<Integer, Throttle> throttles = new HashMap<>();
@@ -84,8 +89,8 @@ public final class FixMarket extends ApplicationAdapter {
         isRecovered = true;
     }
 
-    public synchronized void setSymbols(List<SymbolDefinition> symbols) {
-        market.setSymbols(symbols);
+    public void setSymbols(List<SymbolDefinition> symbols) {
+        runLocked(() -> market.setSymbols(symbols));
     }
 
     /** Applies cancel-on-disconnect to the logons that a restart has ended. QuickFIX/J's sessions must exist. */
@@ -107,9 +112,7 @@ public final class FixMarket extends ApplicationAdapter {
 
     /** Sends every committed report. Afterwards only a request adds rows, and its reports are not delayed. */
     public void stopTrading() {
-        synchronized (this) {
-            isStopped = true;
-        }
+        runLocked(() -> isStopped = true);
         senders.values().forEach(sender -> sender.sendReports(Long.MAX_VALUE));
     }
 
@@ -144,7 +147,8 @@ public final class FixMarket extends ApplicationAdapter {
     private void applyChange(Runnable change) {
         List<ReportSender> affectedSenders = new ArrayList<>(2);
         long maxReportTimeNs;
-        synchronized (this) {
+        acquireLock();
+        try {
             long nowNs = clock.nanoTime();
             maxReportTimeNs = isStopped ? Long.MAX_VALUE : nowNs - reportLatencyNs;
             state.setTimeNs(nowNs);
@@ -159,8 +163,31 @@ public final class FixMarket extends ApplicationAdapter {
                 }
             }
             uncommittedReports.clear();
+        } finally {
+            lock.unlock();
         }
         affectedSenders.forEach(sender -> sender.sendReports(maxReportTimeNs));
+    }
+
+    private void runLocked(Runnable action) {
+        acquireLock();
+        try {
+            action.run();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** Spins first, because waking a thread takes many times longer than a request holds the lock. */
+    private void acquireLock() {
+        long startTimeNs = System.nanoTime();
+        while (!lock.tryLock()) {
+            if (System.nanoTime() - startTimeNs > MAX_LOCK_SPIN_NS) {
+                lock.lock();
+                return;
+            }
+            Thread.onSpinWait();
+        }
     }
 
     /** QuickFIX/J only logs an exception, so every later change repeats it instead of using half-updated state. */
