@@ -1,5 +1,8 @@
 package com.rakestone.fixvenue;
 
+import java.util.function.BooleanSupplier;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.Lock;
 import com.rakestone.protocol.reference.SymbolDefinition;
@@ -47,6 +50,9 @@ public final class FixMarket extends ApplicationAdapter {
 
     private static final long MAX_LOCK_SPIN_NS = TimeUnit.MICROSECONDS.toNanos(100);
 
+    /** Bounds how many reports wait for one ledger write. */
+    private static final int MAX_UNCOMMITTED_REPORT_COUNT = 32;
+
     private final Lock lock = new ReentrantLock();
     private final Map<SessionID, Integer> sessionIds = new HashMap<>();
     private final Map<Integer, ReportSender> senders = new TreeMap<>();
@@ -59,6 +65,7 @@ public final class FixMarket extends ApplicationAdapter {
     private final Ledger ledger;
     private final VenueState state;
     private final Market market;
+    private volatile BooleanSupplier hasQueuedMessages = () -> false;
     private @Nullable FixRequest currentRequest;
     private @Nullable RuntimeException failure;
     private boolean isRecovered;
@@ -93,6 +100,11 @@ public final class FixMarket extends ApplicationAdapter {
         runLocked(() -> market.setSymbols(symbols));
     }
 
+    /** While {@code probe} is true, requests share a ledger write. {@link #advanceTime} writes what remains. */
+    void setQueueProbe(BooleanSupplier probe) {
+        hasQueuedMessages = probe;
+    }
+
     /** Applies cancel-on-disconnect to the logons that a restart has ended. QuickFIX/J's sessions must exist. */
     public void endPreviousLogons() {
         applyChange(() -> market.onDisconnect(Market.ALL_SESSIONS));
@@ -112,7 +124,7 @@ public final class FixMarket extends ApplicationAdapter {
 
     /** Sends every committed report. Afterwards only a request adds rows, and its reports are not delayed. */
     public void stopTrading() {
-        runLocked(() -> isStopped = true);
+        applyChange(() -> isStopped = true);
         senders.values().forEach(sender -> sender.sendReports(Long.MAX_VALUE));
     }
 
@@ -140,12 +152,18 @@ public final class FixMarket extends ApplicationAdapter {
             throws FieldNotFound, IncorrectTagValue, UnsupportedMessageType {
         FixRequest request = parser.parseRequest(message);
         int sessionId = getSessionId(fixId);
-        applyChange(() -> processRequest(request, sessionId));
+        applyChange(
+                () -> processRequest(request, sessionId),
+                hasQueuedMessages.getAsBoolean() ? MAX_UNCOMMITTED_REPORT_COUNT : 0);
     }
 
-    /** Runs {@code change}, writes its rows to the ledger, and only then sends its reports. */
     private void applyChange(Runnable change) {
-        List<ReportSender> affectedSenders = new ArrayList<>(2);
+        applyChange(change, 0);
+    }
+
+    /** Runs {@code change}. With at least {@code minReportCount} reports, writes the ledger, and only then sends them. */
+    private void applyChange(Runnable change, int minReportCount) {
+        Set<ReportSender> affectedSenders = new LinkedHashSet<>();
         long maxReportTimeNs;
         acquireLock();
         try {
@@ -153,7 +171,11 @@ public final class FixMarket extends ApplicationAdapter {
             maxReportTimeNs = isStopped ? Long.MAX_VALUE : nowNs - reportLatencyNs;
             state.setTimeNs(nowNs);
             currentRequest = null;
-            commitChange(change);
+            runUnlessFailed(change);
+            if (uncommittedReports.size() < minReportCount && !isStopped) {
+                return;
+            }
+            runUnlessFailed(ledger::commit);
             for (FixReport report : uncommittedReports) {
                 // The ledger can have open orders of a session that the configuration no longer has.
                 ReportSender sender = senders.get(report.row().getSessionId());
@@ -191,13 +213,12 @@ public final class FixMarket extends ApplicationAdapter {
     }
 
     /** QuickFIX/J only logs an exception, so every later change repeats it instead of using half-updated state. */
-    private void commitChange(Runnable change) {
+    private void runUnlessFailed(Runnable change) {
         if (failure != null) {
             throw failure;
         }
         try {
             change.run();
-            ledger.commit();
         } catch (RuntimeException error) {
             failure = error;
             throw error;

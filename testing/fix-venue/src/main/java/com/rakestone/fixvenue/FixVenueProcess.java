@@ -185,6 +185,10 @@ public final class FixVenueProcess implements AutoCloseable {
             certificate
                     .map(FixVenueProcess::createTlsFilter)
                     .ifPresent(filter -> started.setIoFilterChainBuilder(chain -> chain.addFirst("tls", filter)));
+            // A file store keeps a request's sequence number through a crash, so its row must be written first.
+            if (!(stores instanceof FileStoreFactory)) {
+                market.setQueueProbe(() -> started.getQueueSize() > 0);
+            }
             started.start();
             resources.push(started::stop);
             acceptor = started;

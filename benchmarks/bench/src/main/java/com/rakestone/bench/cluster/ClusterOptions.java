@@ -31,8 +31,8 @@ public record ClusterOptions(
     private static final int DEFAULT_ACCOUNT_GROUP_COUNT = 2;
     private static final int MAX_GROUP_COUNT = 64;
 
-    /** A session has one QuickFIX/J thread. This rate leaves it room for bursts, resends and uneven accounts. */
-    private static final long RATE_PER_FIX_SESSION = 20_000;
+    /** A session has one QuickFIX/J thread. This rate leaves it room for bursts, resends and uneven venues. */
+    private static final long RATE_PER_FIX_SESSION = 10_000;
 
     public ClusterOptions {
         Ranges.requireInRange("--groups", groupCount, 0, MAX_GROUP_COUNT);
