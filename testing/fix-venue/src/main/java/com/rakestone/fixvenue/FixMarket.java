@@ -1,10 +1,5 @@
 package com.rakestone.fixvenue;
 
-import java.util.function.BooleanSupplier;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.concurrent.locks.Lock;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.venue.Throttle;
@@ -18,11 +13,16 @@ import com.rakestone.venue.market.Market;
 import com.rakestone.venue.market.VenueState;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.agrona.concurrent.NanoClock;

@@ -1,8 +1,5 @@
 package com.rakestone.simulation;
 
-import java.util.stream.Collectors;
-import java.util.concurrent.TimeUnit;
-import java.util.Map;
 import com.rakestone.config.Layout;
 import com.rakestone.config.VenueProtocolName;
 import com.rakestone.simulation.cluster.ClusterListener;
@@ -17,8 +14,11 @@ import com.rakestone.simulation.operator.RandomOperator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** One seeded run. After each phase with faults it must pass every check. Finally it must trade, and close its day. */

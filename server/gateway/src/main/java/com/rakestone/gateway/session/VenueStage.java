@@ -27,9 +27,6 @@ public final class VenueStage implements Agent, AutoCloseable {
     /** Bounds how long a request waits while reports are being read. */
     private static final int MAX_MESSAGES_PER_READ = 512;
 
-    /** A send after every read would make a duty cycle's writes grow with the square of the session count. */
-    private static final int MIN_MESSAGES_BETWEEN_SENDS = 128;
-
     private final SessionContext context;
     private final VenueProtocolSelector protocols;
     private final VenueChannel venueChannel;
@@ -71,15 +68,11 @@ public final class VenueStage implements Agent, AutoCloseable {
         long nowNs = clock.nanoTime();
         pollConnections(nowNs);
         int workCount = sendRequests(nowNs);
-        int readCountSinceSend = 0;
         for (VenueSession session : sessions) {
             int messageCount = session.adapter.receiveReports(MAX_MESSAGES_PER_READ);
-            session.journal.flushReports();
-            workCount += messageCount;
-            readCountSinceSend += messageCount;
-            if (readCountSinceSend >= MIN_MESSAGES_BETWEEN_SENDS) {
-                readCountSinceSend = 0;
-                workCount += sendRequests(nowNs);
+            if (messageCount > 0) {
+                session.journal.flushReports();
+                workCount += messageCount + sendRequests(nowNs);
             }
         }
         context.entries().publish();
