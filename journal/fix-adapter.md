@@ -37,7 +37,7 @@ At this rate most of the time is system calls and wakeups. The session layer's s
 That thread allocated 0.7 to 2 MB in those 200,000 requests, and 3 KB without FIX. That is about what the bounded table of recent executions grows by, but it was not profiled. The third run has the warm-up below.
 
 The highest rate that held every promise was 20,000 requests/s, in one run of three. The other two had waits of 1.5 and 1.8 s. At 100,000 requests/s and a load average of 70,
-promises 1 to 4 held and waits reached 3 s, mostly between the engine and the acceptors' ledgers. The machine was saturated in all of them, so the limit is unknown.
+promises 1 to 4 held and waits reached 3 s, mostly between the engine and the acceptors' ledgers. The machine was saturated in all of them. [Later runs](fix-venue.md#at-200000-requestss) reached 200,000 requests/s.
 
 ## Warm-up
 

@@ -45,10 +45,41 @@ The last sweep passed 2,000 `shared` seeds, 700 `per-account` seeds, and all but
 | D | `fix-unanswered-order-kept` | Seed 8 |
 
 Against QuickFIX C++ 1.15.1, `tools/quickfix-check` ran 139,342 requests in 70 s on a busy shared machine. `verify` and `reconcile` found no difference; waits were not checked.
-The rate of 20,000 requests/s for each session of `bench` is an estimate: the one run at 100,000 requests/s shared a saturated machine, and kept promises 1 to 4 but not 5.
 
 The simulator missed that each GapFill costs QuickFIX/J time in proportion to its sequence number: simulated time counts no CPU
 ([promise-check.md](promise-check.md#a-fix-sessions-slow-recovery)).
+
+## At 200,000 requests/s
+
+The four acceptors take 8 to 12 cores, about 50 µs for each request, on the gateways' host. The busiest one limited the rate: its sessions' windows of 8,192
+requests stayed full, while its four session threads used 39% of a CPU each. In 80 stack samples, 34 were blocked on the matching lock and two held it.
+
+Three alternating runs of 10 s on 32 vCPUs, with six sessions at each venue and a steal of at most 289 ms/s:
+
+| Build | p50 to the venue, ms | p99, ms | Runs within one second |
+|---|---|---|---|
+| A monitor, and one ledger write for each request | 188; 72; 245 | 2,099; 1,963; 2,022 | 0 |
+| **Chosen:** a lock that spins first, and one write for up to 32 queued requests' reports | 9; 7; 4 | 945; 700; 371 | 2 |
+| The same, and the gateway sends once per 128 reports instead of after each session's read (ba38175d, reverted) | 15; 9; 10 | 692; 702; 862 | 2 |
+
+The two chosen changes were separated only on a noisy host. The spin took p99 from 1,216 and 1,090 ms to 541 and 513, with less steal. In one pair with
+`gateway.spin=off` and a fixed venue heap, the shared write took it from 585 to 102. It is used only with the memory store, because the file store would keep a
+sequence number whose row a crash lost. Nagle's algorithm and no dictionary validation then gave 36 ms in one run; both were dropped, to keep the acceptor's behaviour.
+
+**Wrong guesses.** The gateway's venue thread showed a duty of 97%, and its writes grow with the square of the session count, but that was not the limit.
+More sessions made the waits longer, since each adds a window. Without reserved CPUs, the venue thread spent 41% of its time in the run queue.
+
+Takeovers at that rate, with `gateway.spin=off` and the third build. Promises 1 to 4 held in all 240 million requests. **Every run broke the one-second limit.**
+
+| Faults | Seconds | Steal, ms/s | Takeovers; epochs | Median and longest wait, ms |
+|---|---|---|---|---|
+| `--chaos`, with spares | 150 | 467 | 43; 63 | Partition 878, 4,044; freeze 1,213, 3,987; handover 943, 1,778. The two longest overlap a kill of all replicas. |
+| 4 to 18 s apart, with the watchdog | 250 | 1,220 | 20; 31 | Crash 672, 2,754; freeze 971, 1,052; partition 513, 813; handover 41, 556 |
+| Consecutive, without restarts | 400 | 4,002 | 246; 350 | Partition 792, 2,415; freeze 1,165, 3,271; handover 812, 2,814; 656 orders denied with `SESSION_DOWN` |
+| The same | 400 | 2,877 | 247; 351 | Partition 600, 2,614; freeze 897, 2,787; handover 604, 2,661 |
+
+The acceptor has too little spare capacity to clear one fault's backlog before the next. The crash of 2,754 ms began with a backlog of over a second; the other four took
+80 to 115 ms until every session was open, and their longest waits, 550 to 828 ms, came while the gateway restarted on the same host. A restarted gateway needed up to 34 s to rejoin.
 
 ## reconcile
 

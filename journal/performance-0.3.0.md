@@ -100,15 +100,32 @@ The early commit `34f609f` alternated with these, at 200,000 requests/s for 8 s,
 | 15179 | 8 | 646 | 7,661 | 20,045 |
 | 11705 | 12 | 705 | 4,355 | 10,950 |
 
+## Series D: with TLS, FIX and the risk limits built
+
+The order path of commit `238fc063`, in plaintext with simulated venues, at 200,000 requests/s for 20 s from 60 processes. It includes a
+[change to the venue stage](fix-venue.md#at-200000-requestss) that the next commit reverts. Cells list the three runs in order.
+
+| System | Steal | p50 | p99 | p99.9 |
+|---|---|---|---|---|
+| Gateway, 8.4 cores | 778; 6; 106 | 894; 630; 705 | 3,683; 1,265; 2,285 | 5,530; 5,725; 5,270 |
+| Aeron Cluster, same job | 17; 14; 660 | 1,143; 1,156; 1,431 | 1,740; 1,722; 4,911 | 3,158; 4,194; 21,660 |
+| 0.2.0 (`3a4138e`) | 2,034; 55; 4 | 1,130; 688; 653 | 5,299; 1,803; 1,464 | 8,346; 3,962; 6,538 |
+| 0.1.0 (`6971359`) | 1,137; 40; 4 | 1,181; 694; 623 | 4,598; 1,621; 1,158 | 6,701; 2,978; 1,704 |
+| `34f609f` | Not recorded | 3,392; 909; 909 | 131,379; 77,466; 358,605 | 197,427; 120,218; 651,264 |
+| Gateway, 800,000/s for 10 s, two processes | 10; 8; 6 | 1,126; 808; 727 | 4,355; 10,707; 2,590 | 13,542; 51,123; 8,794 |
+
+Steal decides the medians again, this time against the gateway: 0.61, 1.31 and 1.32 times Aeron's. The one quiet pair, run 2, has 0.55, 0.73 and 1.37.
+So series A's advantage at p99.9 did not repeat. In its quietest run, 0.1.0 still has a lower p99, and under a third of the p99.9.
+
 ## Targets
 
 The targets call for runs of 30 s on a quiet host, and for the worst of 100 faults. Only series A has that duration. Figures are medians unless stated.
 
 | Measure | Target | Measured | Result |
 |---|---|---|---|
-| 60 processes: p50 and p99 over Aeron's | 0.5x | 0.58x and 0.61x | Missed |
-| 60 processes: p99.9 over Aeron's | 0.5x | 0.28x; 0.81x in the quietest pair | Met by the medians only |
-| 60 processes: p50, p99 and p99.9 over 0.1.0's | 1x | 0.94x, 0.78x and 0.82x | Met by the medians. The lowest p99 and p99.9 are 0.1.0's, with the least steal. |
+| 60 processes: p50 and p99 over Aeron's | 0.5x | 0.58x and 0.61x; 0.61x and 1.31x in series D | Missed |
+| 60 processes: p99.9 over Aeron's | 0.5x | 0.28x; 1.32x in series D | Missed in each quiet pair |
+| 60 processes: p50, p99 and p99.9 over 0.1.0's | 1x | 0.94x, 0.78x and 0.82x; 1.02x, 1.41x and 1.86x in series D | Missed. The lowest p99 and p99.9 are 0.1.0's, with the least steal. |
 | Two processes: p50 and p99 over the floor's | 1.25x | 1.5x and 1.9x | Missed |
 | Memory mode: p99.9 | 400 µs | 1,593 µs | Missed |
 | Memory mode: p50 and p99 over the echo's | 1x | 1.9x and 2.0x | Missed |
