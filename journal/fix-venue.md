@@ -78,7 +78,7 @@ Takeovers at that rate, with `gateway.spin=off` and the third build. Promises 1 
 | Consecutive, without restarts | 400 | 4,002 | 246; 350 | Partition 792, 2,415; freeze 1,165, 3,271; handover 812, 2,814; 656 orders denied with `SESSION_DOWN` |
 | The same | 400 | 2,877 | 247; 351 | Partition 600, 2,614; freeze 897, 2,787; handover 604, 2,661 |
 
-The acceptor has too little spare capacity to clear one fault's backlog before the next. The crash of 2,754 ms began with a backlog of over a second; the other four took
+The acceptor has too little spare capacity to clear one fault's backlog before the next. The crash of 2,754 ms followed the start of the load, whose waits reached 3.9 s without a fault; the other four took
 80 to 115 ms until every session was open, and their longest waits, 550 to 828 ms, came while the gateway restarted on the same host. A restarted gateway needed up to 34 s to rejoin.
 
 ## reconcile

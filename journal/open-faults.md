@@ -109,7 +109,7 @@ See [open-notional.md](open-notional.md), [strategy-limits.md](strategy-limits.m
 
 ## The FIX adapter
 
-- At 200,000 requests/s on one host, [takeovers broke the one-second limit](fix-venue.md#at-200000-requestss), by up to 2.3 s, and a restarted gateway needed up to 34 s to rejoin.
+- At 200,000 requests/s on one host, [takeovers broke the one-second limit](fix-venue.md#at-200000-requestss) with waits of up to 4 s, and a restarted gateway needed up to 34 s to rejoin.
   The acceptors were near saturation. It was not run with the venues on their own machines.
 - No relay carries a FIX session. A path that accepts TCP connections and carries nothing keeps the session down without a handover.
 - A report with a value above 1,023 bytes, more than 256 fields, or a raw data field that contains the separator is a venue break.
