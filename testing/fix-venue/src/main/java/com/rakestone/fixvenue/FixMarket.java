@@ -124,7 +124,7 @@ public final class FixMarket extends ApplicationAdapter {
 
     /** Sends every committed report. Afterwards only a request adds rows, and its reports are not delayed. */
     public void stopTrading() {
-        applyChange(() -> isStopped = true);
+        runLocked(() -> isStopped = true);
         senders.values().forEach(sender -> sender.sendReports(Long.MAX_VALUE));
     }
 

@@ -107,7 +107,10 @@ public final class FixVenueProcess implements AutoCloseable {
             FixMarket market = process.openMarket(options, disk, symbolsFile);
             process.startAcceptor(options, address, certificate, stores, market);
             market.endPreviousLogons();
-            process.resources.push(market::stopTrading);
+            process.resources.push(() -> {
+                market.stopTrading();
+                market.advanceTime();
+            });
             process.startThread("venue-market", List.of(new MarketAgent(market)));
             return process;
         } catch (RuntimeException error) {
