@@ -50,3 +50,8 @@ Only the last of these was observed.
 - `BenchEndToEndTest` four times found no request in doubt after `STALL_THEN_PAUSE`. **Wrong guess: an unplanned second takeover.** In one of ten repetitions, the gateway
   logged 282 in doubt and `bench` read 0. A status query in the duty cycle that reconciled the last session showed every session trading, but not yet the takeover's record.
   The query now completes the record first; ten more repetitions all read 279 to 295.
+
+## Digests at different indexes
+
+`DivergenceScenarioTest` shows that two replicas' states are equal although their events differ. It compared the digests 50 ms after the snapshot command, and an unrelated
+change left the standby at index 41 and the primary at 42. It now compares them directly after the injection, and asserts that the indexes are equal.

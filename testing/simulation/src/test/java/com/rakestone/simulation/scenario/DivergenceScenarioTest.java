@@ -48,10 +48,12 @@ class DivergenceScenarioTest extends ClusterScenario {
         otherStrategy.kill();
         applyOrderOutsideBand(primary.getEngine(), 98);
         applyOrderOutsideBand(standbyA.getEngine(), 99);
-        executeCommand(new Command.TakeSnapshot());
-        cluster.runFor(Duration.ofMillis(50));
+        assertThat(standbyA.getEngine().getAppliedIndex())
+                .isEqualTo(primary.getEngine().getAppliedIndex());
         assertThat(standbyA.getEngine().getDigest())
                 .isEqualTo(primary.getEngine().getDigest());
+        executeCommand(new Command.TakeSnapshot());
+        cluster.runFor(Duration.ofMillis(50));
 
         TraceRow order = sendOrder();
         cluster.runFor(Duration.ofSeconds(2));
