@@ -333,6 +333,38 @@ venue's session thread were in its GapFill handler.
 
 The venues also started cold, and were up to 4 s behind before the first fault. That fault, a partition from the peers, caused `SESSION_DOWN` denials and 12.3 s of reconciliation.
 
+## The final check of 0.3.0
+
+`tools/promise-check` recorded and judged six runs of 4ce095c on loopback, two at a time, with each node in its own process. None was repeated.
+Their 18 vCPUs also ran seed sweeps at a lower priority and other tests, at peak load averages of 62 to 92, so the waits are no speed claim.
+
+| Seed | Run | Faults | Recorded answers; all arrivals | Longest wait (ms) | Steal, %: mean; highest second | Mean idle CPU, % | Result |
+|---|---|---|---|---|---|---|---|
+| 9301 | `shared`, pipelined, `--load-rate 20000` | 9 | 246,522; 424,410 | **1,767** | 0.3; 3.4 | 4.6 | **Failed**: 900 waits, 57 refusals |
+| 9302 | `shared`, TLS, FIX | 11 | 354,748; 316,414 | 952 | 0.5; 5.7 | 10.7 | Passed |
+| 9303 | `per-venue`, TLS | 13 | 262,857; 314,182 | 333 | 1.8; 8.1 | 21.2 | Passed |
+| 9304 | `per-account` | 10 | 203,302; 297,436 | 303 | 1.8; 7.3 | 21.5 | Passed |
+| 9305 | `per-account`, TLS, FIX | 8 | 218,160; 311,737 | 293 | 2.0; 8.3 | 28.5 | Passed |
+| 9306 | `per-venue`, FIX | 8 | 200,708; 283,227 | 274 | 2.3; 8.3 | 19.2 | Passed |
+
+No run broke promises 1 to 4, the retry rule, a send deadline, a halt or a revocation. Peak use of the notional and position limits was 100%.
+The checker detected its 13 inserted defects in every run. Four more were inserted into the records of 9301 to 9304, and detected: a notional limit exceeded by 1,
+an arrival from a superseded epoch, refusals for 1.2 s and, except in `per-venue`, a wrong amount in a denial. `check_revocation` has no inserted defect.
+
+### The failed run
+
+All 900 waits began within 2 s after the exemption for a kill of all three replicas had ended. The outage had left 87,350 of the load's requests pending for three
+cold JVMs, and that backlog took about 5 s to clear. During the waits, idle CPU was at most 0.1% and steal at most 0.8%. Seed 8 [failed at the same point](#results) on 95c40c8.
+
+The one-second limit needs spare capacity, and its lack is the likely cause. No run on idle CPUs confirmed that. Two other factors may have contributed, and neither was measured alone:
+
+- The primary changed five times in the 5 s after the first election, all within the exemption. Two primaries were silent for the failure timeout, one handed over for a lagging state machine, and two
+  for "disk space is low, ID lookups are slow, or the event file or admin thread is stalled". Clients resend their pending requests after each change.
+- Every gateway of both concurrent clusters pinned its journal thread to the same CPU, which handles the disk's interrupts.
+
+These runs had no partitions, power losses, slow or full disks, venue faults or spare FIX sessions. Three planned runs were not started for lack of time: one with
+`--fix-spares`, and two of `bench --chaos`.
+
 ## Fault tests changed since 0.2.0
 
 The verdicts are by reading.
