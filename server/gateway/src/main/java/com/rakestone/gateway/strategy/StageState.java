@@ -13,6 +13,7 @@ final class StageState {
     final StrategyContext context;
     final StrategyChannel channel;
     final RequestJournal journal;
+    final LogonOrder logonOrder = new LogonOrder();
     final NanoClock clock;
     final InFlightLimit inFlightLimit;
     final BlockPool backlogPool;

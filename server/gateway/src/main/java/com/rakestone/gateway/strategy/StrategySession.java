@@ -47,6 +47,7 @@ final class StrategySession implements FrameHandler, AutoCloseable {
     private final StageState stage;
     private final Principal principal;
     private final Connection connection;
+    private final long connectionNumber;
     private final FrameOutbox outbox;
     private final ImageTransfer image;
     private final CreationTimes creationTimes;
@@ -74,6 +75,7 @@ final class StrategySession implements FrameHandler, AutoCloseable {
         this.stage = stage;
         this.principal = principal;
         this.connection = connection;
+        connectionNumber = stage.logonOrder.allocateConnectionNumber();
         lastDrainTimeNs = stage.cycleTimeNs;
         outbox = new FrameOutbox(connection);
         creationTimes = new CreationTimes(connection, stage.clock);
@@ -303,6 +305,9 @@ final class StrategySession implements FrameHandler, AutoCloseable {
         } else if (request.flags().observer() && !stage.observerPermits.tryAcquirePermit(getStrategyId())) {
             sendLogout(
                     request.epoch(), LogoutReason.PROTOCOL_ERROR, stage.observerPermits.describeUsage(getStrategyId()));
+        } else if (!stage.logonOrder.tryRecordLogon(getStrategyId(), connectionNumber, request)) {
+            // An instance that still runs connects again, and then has the newest connection.
+            connection.close("another instance has logged on through a newer connection");
         } else {
             hasObserverPermit = request.flags().observer();
             logonToken = stage.createLogonToken(getStrategyId());
