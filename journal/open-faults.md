@@ -10,6 +10,11 @@ Each was seen once. None lost or repeated an order.
 - `tools/promise-check` at 2,000 requests/s, at a load average of about 60 on 32 vCPUs, had waits of up to 2,672 ms, and the orders in them were denied as too old.
   The first began 11 s after a primary was wiped, with no takeover or warning in the logs. Every other check passed. The cause is not established.
 
+## Found by the final promise check
+
+With no idle CPU time, orders waited up to 1,767 ms just after all three replicas had restarted, and the primary changed five times in 5 s.
+[promise-check.md](promise-check.md#the-failed-run) has the run. The last check on separate machines predates the latest FIX, logon and open-notional fixes.
+
 ## Found on separate machines
 
 [packet-loss.md](packet-loss.md#every-run) has the runs.

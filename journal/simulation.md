@@ -127,3 +127,14 @@ At commit ee340786, seed 930000752 of `per-venue` failed with `WAIT`. After a fl
 a `CANCELED` arrived 1,119 ms later. The strategy was receiving 53 to 105 events in every 60 ms until then, which is the rate of the simulator's pages of 256 bytes
 and buffers of 1 KiB. So nothing had stalled. In a phase with a flood, the exemption now lasts while the flooding strategy receives at least 30 events in each 60 ms. A first version required only one, which its review found unbounded.
 Phases without a flood are unchanged.
+
+## A delayed Logon, and a venue without a name
+
+Two of 80,000 seeds failed at commit 041ea162.
+
+In `per-venue` seed 9010005923, a dead instance's first Logon was journaled 257 ms after its successor's, as a partition ended. The state machine had never seen that instance,
+so it took it for the newest, and the running strategy ended with `SESSION_SUPERSEDED`. The primary now closes a connection whose first Logon follows another
+instance's on a newer connection. A live instance just connects again. A start time in the Logon would also order them, but depends on the hosts' clocks and on new clients.
+
+In seed 9020032619 the check was wrong. An observer had started before a venue was added, so its state image could only call that venue `venue 3`.
+The check now accepts that placeholder for a venue that the observer has no route to.

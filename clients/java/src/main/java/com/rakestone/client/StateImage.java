@@ -16,6 +16,7 @@ public record StateImage(ResumePoint resumePoint, List<OpenOrder> openOrders, Li
      *
      * @param orderId the client order ID of the new order
      * @param clientOrderId the order's current ID, which events use
+     * @param venue the venue's name, or "venue " and its ID if the client has no route to it
      */
     public record OpenOrder(
             long orderId,

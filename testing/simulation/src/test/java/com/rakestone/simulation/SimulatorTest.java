@@ -58,9 +58,9 @@ class SimulatorTest {
                         "event.DENIED.ALLOCATION_UNAVAILABLE");
     }
 
-    /** A change to the code can change a seed's run, so each also has a test of its own: {@code OverdraftTest}. */
+    /** A change to the code can change a seed's run, so each also has a test of its own: {@code OverdraftTest} and {@code LogonOrderTest}. */
     @ParameterizedTest
-    @ValueSource(longs = 7_002_401_831L)
+    @ValueSource(longs = {7_002_401_831L, 9_010_005_923L})
     void regressionSeedPassesInThePerVenueLayout(long seed) {
         assertThat(new Simulator(Layout.PER_VENUE, 1, 1).runSeeds(seed, 1).getFailuresBySeed())
                 .isEmpty();

@@ -4,15 +4,18 @@ import com.rakestone.client.ClientListener;
 import com.rakestone.client.ClientOptions;
 import com.rakestone.client.ClientTerminatedException;
 import com.rakestone.client.GatewayClient;
+import com.rakestone.client.GroupRoute;
 import com.rakestone.client.StateImage;
 import com.rakestone.config.StrategyClients;
 import com.rakestone.protocol.Event;
 import com.rakestone.transport.Principal;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A host that observes one strategy. Each of its instances starts from a state image. */
 public final class ObserverNode extends Node {
     private final Principal principal;
+    private List<GroupRoute> routes = List.of();
     private @Nullable GatewayClient client;
 
     ObserverNode(SimulatedCluster cluster, String host, Principal principal) {
@@ -24,6 +27,11 @@ public final class ObserverNode extends Node {
         return principal;
     }
 
+    /** Returns false for a venue that was added after the current instance had started. */
+    public boolean hasRouteTo(String venueName) {
+        return routes.stream().anyMatch(route -> route.venueIds().containsKey(venueName));
+    }
+
     @Override
     public boolean isRunning() {
         return client != null && !client.isClosed();
@@ -31,9 +39,8 @@ public final class ObserverNode extends Node {
 
     @Override
     void startProcess() {
-        ClientOptions options = ClientOptions.builder(
-                        cluster.deriveCredential(principal),
-                        StrategyClients.buildRoutes(cluster.getConfiguration(), principal.id()))
+        routes = StrategyClients.buildRoutes(cluster.getConfiguration(), principal.id());
+        ClientOptions options = ClientOptions.builder(cluster.deriveCredential(principal), routes)
                 .observer(true)
                 .maxPendingRequests(1)
                 .bufferCapacity(1024)

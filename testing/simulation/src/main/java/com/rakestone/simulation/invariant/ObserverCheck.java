@@ -21,7 +21,23 @@ import java.util.stream.Collectors;
 
 /** A state image has the orders that the strategy's events imply, and a revoked key receives nothing. */
 public final class ObserverCheck implements Invariant {
-    private record ReceivedImage(int strategyId, int groupId, StateImage image) {}
+    /** {@code addedVenues} maps the placeholder of each venue that the observer has no route to, to its name. */
+    private record ReceivedImage(int strategyId, int groupId, StateImage image, Map<String, String> addedVenues) {
+        StateImage.OpenOrder resolveVenue(StateImage.OpenOrder order) {
+            return new StateImage.OpenOrder(
+                    order.orderId(),
+                    order.clientOrderId(),
+                    addedVenues.getOrDefault(order.venue(), order.venue()),
+                    order.account(),
+                    order.symbol(),
+                    order.side(),
+                    order.quantity(),
+                    order.filledQuantity(),
+                    order.price(),
+                    order.timeInForce(),
+                    order.instructions());
+        }
+    }
 
     private final SimulatedCluster cluster;
     private final VenueResets resets;
@@ -40,7 +56,10 @@ public final class ObserverCheck implements Invariant {
 
     @Override
     public void onStateImage(ObserverNode observer, int groupId, StateImage image) {
-        images.add(new ReceivedImage(observer.getPrincipal().id(), groupId, image));
+        Map<String, String> addedVenues = cluster.getConfiguration().venues().stream()
+                .filter(venue -> !observer.hasRouteTo(venue.name()))
+                .collect(Collectors.toMap(venue -> "venue " + venue.id(), venue -> venue.name()));
+        images.add(new ReceivedImage(observer.getPrincipal().id(), groupId, image, addedVenues));
     }
 
     @Override
@@ -74,6 +93,7 @@ public final class ObserverCheck implements Invariant {
     private void checkImage(ReceivedImage received) {
         ResumePoint point = received.image().resumePoint();
         Set<StateImage.OpenOrder> actualOrders = received.image().openOrders().stream()
+                .map(received::resolveVenue)
                 .filter(order -> !resets.containsVenue(order.venue()))
                 .collect(Collectors.toCollection(LinkedHashSet::new));
         List<OrderModel.Order> orders = cluster.getStrategies().stream()
