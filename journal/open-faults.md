@@ -15,6 +15,10 @@ Each was seen once. None lost or repeated an order.
 With no idle CPU time, orders waited up to 1,767 ms just after all three replicas had restarted, and the primary changed five times in 5 s.
 [promise-check.md](promise-check.md#the-failed-run) has the run. The last check on separate machines predates the latest FIX, logon and open-notional fixes.
 
+- A dead instance's delayed Logon can still supersede its successor if the gateway admits their connections in the reverse order.
+- On a saturated host, `day close` once reported `UNKNOWN` for a replica whose archive was not complete yet, which failed the TLS scenario of
+  `tools/check-upgrade`. The replica then finished the archive. A second run, under less load, passed.
+
 ## Found on separate machines
 
 [packet-loss.md](packet-loss.md#every-run) has the runs.

@@ -130,7 +130,7 @@ Phases without a flood are unchanged.
 
 ## A delayed Logon, and a venue without a name
 
-Two of 80,000 seeds failed at commit 041ea162.
+Two of 100,000 seeds failed at commit 041ea162.
 
 In `per-venue` seed 9010005923, a dead instance's first Logon was journaled 257 ms after its successor's, as a partition ended. The state machine had never seen that instance,
 so it took it for the newest, and the running strategy ended with `SESSION_SUPERSEDED`. The primary now closes a connection whose first Logon follows another
