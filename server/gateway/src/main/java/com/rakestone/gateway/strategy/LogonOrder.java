@@ -5,29 +5,34 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Detects an instance's first Logon that arrives after that of its successor. The state machine cannot, because it takes
- * every unknown {@code instanceId} for the newest instance.
+ * Lets an instance supersede another only if it still ran after the other's first Logon had arrived. The state machine
+ * takes every unknown {@code instanceId} for the newest instance, even if its Logon was delayed and it has died since.
+ *
+ * <p>A Logon answers a RoleAnnouncement of its connection, so its sender was running after that connection got its number.
  */
 final class LogonOrder {
-    private record Logon(long connectionNumber, long instanceId) {}
+    /** {@code connectionCount} is the highest connection number at the Logon's arrival. */
+    private record FirstLogon(long instanceId, long connectionCount) {}
 
-    private final Map<Integer, Logon> latestLogonsByStrategy = new HashMap<>();
+    private final Map<Integer, FirstLogon> latestLogonsByStrategy = new HashMap<>();
     private long connectionCount;
 
     long allocateConnectionNumber() {
         return ++connectionCount;
     }
 
-    /** Returns false if another instance has sent a Logon on a newer connection. */
+    /** Returns false for an instance's first Logon on a connection that is older than another instance's first Logon. */
     boolean tryRecordLogon(int strategyId, long connectionNumber, LogonDecoder request) {
-        if (request.flags().observer()) {
+        if (request.flags().observer() || request.instanceNumber() != 0) {
             return true;
         }
-        Logon latest = latestLogonsByStrategy.get(strategyId);
-        if (latest != null && latest.connectionNumber() > connectionNumber) {
-            return request.instanceNumber() != 0 || request.instanceId() == latest.instanceId();
+        FirstLogon latest = latestLogonsByStrategy.get(strategyId);
+        if (latest != null
+                && latest.instanceId() != request.instanceId()
+                && connectionNumber <= latest.connectionCount()) {
+            return false;
         }
-        latestLogonsByStrategy.put(strategyId, new Logon(connectionNumber, request.instanceId()));
+        latestLogonsByStrategy.put(strategyId, new FirstLogon(request.instanceId(), connectionCount));
         return true;
     }
 }

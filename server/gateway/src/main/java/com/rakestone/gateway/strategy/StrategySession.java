@@ -306,8 +306,8 @@ final class StrategySession implements FrameHandler, AutoCloseable {
             sendLogout(
                     request.epoch(), LogoutReason.PROTOCOL_ERROR, stage.observerPermits.describeUsage(getStrategyId()));
         } else if (!stage.logonOrder.tryRecordLogon(getStrategyId(), connectionNumber, request)) {
-            // An instance that still runs connects again, and then has the newest connection.
-            connection.close("another instance has logged on through a newer connection");
+            // An instance that still runs connects again, and then supersedes the other.
+            connection.close("another instance has logged on since this connection was opened");
         } else {
             hasObserverPermit = request.flags().observer();
             logonToken = stage.createLogonToken(getStrategyId());

@@ -24,6 +24,24 @@ class LogonOrderTest {
     }
 
     @Test
+    void firstLogonOnANewerConnectionIsRefusedIfItWasOpenAtTheOtherLogon() {
+        order.tryRecordLogon(1, oldConnection, createLogon(20, false));
+
+        assertThat(order.tryRecordLogon(1, newConnection, createLogon(10, false)))
+                .isFalse();
+    }
+
+    @Test
+    void laterLogonsOfTheRunningInstanceDoNotDelayItsSuccessor() {
+        order.tryRecordLogon(1, oldConnection, createLogon(10, false));
+        long successorConnection = order.allocateConnectionNumber();
+        order.tryRecordLogon(1, order.allocateConnectionNumber(), createLogon(10, 1, false));
+
+        assertThat(order.tryRecordLogon(1, successorConnection, createLogon(20, false)))
+                .isTrue();
+    }
+
+    @Test
     void sameInstanceOtherStrategiesAndObserversMayUseAnOlderConnection() {
         order.tryRecordLogon(1, newConnection, createLogon(20, false));
 
@@ -36,8 +54,17 @@ class LogonOrderTest {
     }
 
     private static LogonDecoder createLogon(long instanceId, boolean isObserver) {
+        return createLogon(instanceId, 0, isObserver);
+    }
+
+    private static LogonDecoder createLogon(long instanceId, long instanceNumber, boolean isObserver) {
         UnsafeBuffer buffer = new UnsafeBuffer(new byte[LogonEncoder.BLOCK_LENGTH]);
-        new LogonEncoder().wrap(buffer, 0).instanceId(instanceId).flags().observer(isObserver);
+        new LogonEncoder()
+                .wrap(buffer, 0)
+                .instanceId(instanceId)
+                .instanceNumber(instanceNumber)
+                .flags()
+                .observer(isObserver);
         return new LogonDecoder().wrap(buffer, 0, LogonEncoder.BLOCK_LENGTH, 0);
     }
 }

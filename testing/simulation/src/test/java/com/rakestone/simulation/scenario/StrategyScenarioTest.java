@@ -9,12 +9,17 @@ import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.LogonDecoder;
 import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.protocol.sbe.RoleAnnouncementDecoder;
 import com.rakestone.simulation.cluster.GatewayNode;
+import com.rakestone.simulation.cluster.Node;
 import com.rakestone.simulation.cluster.StrategyNode;
+import com.rakestone.simulation.cluster.WireFrame;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -85,6 +90,47 @@ class StrategyScenarioTest extends ClusterScenario {
 
         assertThat(strategy.getTerminationReason()).isEqualTo(TerminationReason.SESSION_SUPERSEDED);
         assertArrivedOrders(order);
+    }
+
+    /** The primary admits the successor's connection first. */
+    @Test
+    void delayedLogonOfADeadInstanceDoesNotSupersedeItsSuccessor() {
+        StrategyNode successor = startTwoInstancesAndDelayTheSecondLogon();
+        strategy.kill();
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(successor.getTerminationReason()).isNull();
+        awaitEvent(sendOrder(successor, venue, RESTING_PRICE), EventType.ACCEPTED);
+    }
+
+    @Test
+    void runningInstanceWithADelayedLogonConnectsAgainAndSupersedesTheOther() {
+        StrategyNode firstInstance = startTwoInstancesAndDelayTheSecondLogon();
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(firstInstance.getTerminationReason()).isEqualTo(TerminationReason.SESSION_SUPERSEDED);
+        awaitEvent(sendOrder(), EventType.ACCEPTED);
+    }
+
+    /** Returns the instance that has connected first. The other is {@link #strategy}. Neither Logon has arrived. */
+    private StrategyNode startTwoInstancesAndDelayTheSecondLogon() {
+        startCluster();
+        strategy.kill();
+        StrategyNode firstInstance = cluster.addStrategyInstance(strategy.getStrategyId());
+        awaitStrategyFrame(primary, firstInstance, RoleAnnouncementDecoder.TEMPLATE_ID);
+        firstInstance.setPaused(true);
+        cluster.getLink(strategy, primary).setDelayNs(Duration.ofMillis(10).toNanos());
+        strategy.start();
+        awaitStrategyFrame(strategy, primary, LogonDecoder.TEMPLATE_ID);
+        firstInstance.setPaused(false);
+        return firstInstance;
+    }
+
+    private void awaitStrategyFrame(Node source, Node destination, int type) {
+        AtomicLong frameCount = countFrames(frame -> frame.hasType(WireFrame.Schema.STRATEGY, type)
+                && frame.source().equals(source)
+                && frame.destination().equals(destination));
+        cluster.runUntil(() -> frameCount.get() > 0);
     }
 
     /** The primary leads again after a power loss, and no reset tells the strategy that its connection is gone. */
