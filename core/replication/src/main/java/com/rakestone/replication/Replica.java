@@ -254,8 +254,18 @@ public final class Replica implements AutoCloseable {
         long gapIndex = progress.getLastGapIndex();
         return new CommandReply(
                 archivedIndex >= index,
-                "archived through index " + archivedIndex
+                CommandReply.ARCHIVE_PREFIX
+                        + archivedIndex
+                        + (archivedIndex >= index ? "" : describeIncompleteArchive(progress, index))
                         + (gapIndex == 0 ? "" : "; copy entries up to index " + gapIndex + " from another replica"));
+    }
+
+    private String describeIncompleteArchive(ArchiveProgress progress, long index) {
+        long commitIndex = log.applier.getCommitIndex();
+        return " of " + index
+                + (commitIndex < index
+                        ? "; catching up, at index " + commitIndex
+                        : "; copying, at index " + progress.getCopiedIndex());
     }
 
     /** Starts a clean stop, with a handover if this is the primary. Call {@link #doWork} until it is complete. */

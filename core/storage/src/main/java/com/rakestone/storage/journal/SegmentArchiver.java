@@ -35,6 +35,10 @@ final class SegmentArchiver implements AutoCloseable {
         return lastIndex;
     }
 
+    long getLastArchivedIndex() {
+        return lastArchivedIndex;
+    }
+
     boolean hasGap() {
         return hasGap;
     }

@@ -61,6 +61,7 @@ final class SegmentRetention implements Agent, AutoCloseable {
         }
         if (archiver.isActive()) {
             int byteCount = archiver.archiveChunk();
+            progress.setCopiedIndex(archiver.getLastArchivedIndex());
             rateLimiter.recordBytes(isRequested ? 0 : byteCount);
             recordFinishedArchive();
         } else {

@@ -55,6 +55,18 @@ class SegmentRetentionTest {
     }
 
     @Test
+    void copiedIndexAdvancesBeforeTheArchiveIsDurable() {
+        ArchiveProgress progress = fixture.getJournal().getArchiveProgress();
+        fixture.appendSynced(1, 40);
+        fixture.runUntilIdle();
+
+        progress.requestArchive(60);
+        fixture.runUntil(() -> progress.getCopiedIndex() > 0);
+
+        assertThat(progress.getArchivedIndex()).isZero();
+    }
+
+    @Test
     void staleBlocksOfARecycledSegmentAreNotData() {
         appendAndSnapshot(2);
         assertThat(disk.exists(SegmentNames.getRecycledName(1))).isTrue();
