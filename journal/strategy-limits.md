@@ -26,8 +26,20 @@ denials are marks too. Both windows are exact, and a strategy without limits app
 
 ## Layouts
 
-In `per-venue` each group counts a strategy by itself. An equal split would give a strategy that trades at one of four venues a quarter of
-its limit, and allocations are keyed by account. The account's rate still holds over all groups.
+In `per-venue` each group at first applied a strategy's whole limit, so four groups admitted four times its rate.
+
+| Option | Verdict |
+|---|---|
+| The whole limit in each group | Suits a strategy that trades at one venue, but the configured number bounds nothing. |
+| Moving allocations | Exact, but they are keyed by account, and a strategy's accounts can have different home groups. Not built. |
+| **Fixed shares, as for the firm** | A strategy that trades at one of four venues gets a quarter of its limit, unless `--weights` says otherwise. A limit below the number of groups leaves some a share of 0. |
+
+The order rate and the denials are divided: if the sum exceeds the limit, some group exceeds its share. Identical orders have one venue, so one group
+already counts a whole run, and a share would only halt too early. The breaker's halt stays in its group, since the others are bounded by their own shares.
+
+A group refuses a strategy's limit that has no share for it, which an outdated file causes. A share of 0, as for the firm, would silently stop a strategy that has moved.
+When a group gains a strategy, `config apply` divides its limits again before that group can trade, and keeps the other groups' proportions. The share of a
+group that only loses the strategy stays unused until the next `limits set`. Shares change in each group separately, so the second around a change can have the larger share of each.
 
 The firm's limits are divided into fixed shares, because the groups of `per-account` exchange no messages. The command carries every group's share, and each
 group checks their sum. A share that each group derived from the number of groups would have needed no field, but would have given a member group of `per-venue` a

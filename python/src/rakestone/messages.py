@@ -174,7 +174,7 @@ class AccountLimits(NamedTuple):
 
 
 class ScopeLimit(NamedTuple):
-    """A limit of the strategy itself, or the group's share of one of the firm."""
+    """The group's share of a limit of the strategy or of the firm."""
 
     scope: HaltScope
     name: str

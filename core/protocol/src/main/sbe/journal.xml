@@ -449,7 +449,7 @@
   <sbe:message name="StagedScopeLimit" id="160">
     <field name="amount" id="1" type="int64"/>
     <field name="typeIndex" id="2" type="uint8" description="Of ScopeLimitType"/>
-    <field name="groupId" id="3" type="uint16" description="0 for the limit; otherwise amount is this group's share of the firm's limit"/>
+    <field name="groupId" id="3" type="uint16" description="0 for the limit; otherwise amount is this group's share of it"/>
   </sbe:message>
 
   <!-- Reference data of one symbol. -->

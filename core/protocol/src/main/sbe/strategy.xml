@@ -200,7 +200,7 @@
     </group>
   </sbe:message>
 
-  <!-- One limit of the strategy itself, or this group's share of one of the firm. -->
+  <!-- This group's share of one limit of the strategy or of the firm. -->
   <sbe:message name="ScopeLimitNotice" id="34">
     <field name="amount" id="1" type="int64" description="-1 if the limit is not set"/>
     <field name="scope" id="2" type="uint8" description="A HaltScope: FIRM or STRATEGY"/>

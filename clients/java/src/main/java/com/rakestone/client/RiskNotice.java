@@ -26,7 +26,7 @@ public sealed interface RiskNotice {
     record LimitsChanged(String account, Map<LimitType, Long> limits, int revision) implements RiskNotice {}
 
     /**
-     * A limit of the strategy itself, or the group's share of one of the firm, at the first logon and after a change.
+     * The group's share of a limit of the strategy or of the firm, at the first logon and after a change.
      *
      * @param limit {@link LimitType#UNSET} if it was removed
      */

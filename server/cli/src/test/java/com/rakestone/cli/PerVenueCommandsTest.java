@@ -84,6 +84,19 @@ class PerVenueCommandsTest extends ClusterTestBase {
     }
 
     @Test
+    void ratesOfAStrategyAreDividedByTheWeights() {
+        String command =
+                "limits set --strategy 4 --max-orders-per-second %1$s --max-denials-per-second %1$s --max-identical-orders %1$s";
+        assertThat(run(command.formatted("1000") + " --weights 1=3")
+                        .expectDone()
+                        .output())
+                .containsPattern("(?s)max_orders_per_second +1000 +750 .*max_orders_per_second +1000 +250")
+                .containsPattern("(?s)max_denials_per_second +1000 +750 .*max_denials_per_second +1000 +250")
+                .containsPattern("max_identical_orders +1000 +1000");
+        run(command.formatted("none")).expectDone();
+    }
+
+    @Test
     void allocatedIdIsAboveTheIdsOfEveryGroup() {
         String cancel = "order cancel --strategy 2 --orig-id 1 --json --venue ";
         run(cancel + "ALPHA --id 70").expectRefusal("UNKNOWN_ORDER");

@@ -136,7 +136,7 @@ final class ScopeLimitCommands {
     private static Row decodeRow(HaltScope scope, StagedScopeLimitDecoder row) {
         Validation.requireRange("typeIndex", row.typeIndex(), 0, ScopeLimitType.ALL.size() - 1);
         ScopeLimitType type = ScopeLimitType.ALL.get(row.typeIndex());
-        if (!type.isValidFor(scope) || (row.groupId() != 0 && scope != HaltScope.FIRM)) {
+        if (!type.isValidFor(scope) || (row.groupId() != 0 && !type.isDivisible())) {
             throw new CommandRefusal(type.getColumnName() + " cannot be " + (row.groupId() == 0 ? "set" : "divided")
                     + " for scope " + scope);
         }
@@ -149,17 +149,23 @@ final class ScopeLimitCommands {
         List<Row> shares = rows.stream()
                 .filter(row -> row.type() == limit.type() && row.groupId() != 0)
                 .toList();
-        if (scope != HaltScope.FIRM || limit.amount() == LimitType.NONE || (shares.isEmpty() && !hasOtherGroup())) {
+        if (!limit.type().isDivisible() || limit.amount() == LimitType.NONE || (shares.isEmpty() && !hasOtherGroup())) {
             return limit.amount();
         }
         long sum = shares.stream().mapToLong(Row::amount).reduce(0, Amounts::addSaturated);
         if (shares.isEmpty() || sum > limit.amount()) {
-            throw new CommandRefusal("the firm's " + limit.type().getColumnName()
+            throw new CommandRefusal((scope == HaltScope.FIRM ? "the firm's " : "the strategy's ")
+                    + limit.type().getColumnName()
                     + " needs shares for its groups that add up to at most "
                     + limit.type().formatValue(limit.amount()));
         }
+        int groupId = state.group.getInt(GroupTable.GROUP_ID);
+        if (scope == HaltScope.STRATEGY && shares.stream().noneMatch(share -> share.groupId() == groupId)) {
+            throw new CommandRefusal("the strategy's " + limit.type().getColumnName() + " has no share for group "
+                    + groupId + "; repeat the command with the current configuration file, or after 'config apply'");
+        }
         return shares.stream()
-                .filter(share -> share.groupId() == state.group.getInt(GroupTable.GROUP_ID))
+                .filter(share -> share.groupId() == groupId)
                 .mapToLong(Row::amount)
                 .sum();
     }

@@ -50,8 +50,8 @@ public sealed interface Command {
      * Changes these limits of the firm or of a strategy; {@link LimitType#NONE} removes one. Returns the target's {@link
      * ResultData.ScopeLimits}.
      *
-     * @param shares for a limit of the firm, the part of each group by its ID; a group that is omitted gets 0. Only the
-     *     sole group of a cluster accepts such a limit without shares.
+     * @param shares for a divisible limit, the part of each group by its ID. A group that is omitted gets 0 of the firm's
+     *     limit, and refuses a strategy's. Only the sole group of a cluster accepts such a limit without shares.
      */
     record SetScopeLimits(
             HaltTarget target, Map<ScopeLimitType, Long> limits, Map<ScopeLimitType, Map<Integer, Long>> shares)

@@ -26,7 +26,7 @@ public final class ScopeLimitChecks {
     public boolean checkCandidate(Candidate candidate, int strategyRow) {
         return outcome.checkLimit(
                         Reason.STRATEGY_RATE_LIMIT,
-                        limits.getLimit(strategyRow, ScopeLimitType.MAX_ORDERS_PER_SECOND),
+                        limits.getShare(strategyRow, ScopeLimitType.MAX_ORDERS_PER_SECOND),
                         state.strategies.get(candidate.strategyId, StrategyTable.ORDERS_IN_WINDOW),
                         1)
                 && (!state.group.isSet(GroupTable.HAS_FIRM_LIMITS) || checkFirmLimits(candidate, limits.findFirmRow()));

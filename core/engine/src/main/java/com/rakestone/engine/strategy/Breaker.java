@@ -57,13 +57,20 @@ final class Breaker {
         if (!strategies.isSet(strategyId, StrategyTable.HAS_LIMITS) || !COUNTED_REASONS.contains(reason)) {
             return;
         }
-        long limit = limits.getLimit(limits.findStrategyRow(strategyId), ScopeLimitType.MAX_DENIALS_PER_SECOND);
+        int row = limits.findStrategyRow(strategyId);
+        long limit = limits.getLimit(row, ScopeLimitType.MAX_DENIALS_PER_SECOND);
         if (limit != LimitType.NONE && !state.halts.isHalted(HaltScope.STRATEGY, strategyId)) {
+            long share = limits.getShare(row, ScopeLimitType.MAX_DENIALS_PER_SECOND);
             state.rateWindow.markDenial(strategyId, context.journalTimeNs);
-            if (strategies.get(strategyId, StrategyTable.DENIALS_IN_WINDOW) > limit) {
-                haltStrategy(strategyId, "more than " + limit + " denials in one second, the last with " + reason);
+            if (strategies.get(strategyId, StrategyTable.DENIALS_IN_WINDOW) > share) {
+                haltStrategy(strategyId, describeDenials(share, limit, reason));
             }
         }
+    }
+
+    private static String describeDenials(long share, long limit, Reason lastReason) {
+        return "more than " + share + " denials in one second"
+                + (share == limit ? "" : " (this group's share of " + limit + ")") + ", the last with " + lastReason;
     }
 
     /** Halts the strategy, and returns true, if the candidate is one identical order too many. */

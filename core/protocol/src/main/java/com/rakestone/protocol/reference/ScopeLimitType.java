@@ -33,6 +33,11 @@ public enum ScopeLimitType {
         return scopes.contains(scope);
     }
 
+    /** Returns whether the groups' usages add up. Identical orders have one venue, so one group counts all of them. */
+    public boolean isDivisible() {
+        return this != MAX_IDENTICAL_ORDERS;
+    }
+
     public String getColumnName() {
         return name().toLowerCase(Locale.ROOT);
     }

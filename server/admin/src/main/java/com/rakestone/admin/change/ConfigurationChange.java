@@ -87,9 +87,9 @@ public final class ConfigurationChange {
         AccountTransfers accounts = new AccountTransfers(requests, states);
         changesByGroupId.forEach((groupId, change) -> {
             new ControlTransfers(requests, states).copyHalts(groupId, change);
-            new StrategyLimitTransfers(requests, states).copyLimits(groupId, change);
             accounts.importAccounts(groupId, change.listGainedAccounts());
         });
+        new StrategyLimitTransfers(requests, states).divideLimits(changesByGroupId.values());
     }
 
     private List<GroupResult> applyPlannedTopologies(CommandOrigin origin) {

@@ -8,17 +8,26 @@ import com.rakestone.engine.api.Topology;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.ScopeLimitType;
 import com.rakestone.protocol.sbe.HaltScope;
+import java.util.Collection;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Moves the limits of strategies between groups. */
 record StrategyLimitTransfers(GroupRequests requests, GroupStates states) {
-    /** Gives the group the lowest limits that any group has for the strategies that {@code change} adds to it. Its own count, because a cut can reach it during an interrupted move. */
-    void copyLimits(int groupId, TopologyChange change) {
-        Set<HaltTarget> gainedTargets = change.findGainedTargets();
+    /**
+     * Divides the limits of each strategy that a group gains among its planned groups. The lowest limits of any group
+     * apply, because a cut can reach only some of them during an interrupted move.
+     */
+    void divideLimits(Collection<TopologyChange> changes) {
+        Set<HaltTarget> gainedTargets = changes.stream()
+                .flatMap(change -> change.findGainedTargets().stream())
+                .collect(Collectors.toSet());
         Map<HaltTarget, Map<ScopeLimitType, Long>> limitsByTarget = new LinkedHashMap<>();
         states.getGroupIds().stream()
                 .flatMap(this::streamStrategyLimits)
@@ -27,8 +36,26 @@ record StrategyLimitTransfers(GroupRequests requests, GroupStates states) {
                         .forEach((type, limit) -> limitsByTarget
                                 .computeIfAbsent(row.target(), target -> createDisabledLimits())
                                 .merge(type, limit, Math::min)));
-        limitsByTarget.forEach(
-                (target, limits) -> requests.executeStep(groupId, new Command.SetScopeLimits(target, limits)));
+        limitsByTarget.forEach(this::setShares);
+    }
+
+    /** The groups that have shares keep their proportions, and any other group gets their mean as its weight. */
+    private void setShares(HaltTarget strategy, Map<ScopeLimitType, Long> limits) {
+        List<Integer> groupIds = LimitShares.listServingGroupIds(requests.configuration(), strategy);
+        Command command = LimitShares.createCommand(requests.configuration(), strategy, limits, (type, groupId) -> {
+            long meanShare =
+                    (long) streamShares(groupIds, strategy, type).average().orElse(0);
+            return Math.max(
+                    1, streamShares(List.of(groupId), strategy, type).findAny().orElse(meanShare));
+        });
+        groupIds.forEach(groupId -> requests.executeStep(groupId, command));
+    }
+
+    private LongStream streamShares(List<Integer> groupIds, HaltTarget strategy, ScopeLimitType type) {
+        return groupIds.stream()
+                .flatMap(this::streamStrategyLimits)
+                .filter(row -> row.target().equals(strategy) && row.shares().containsKey(type))
+                .mapToLong(row -> row.shares().getOrDefault(type, 0L));
     }
 
     /** Removes the limits of the strategies that have moved to other groups, where later changes are made. */

@@ -1,6 +1,6 @@
 package com.rakestone.cli.admin;
 
-import com.rakestone.admin.change.FirmShares;
+import com.rakestone.admin.change.LimitShares;
 import com.rakestone.cli.Converters;
 import com.rakestone.cli.Report;
 import com.rakestone.config.AdminRole;
@@ -53,7 +53,7 @@ final class LimitsSetCommand extends ChangeCommand {
             split = ",",
             paramLabel = "GROUP=N",
             description =
-                    "With --firm: the proportions in which the groups share the given limits (default: 1 for each).")
+                    "With --firm or --strategy: the proportions in which the groups share the given limits (default: 1 for each).")
     Map<Integer, Long> weightsByGroupId = new LinkedHashMap<>();
 
     private final Map<String, OptionSpec> optionsByColumn = new LinkedHashMap<>();
@@ -115,9 +115,7 @@ final class LimitsSetCommand extends ChangeCommand {
         Map<ScopeLimitType, Long> limits = types.stream()
                 .filter(type -> isGiven(type.getColumnName()))
                 .collect(Collectors.toMap(type -> type, type -> getLimit(type.getColumnName())));
-        Command command = owner.isFirm
-                ? FirmShares.createCommand(session.configuration(), limits, weightsByGroupId)
-                : new Command.SetScopeLimits(target, limits);
+        Command command = LimitShares.createCommand(session.configuration(), target, limits, weightsByGroupId);
         GroupResults results = session.execute(target, createOrigin(report), command);
         LimitTables.addScopeLimits(results, report);
         return limits.containsKey(ScopeLimitType.MAX_OPEN_NOTIONAL)
@@ -126,8 +124,8 @@ final class LimitsSetCommand extends ChangeCommand {
     }
 
     private void validateWeights(ClusterConfiguration cluster) {
-        if (!owner.isFirm && !weightsByGroupId.isEmpty()) {
-            throw new InvalidInputException("--weights applies only to --firm");
+        if (!owner.isFirm && owner.strategyId == null && !weightsByGroupId.isEmpty()) {
+            throw new InvalidInputException("--weights applies only to --firm and --strategy");
         }
         weightsByGroupId.forEach((groupId, weight) -> {
             if (weight < 1 || cluster.groups().stream().noneMatch(group -> group.id() == groupId)) {

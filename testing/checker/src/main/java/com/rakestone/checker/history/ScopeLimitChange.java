@@ -4,7 +4,7 @@ import com.rakestone.protocol.reference.ScopeLimitType;
 import java.util.Map;
 
 /**
- * The complete limits of a strategy, or shares of the firm's, for one group's entries after {@code journalIndex}. A resume of a
+ * One group's shares of all limits of a strategy or of the firm, for its entries after {@code journalIndex}. A resume of a
  * strategy is recorded as a repetition of its limits, since it ends the breaker's halt.
  *
  * @param strategyId {@link #FIRM} for the firm

@@ -1,7 +1,7 @@
 package com.rakestone.simulation.invariant;
 
 import com.rakestone.admin.GroupResult;
-import com.rakestone.admin.change.FirmShares;
+import com.rakestone.admin.change.LimitShares;
 import com.rakestone.checker.history.LimitChange;
 import com.rakestone.checker.history.ScopeLimitChange;
 import com.rakestone.config.Layout;
@@ -12,13 +12,13 @@ import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.ScopeLimitType;
-import com.rakestone.protocol.sbe.HaltScope;
 import com.rakestone.simulation.cluster.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -30,6 +30,7 @@ public final class ScopeLimitChanges {
     private final List<LimitChange> firmWideChanges =
             new ArrayList<>(List.of(createFirmWideChange(0, 0, LimitType.NONE)));
     private final Map<HaltTarget, Map<ScopeLimitType, Long>> limitsByTarget = new LinkedHashMap<>();
+    private final Map<HaltTarget, Command.SetScopeLimits> commandsByStrategy = new LinkedHashMap<>();
 
     ScopeLimitChanges(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -41,15 +42,18 @@ public final class ScopeLimitChanges {
             changeFirmLimits(limits);
         } else {
             limitsByTarget.put(target, limits);
-            recordLimits(
-                    target, cluster.getOperator().executeInScope(target, new Command.SetScopeLimits(target, limits)));
+            Command.SetScopeLimits command =
+                    LimitShares.createCommand(cluster.getConfiguration(), target, limits, Map.of());
+            commandsByStrategy.put(target, command);
+            recordLimits(target, cluster.getOperator().executeInScope(target, command));
         }
     }
 
     /** With accounts that span groups, no journal shows the open notional, so the ledgers are checked instead. */
     private void changeFirmLimits(Map<ScopeLimitType, Long> limits) {
         long requestTimeNs = cluster.getTimeNs();
-        Command.SetScopeLimits command = FirmShares.createCommand(cluster.getConfiguration(), limits, Map.of());
+        Command.SetScopeLimits command =
+                LimitShares.createCommand(cluster.getConfiguration(), HaltTarget.FIRM, limits, Map.of());
         List<GroupResult> results = cluster.getOperator().executeInScope(HaltTarget.FIRM, command);
         cluster.getOperator().awaitCutConfirmation();
         limitsByTarget.put(HaltTarget.FIRM, limits);
@@ -79,8 +83,8 @@ public final class ScopeLimitChanges {
 
     /** Repeats the limits of {@code target}, if it is a strategy with any, at the indexes of {@code results}. */
     public List<GroupResult> recordLimits(HaltTarget target, List<GroupResult> results) {
-        Map<ScopeLimitType, Long> limits = limitsByTarget.get(target);
-        if (limits == null || target.scope() != HaltScope.STRATEGY) {
+        Command.SetScopeLimits command = commandsByStrategy.get(target);
+        if (command == null) {
             return results;
         }
         // A strategy can move to a group that did not receive the command, so a query marks the time there.
@@ -88,20 +92,32 @@ public final class ScopeLimitChanges {
                 new TreeMap<>(JournalIndexes.of(cluster.getOperator().executeInEveryGroup(new Command.QueryTopology()))
                         .indexesByGroupId());
         indexesByGroupId.putAll(JournalIndexes.of(results).indexesByGroupId());
-        indexesByGroupId.forEach(
-                (groupId, index) -> changes.add(new ScopeLimitChange(groupId, index, target.id(), limits)));
+        indexesByGroupId.forEach((groupId, index) ->
+                changes.add(new ScopeLimitChange(groupId, index, target.id(), selectShares(command, groupId))));
         return results;
     }
 
-    /** Every group of a target must have its latest limits, also after a move. */
+    /** A group without a share gets the whole limit if the strategy moves there. */
+    private static Map<ScopeLimitType, Long> selectShares(Command.SetScopeLimits command, int groupId) {
+        Map<ScopeLimitType, Long> shares = new EnumMap<>(command.limits());
+        shares.replaceAll(
+                (type, limit) -> command.shares().getOrDefault(type, Map.of()).getOrDefault(groupId, limit));
+        return shares;
+    }
+
+    /** Every group of a target must have its latest limits, also after a move, and their shares must add up to them. */
     public void requireLimitsInForce() {
         limitsByTarget.forEach((target, limits) -> {
+            Map<ScopeLimitType, Long> shareSums = new EnumMap<>(ScopeLimitType.class);
             for (GroupResult result : cluster.getOperator().executeInScope(target, new Command.QueryGroupState())) {
-                Map<ScopeLimitType, Long> actual = result.getData(ResultData.GroupState.class).scopeLimits().stream()
-                        .filter(row -> row.target().equals(target))
-                        .map(ResultData.ScopeLimits::limits)
-                        .findFirst()
-                        .orElse(Map.of());
+                Optional<ResultData.ScopeLimits> targetRow =
+                        result.getData(ResultData.GroupState.class).scopeLimits().stream()
+                                .filter(row -> row.target().equals(target))
+                                .findFirst();
+                targetRow.ifPresent(
+                        row -> row.shares().forEach((type, share) -> shareSums.merge(type, share, Long::sum)));
+                Map<ScopeLimitType, Long> actual =
+                        targetRow.map(ResultData.ScopeLimits::limits).orElse(Map.of());
                 if (limits.entrySet().stream()
                         .anyMatch(limit ->
                                 !limit.getValue().equals(actual.getOrDefault(limit.getKey(), LimitType.NONE)))) {
@@ -109,6 +125,12 @@ public final class ScopeLimitChanges {
                             + target + "; expected " + limits);
                 }
             }
+            shareSums.forEach((type, sum) -> {
+                if (type.isDivisible() && !sum.equals(limits.get(type))) {
+                    throw new AssertionError("LIMIT_CHANGE_LOST: the shares of " + target + " add up to " + shareSums
+                            + "; expected " + limits);
+                }
+            });
         });
     }
 

@@ -14,21 +14,48 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
+import java.util.function.ToLongBiFunction;
 
-/** Divides the limits of the firm into fixed shares for its groups. See journal/strategy-limits.md. */
-public final class FirmShares {
-    private FirmShares() {}
+/** Divides the limits of the firm or of a strategy into fixed shares for its groups. See journal/strategy-limits.md. */
+public final class LimitShares {
+    private LimitShares() {}
 
     /** A group that {@code weightsByGroupId} omits has the weight 1. Every weight must be positive. */
     public static Command.SetScopeLimits createCommand(
-            ClusterConfiguration configuration, Map<ScopeLimitType, Long> limits, Map<Integer, Long> weightsByGroupId) {
+            ClusterConfiguration configuration,
+            HaltTarget target,
+            Map<ScopeLimitType, Long> limits,
+            Map<Integer, Long> weightsByGroupId) {
+        return createCommand(
+                configuration, target, limits, (type, groupId) -> weightsByGroupId.getOrDefault(groupId, 1L));
+    }
+
+    static Command.SetScopeLimits createCommand(
+            ClusterConfiguration configuration,
+            HaltTarget target,
+            Map<ScopeLimitType, Long> limits,
+            ToLongBiFunction<ScopeLimitType, Integer> weightsByTypeAndGroupId) {
         Map<ScopeLimitType, Map<Integer, Long>> shares = new EnumMap<>(ScopeLimitType.class);
         limits.forEach((type, limit) -> {
-            if (limit != LimitType.NONE) {
-                shares.put(type, divideLimit(limit, listEnforcingGroupIds(configuration, type), weightsByGroupId));
+            if (limit != LimitType.NONE && type.isDivisible()) {
+                List<Integer> groupIds = target.equals(HaltTarget.FIRM)
+                        ? listEnforcingGroupIds(configuration, type)
+                        : listServingGroupIds(configuration, target);
+                shares.put(
+                        type,
+                        divideLimit(limit, groupIds, groupId -> weightsByTypeAndGroupId.applyAsLong(type, groupId)));
             }
         });
-        return new Command.SetScopeLimits(HaltTarget.FIRM, limits, shares);
+        return new Command.SetScopeLimits(target, limits, shares);
+    }
+
+    static List<Integer> listServingGroupIds(ClusterConfiguration configuration, HaltTarget strategy) {
+        return configuration.groups().stream()
+                .map(GroupConfiguration::id)
+                .filter(groupId -> new GroupCommands(configuration, groupId).servesTarget(strategy))
+                .sorted()
+                .toList();
     }
 
     /** Only its home group counts the open notional of an account that spans groups. */
@@ -47,9 +74,9 @@ public final class FirmShares {
 
     /** The shares add up to exactly {@code limit}. */
     private static Map<Integer, Long> divideLimit(
-            long limit, List<Integer> groupIds, Map<Integer, Long> weightsByGroupId) {
+            long limit, List<Integer> groupIds, IntToLongFunction weightsByGroupId) {
         List<BigInteger> weights = groupIds.stream()
-                .map(groupId -> BigInteger.valueOf(weightsByGroupId.getOrDefault(groupId, 1L)))
+                .map(groupId -> BigInteger.valueOf(weightsByGroupId.applyAsLong(groupId)))
                 .toList();
         BigInteger remainingWeight = weights.stream().reduce(BigInteger.ZERO, BigInteger::add);
         BigInteger remainder = BigInteger.valueOf(limit);
