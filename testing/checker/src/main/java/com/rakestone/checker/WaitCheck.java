@@ -1,5 +1,6 @@
 package com.rakestone.checker;
 
+import static com.rakestone.checker.history.Exemption.MAX_WAIT_NS;
 import static com.rakestone.checker.result.RequestTiming.NO_TIME;
 
 import com.rakestone.checker.history.Action;
@@ -14,8 +15,6 @@ import java.util.concurrent.TimeUnit;
 
 /** Computes the wait of each request of one strategy, checks it, and passes it to the {@link TimingListener}. */
 final class WaitCheck {
-    private static final long MAX_WAIT_NS = TimeUnit.SECONDS.toNanos(1);
-
     private final StrategyContext context;
     private final RunContext run;
     private final RequestTiming timing = new RequestTiming();
@@ -104,9 +103,9 @@ final class WaitCheck {
         long deadlineNs = request.intendedTimeNs + MAX_WAIT_NS;
         for (Exemption exemption : run.exemptions) {
             long recoveryTimeNs = Math.min(exemption.endTimeNs(), run.endTimeNs) + MAX_WAIT_NS;
-            boolean coversVenue =
-                    exemption.venue().isEmpty() || exemption.venue().equals(request.venue);
-            if (coversVenue && exemption.startTimeNs() <= deadlineNs && request.intendedTimeNs <= recoveryTimeNs) {
+            boolean coversRequest = exemption.coversStrategy(context.strategyId())
+                    && (exemption.venue().isEmpty() || exemption.venue().equals(request.venue));
+            if (coversRequest && exemption.startTimeNs() <= deadlineNs && request.intendedTimeNs <= recoveryTimeNs) {
                 if (isRefused(request) && exemption.startTimeNs() <= request.outcomeTimeNs) {
                     return true;
                 }

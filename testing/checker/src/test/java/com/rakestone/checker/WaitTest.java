@@ -62,6 +62,18 @@ class WaitTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"0,true", "1,false"})
+    void exemptionOfOneStrategyCoversNoOther(int idOffset, boolean isPassed) {
+        TraceRow order = history.sendNew(1);
+        history.advanceTimeMs(5000);
+        history.completeRequest(order);
+        history.metadata.exemptions(
+                List.of(new Exemption(toTimeNs(0), toTimeNs(5000), "", order.strategyId + idOffset, "backlog")));
+
+        assertThat(history.checkHistory().isPassed()).isEqualTo(isPassed);
+    }
+
+    @ParameterizedTest
     @CsvSource({"900,0", "1100,1"})
     void orderThatIsTooOldWaitsUntilTheNextAckedOrderArrives(long arrivalDelayMs, long violationCount) {
         TraceRow earlierOrder = history.sendNew(1);

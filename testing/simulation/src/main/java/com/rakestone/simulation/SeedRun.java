@@ -14,11 +14,8 @@ import com.rakestone.simulation.operator.RandomOperator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** One seeded run. After each phase with faults it must pass every check. Finally it must trade, and close its day. */
@@ -186,10 +183,10 @@ public final class SeedRun implements ClusterListener {
         operator.operateUntil(trafficEndTimeNs);
         operator.finishProcedures();
         cluster.runUntilSettled();
-        if (phaseIndex == 0 && hasOverload) {
-            drainEventBacklog(cluster.getStrategies().get(0));
-        }
         invariants.getHistory().exemptFromWaitLimit(startTimeNs, "overlapping faults");
+        if (phaseIndex == 0 && hasOverload) {
+            drainEventBacklog(cluster.getStrategies().get(0), startTimeNs);
+        }
         invariants.settleAndCheck();
     }
 
@@ -198,27 +195,14 @@ public final class SeedRun implements ClusterListener {
      * It returns after the first settling period with fewer than {@value #MIN_DRAINED_EVENT_COUNT}, so only a backlog that drains is excused.
      * Other strategies must still receive their journaled events within one second.
      */
-    private void drainEventBacklog(StrategyNode strategy) {
-        long deadlineNs = cluster.getTimeNs() + TimeUnit.SECONDS.toNanos(1);
-        Map<Integer, Long> appliedIndexes = cluster.getGroups().stream()
-                .collect(Collectors.toMap(
-                        ReplicaGroup::id,
-                        group -> group.findPrimary().orElseThrow().getEngine().getAppliedIndex()));
+    private void drainEventBacklog(StrategyNode strategy, long phaseStartTimeNs) {
+        invariants.getHistory().expectJournaledEvents();
         int eventCount;
         do {
             eventCount = strategy.getLog().getEvents().size();
             cluster.runUntilSettled();
         } while (strategy.getLog().getEvents().size() - eventCount >= MIN_DRAINED_EVENT_COUNT);
-        cluster.getStrategies().stream()
-                .filter(other -> !other.equals(strategy))
-                .flatMap(other -> other.getLog().getEvents().stream())
-                .filter(row -> row.receiveTimeNs > deadlineNs
-                        && row.event.journalIndex <= appliedIndexes.getOrDefault(row.groupId, 0L))
-                .findFirst()
-                .ifPresent(row -> {
-                    throw new AssertionError("LATE_EVENT: strategy " + row.strategyId + " waited over one second for "
-                            + row.event + " behind the backlog of " + strategy);
-                });
+        invariants.getHistory().exemptFromWaitLimit(strategy, phaseStartTimeNs, "the backlog of its flood");
     }
 
     /** With ample limits and no halt, every strategy's next order to every venue must be acked. */

@@ -2,6 +2,7 @@ package com.rakestone.checker.csv;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import com.rakestone.checker.history.Exemption;
 import com.rakestone.checker.history.RunMetadata;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.TextFiles;
@@ -21,6 +22,7 @@ final class MetadataJson {
     private static final String REPORT_FILE_NAME = "report.json";
     private static final String VERSION_KEY = "version";
     private static final String START_TIME_KEY = "start_time_ns";
+    private static final String STRATEGY_ID_KEY = "strategy_id";
     private static final int VERSION = 1;
     private static final JsonMapper MAPPER = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -54,6 +56,11 @@ final class MetadataJson {
             }
             ObjectNode merged = MAPPER.valueToTree(createDefaults(file, root));
             merged.setAll((ObjectNode) root).remove(VERSION_KEY);
+            for (JsonNode exemption : merged.path("exemptions")) {
+                if (exemption instanceof ObjectNode fields && !fields.has(STRATEGY_ID_KEY)) {
+                    fields.put(STRATEGY_ID_KEY, Exemption.EVERY_STRATEGY);
+                }
+            }
             return MAPPER.treeToValue(merged, RunMetadata.class);
         });
     }

@@ -110,6 +110,17 @@ class HistoryDirectoryTest {
                 .isEqualTo(RunMetadata.builder(42).build().withoutCommonClock());
     }
 
+    @Test
+    void exemptionOfAnEarlierReleaseCoversEveryStrategy() throws IOException {
+        Files.writeString(directory.resolve("history.json"), """
+                {"version": 1, "start_time_ns": 0,
+                 "exemptions": [{"start_time_ns": 1, "end_time_ns": 2, "venue": "", "cause": "KILL_ALL"}]}
+                """);
+
+        assertThat(HistoryDirectory.readHistory(directory).metadata().exemptions())
+                .containsExactly(new Exemption(1, 2, "", Exemption.EVERY_STRATEGY, "KILL_ALL"));
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             {"version": 2, "start_time_ns": 0}                     | version 2

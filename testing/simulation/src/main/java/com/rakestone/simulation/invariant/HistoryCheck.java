@@ -2,6 +2,7 @@ package com.rakestone.simulation.invariant;
 
 import com.rakestone.admin.GroupResult;
 import com.rakestone.checker.HistoryChecker;
+import com.rakestone.checker.history.EventRow;
 import com.rakestone.checker.history.Exemption;
 import com.rakestone.checker.history.RunMetadata;
 import com.rakestone.checker.result.CheckResult;
@@ -44,6 +45,8 @@ public final class HistoryCheck implements Invariant {
     private final RiskChanges changes = new RiskChanges();
     private final ScopeLimitChanges scopeLimits;
     private final Long2LongHashMap reportSequencesBySession = new Long2LongHashMap(0);
+    private final Long2LongHashMap expectedIndexesByGroupId = new Long2LongHashMap(-1);
+    private long expectationTimeNs;
     private List<ExposureAmounts> exposures = List.of();
     private boolean hasRaisedValuation;
     private int lastCheckedDay;
@@ -59,6 +62,37 @@ public final class HistoryCheck implements Invariant {
     /** Declares that the fault model promised no service from {@code startTimeNs} until now. */
     public void exemptFromWaitLimit(long startTimeNs, String cause) {
         exemptions.add(new Exemption(startTimeNs, cluster.getTimeNs(), "", cause));
+    }
+
+    /** As {@link #exemptFromWaitLimit(long, String)}, for one strategy. */
+    public void exemptFromWaitLimit(StrategyNode strategy, long startTimeNs, String cause) {
+        exemptions.add(new Exemption(startTimeNs, cluster.getTimeNs(), "", strategy.getStrategyId(), cause));
+    }
+
+    /**
+     * Makes the next check apply the wait limit to the events that are journaled by now. The history checker applies it
+     * only to requests, whose waits end at the venue, so it would pass a late fill.
+     */
+    public void expectJournaledEvents() {
+        expectationTimeNs = cluster.getTimeNs();
+        cluster.getGroups()
+                .forEach(group -> expectedIndexesByGroupId.put(
+                        group.id(),
+                        group.findPrimary().orElseThrow().getEngine().getAppliedIndex()));
+    }
+
+    private void checkEventDelays(StrategyNode strategy) {
+        long deadlineNs = Exemption.MAX_WAIT_NS
+                + exemptions.stream()
+                        .filter(exemption -> exemption.coversStrategy(strategy.getStrategyId()))
+                        .mapToLong(Exemption::endTimeNs)
+                        .reduce(expectationTimeNs, Math::max);
+        for (EventRow row : strategy.getLog().getEvents()) {
+            if (row.receiveTimeNs > deadlineNs && row.event.journalIndex <= expectedIndexesByGroupId.get(row.groupId)) {
+                throw new AssertionError("LATE_EVENT: " + strategy + " received " + row.event + " at "
+                        + row.receiveTimeNs + " ns; expected at most " + deadlineNs);
+            }
+        }
     }
 
     /** Sets an account's limits in each of its groups, and records the change for the checker. */
@@ -129,6 +163,8 @@ public final class HistoryCheck implements Invariant {
     @Override
     public void checkSettledState() {
         cluster.runUntil(this::tryCaptureExposures);
+        cluster.getStrategies().forEach(this::checkEventDelays);
+        expectedIndexesByGroupId.clear();
         List<Executions.Execution> delivered = executions.matchDeliveries();
         cluster.listAccounts()
                 .forEach(account -> ClusterOptions.SYMBOLS.forEach(symbol ->
