@@ -16,7 +16,7 @@ public record StateImage(ResumePoint resumePoint, List<OpenOrder> openOrders, Li
      *
      * @param orderId the client order ID of the new order
      * @param clientOrderId the order's current ID, which events use
-     * @param venue the venue's name, or "venue " and its ID if the client has no route to it
+     * @param venue the venue's name, or that of {@link #formatUnknownVenue} if the client has no route to it
      */
     public record OpenOrder(
             long orderId,
@@ -33,4 +33,9 @@ public record StateImage(ResumePoint resumePoint, List<OpenOrder> openOrders, Li
 
     /** A position; {@code quantity} is negative if it is short. */
     public record Position(String account, String symbol, long quantity) {}
+
+    /** Returns the placeholder for a venue whose name is not known, such as {@code venue 3}. */
+    public static String formatUnknownVenue(int venueId) {
+        return "venue " + venueId;
+    }
 }

@@ -22,7 +22,7 @@ final class StateImageBuilder {
         openOrders.add(new StateImage.OpenOrder(
                 order.orderId(),
                 order.clientOrderId(),
-                venueNames.computeIfAbsent(order.venueId(), id -> "venue " + id),
+                venueNames.computeIfAbsent(order.venueId(), StateImage::formatUnknownVenue),
                 order.account(),
                 order.symbol(),
                 order.side(),

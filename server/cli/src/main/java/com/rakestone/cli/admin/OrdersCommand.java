@@ -2,6 +2,7 @@ package com.rakestone.cli.admin;
 
 import com.rakestone.cli.Report;
 import com.rakestone.cli.Table;
+import com.rakestone.client.StateImage;
 import com.rakestone.config.AdminRole;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.VenueConfiguration;
@@ -67,7 +68,8 @@ public final class OrdersCommand {
                                     order.strategyId(),
                                     order.orderId(),
                                     order.clientOrderId(),
-                                    venueNames.getOrDefault(order.venueId(), "venue " + order.venueId()),
+                                    venueNames.getOrDefault(
+                                            order.venueId(), StateImage.formatUnknownVenue(order.venueId())),
                                     order.account(),
                                     order.symbol(),
                                     order.side(),

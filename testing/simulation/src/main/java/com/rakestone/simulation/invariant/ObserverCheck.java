@@ -58,7 +58,7 @@ public final class ObserverCheck implements Invariant {
     public void onStateImage(ObserverNode observer, int groupId, StateImage image) {
         Map<String, String> addedVenues = cluster.getConfiguration().venues().stream()
                 .filter(venue -> !observer.hasRouteTo(venue.name()))
-                .collect(Collectors.toMap(venue -> "venue " + venue.id(), venue -> venue.name()));
+                .collect(Collectors.toMap(venue -> StateImage.formatUnknownVenue(venue.id()), venue -> venue.name()));
         images.add(new ReceivedImage(observer.getPrincipal().id(), groupId, image, addedVenues));
     }
 
