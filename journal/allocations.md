@@ -66,6 +66,44 @@ The [promise checks](promise-check.md#every-layout-at-200000-requestss) then kep
 About one order in two seconds still waits the full time. The likely cause is an order that needs several exhausted limits at once, and loses one grant
 while it waits for the next. Reserving the first grant was not built: other groups would count it as usage, and deny orders that fit.
 
+## A bust in another group
+
+The long limit is 20. Group A sells 10, which frees 10 more, and B gets an allocation of 30. B has 20 working.
+
+| Step | Event | Position plus working buys |
+|---|---|---|
+| 1 | The link between A and B fails. Each keeps its quorum, its venue and its clients. | 10 |
+| 2 | A's venue busts the sale. A journals that, and the strategy receives `BUSTED`. | 20 |
+| 3 | The strategy sends a buy of 10 to B, which acks it. | **30** |
+| 4 | Another buy is denied in both groups. | 30 |
+| 5 | The link returns, and B is frozen. After a cancel of 10, a new buy is denied. | 20 |
+
+So a client can observe it: the groups together are not linearizable. `SharedBustScenarioTest` runs this history with either group as the home group.
+Without step 1, the window is the one or two messages of the freeze, each with its commit.
+
+**No gateway can close it.** Suppose that the order of step 3 says nothing about the bust. That holds for every released client, and for any
+other strategy of the account that the first one has told.
+
+- B receives the same bytes with and without step 2. Without it, the order fits the limit and B's allocation, so promise 5 requires the ack within a second. So B acks it in both histories.
+- A could withhold `BUSTED` until B is frozen. But let the strategy send A a cancel after step 2. Promise 5 requires its outcome within a second, and promise 4 requires `BUSTED` first.
+  Journaling the bust later is no better: the venue's later reports queue behind it, and A itself would admit orders without it.
+
+The partition can outlast that second, so one of the three has to yield. A limit cut differs only in that its command can answer `PENDING`.
+
+**What promise 3 means.** No ack exceeds a limit, counting every group's orders and fills, and the busts that the acking group has journaled or been frozen for.
+The allocations add up to at most the limit, and only a bust takes a group beyond its own, so the excess is at most the busted amount. Exchange steps 2 and 3, and
+`shared` acks the same order and ends at the same 30. No layout can prevent that, because a venue can bust at any time. So closing the window would not lower the worst case.
+
+These were rejected by reasoning:
+
+| Option | Why not |
+|---|---|
+| Allocations as leases | B would refuse every order while A is down, with or without a bust, which breaks promise 5. |
+| Withholding `BUSTED` for at most 200 ms | No guarantee in a partition. Every later event of the strategy waits too, on top of an order's own wait, and [400 ms is too much](#the-wait-limit). |
+| Fills free no allocation until they are final | A venue can bust a day later. Position limits would bound the turnover, and two groups could never net. |
+| The client tells B that it has seen a bust, and B waits for A | In a partition, any bust stops that strategy in every healthy group, although most cause no excess. |
+| The event and the next order carry the overdraft's amounts | This would work for one new client's own orders, and for no other. It needs the amounts in the stored event, in both clients and in B's journal, and leaves the worst case as it is. |
+
 ## The wait limit
 
 The limit was 400 ms, so that an order could outlast another group's failover. But a failover of its own group adds to the wait. In a promise

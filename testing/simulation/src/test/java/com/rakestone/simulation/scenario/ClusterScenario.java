@@ -85,10 +85,14 @@ abstract class ClusterScenario {
     }
 
     TraceRow sendOrder(StrategyNode sender, VenueNode destination, long price) {
+        return sendOrder(sender, destination, Side.BUY, price);
+    }
+
+    TraceRow sendOrder(StrategyNode sender, VenueNode destination, Side side, long price) {
         TraceRow order = createRequest(Action.NEW, destination.getName());
         order.account = "ACCOUNT" + sender.getStrategyId();
         order.symbol = ClusterOptions.SYMBOLS.get(0).symbol();
-        order.side = Side.BUY;
+        order.side = side;
         order.quantity = QUANTITY;
         order.price = price;
         order.timeInForce = TimeInForce.DAY;
