@@ -102,7 +102,7 @@ These were rejected by reasoning:
 | Withholding `BUSTED` for at most 200 ms | No guarantee in a partition. Every later event of the strategy waits too, on top of an order's own wait, and [400 ms is too much](#the-wait-limit). |
 | Fills free no allocation until they are final | A venue can bust a day later. Position limits would bound the turnover, and two groups could never net. |
 | The client tells B that it has seen a bust, and B waits for A | In a partition, any bust stops that strategy in every healthy group, although most cause no excess. |
-| The event and the next order carry the overdraft's amounts | This would work for one new client's own orders, and for no other. It needs the amounts in the stored event, in both clients and in B's journal, and leaves the worst case as it is. |
+| The event and the next order carry the overdraft's amounts | This could cover one new client's own orders, and no others. It needs the amounts in the stored event, in both clients and in B's journal, and leaves the worst case as it is. |
 
 ## The wait limit
 

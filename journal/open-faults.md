@@ -15,10 +15,6 @@ Each was seen once. None lost or repeated an order.
 With no idle CPU time, orders waited up to 1,767 ms just after all three replicas had restarted, and the primary changed five times in 5 s.
 [promise-check.md](promise-check.md#the-failed-run) has the run. The last check on separate machines predates the latest FIX, logon and open-notional fixes.
 
-- A dead instance's delayed Logon can still supersede its successor if the gateway admits their connections in the reverse order.
-- On a saturated host, `day close` once reported `UNKNOWN` for a replica whose archive was not complete yet, which failed the TLS scenario of
-  `tools/check-upgrade`. The replica then finished the archive. A second run, under less load, passed.
-
 ## Found on separate machines
 
 [packet-loss.md](packet-loss.md#every-run) has the runs.
@@ -85,9 +81,10 @@ and their violations were not kept. [engine-thread-cost.md](engine-thread-cost.m
 See [open-notional.md](open-notional.md), [strategy-limits.md](strategy-limits.md), [valuations.md](valuations.md) and [self-trade-prevention.md](self-trade-prevention.md).
 
 - The groups' shares of the firm's limits are fixed. A group can deny orders while another has headroom, and while one is over its share, the others still use theirs.
-- In `per-venue`, the other groups trade within their allocations until the freeze that a bust causes reaches them, so they can add to its excess. This applies to position limits too.
+- In `per-venue`, an order that a client sends to another group after it has received `BUSTED` can be acked as if it had preceded the bust. The gateways alone
+  [cannot prevent that](allocations.md#a-bust-in-another-group). A client that carried the overdraft could, for its own orders; that is not built.
 - With a limit on the open notional, a member group that has an unanswered overdraft and cannot reach the home group denies reducing orders too.
-- In `per-venue`, a strategy's limits apply in each group separately.
+- A strategy's shares are fixed too, and the breaker halts it only in the group whose share it exceeds.
 - In `per-venue`, metrics, the live page and the firm's usage count unused position allocations as open notional. Near the firm's limit, those beyond the
   8,192 that one recall visits can deny an order that fits, and so can any of them for an account that does not span groups.
 - Setting the firm's open notional paused the engine for 59 ms with 990,000 positions, and enabling self-trade prevention for 239 ms with a million orders of one account, on a busy machine.

@@ -128,13 +128,18 @@ a `CANCELED` arrived 1,119 ms later. The strategy was receiving 53 to 105 events
 and buffers of 1 KiB. So nothing had stalled. In a phase with a flood, the exemption now lasts while the flooding strategy receives at least 30 events in each 60 ms. A first version required only one, which its review found unbounded.
 Phases without a flood are unchanged.
 
+That exemption at first covered every strategy. It now names the flooding one, so `WAIT` applies to the others during the drain. That alone would be weaker than
+`LATE_EVENT`, because a request's wait ends at the venue and ignores a late fill. So that check stays. It takes its deadline from the same exemptions, and runs after the last event has arrived.
+
 ## A delayed Logon, and a venue without a name
 
 Two of 100,000 seeds failed at commit 041ea162.
 
 In `per-venue` seed 9010005923, a dead instance's first Logon was journaled 257 ms after its successor's, as a partition ended. The state machine had never seen that instance,
-so it took it for the newest, and the running strategy ended with `SESSION_SUPERSEDED`. The primary now closes a connection whose first Logon follows another
-instance's on a newer connection. A live instance just connects again. A start time in the Logon would also order them, but depends on the hosts' clocks and on new clients.
+so it took it for the newest, and the running strategy ended with `SESSION_SUPERSEDED`. The first fix closed a connection whose first Logon followed another
+instance's on a newer connection. It missed two instances that overlap, where the one that connects second dies with its Logon in flight. The primary now closes
+the connection if it was already open when the other instance's first Logon arrived. A Logon answers its connection's RoleAnnouncement, so one on a later
+connection proves that its sender outlived the other's Logon. A Logon names its epoch, so one primary sees both. A live instance just connects again. A start time in the Logon would also order them, but depends on the hosts' clocks and on new clients.
 
 In seed 9020032619 the check was wrong. An observer had started before a venue was added, so its state image could only call that venue `venue 3`.
-The check now accepts that placeholder for a venue that the observer has no route to.
+The check now accepts that placeholder for a venue that the observer has no route to, which `AddedVenueScenarioTest` covers.
