@@ -6,6 +6,7 @@ import static com.rakestone.protocol.LittleEndian.getLong;
 import static com.rakestone.protocol.LittleEndian.getUnsignedShort;
 
 import com.rakestone.engine.state.OrderTable;
+import com.rakestone.engine.state.OwnBookPrefetcher;
 import com.rakestone.engine.state.ReplaceChainTable;
 import com.rakestone.engine.state.RequestTable;
 import com.rakestone.engine.state.State;
@@ -35,6 +36,13 @@ public final class EntryPrefetcher {
     private final OrderTable orders;
     private final ReplaceChainTable replaceChains;
     private final LookupBatch positions;
+    private final OwnBookPrefetcher ownBooks;
+
+    /** For each new order of an account that prevents self-trades, its index in {@link #positions} and its venue. */
+    private final int[] bookPositionIndexes = new int[WINDOW_ENTRY_COUNT];
+
+    private final int[] bookVenueIds = new int[WINDOW_ENTRY_COUNT];
+    private int bookCount;
 
     /** The orders of cancels, replaces, fills and unsolicited cancels, and their keys. */
     private final LookupBatch targets;
@@ -69,7 +77,8 @@ public final class EntryPrefetcher {
         this.state = state;
         orders = state.orders;
         replaceChains = state.replaceChains;
-        changedOrders = new OrderPrefetcher(state, WINDOW_ENTRY_COUNT);
+        ownBooks = new OwnBookPrefetcher(state, WINDOW_ENTRY_COUNT);
+        changedOrders = new OrderPrefetcher(state, ownBooks, WINDOW_ENTRY_COUNT);
         positions = new LookupBatch(state.positions, WINDOW_ENTRY_COUNT);
         orderBuckets = new LookupBatch(orders, WINDOW_ENTRY_COUNT);
         aliasBuckets = new LookupBatch(replaceChains, WINDOW_ENTRY_COUNT);
@@ -100,6 +109,7 @@ public final class EntryPrefetcher {
         loadedSum += targets.loadSecondRows() + positions.loadSecondRows();
         classifyTargets();
         loadedSum += loadAnsweredOrders() + loadAliases() + loadSymbols() + changedOrders.loadReferences();
+        loadedSum += loadOwnBooks();
         symbolCount = 0;
         aliasBuckets.loadBuckets();
         orderBuckets.loadSecondLinks();
@@ -142,6 +152,14 @@ public final class EntryPrefetcher {
             changedOrders.addOrder(answeredOrders.getRow(index) & amendmentMask);
         }
         return answeredOrders.loadRows(orders);
+    }
+
+    private long loadOwnBooks() {
+        for (int index = 0; index < bookCount; index++) {
+            ownBooks.addBook(bookVenueIds[index], positions.getRow(bookPositionIndexes[index]));
+        }
+        bookCount = 0;
+        return ownBooks.loadRows();
     }
 
     private long loadSymbols() {
@@ -212,7 +230,13 @@ public final class EntryPrefetcher {
                     type == CancelEntryDecoder.TEMPLATE_ID);
         } else if (length >= NewOrderEntryDecoder.BLOCK_LENGTH) {
             int symbolId = getInt(bytes, offset + NewOrderEntryDecoder.symbolIdEncodingOffset());
-            positions.addKey(getInt(bytes, offset + NewOrderEntryDecoder.accountIdEncodingOffset()), symbolId);
+            int accountId = getInt(bytes, offset + NewOrderEntryDecoder.accountIdEncodingOffset());
+            if (accountId >= 0 && accountId < state.accounts.size() && state.ownBooks.isEnabled(accountId)) {
+                bookPositionIndexes[bookCount] = positions.size();
+                bookVenueIds[bookCount++] =
+                        getUnsignedShort(bytes, offset + NewOrderEntryDecoder.venueIdEncodingOffset());
+            }
+            positions.addKey(accountId, symbolId);
             if (symbolId >= 0 && symbolId < state.symbols.size()) {
                 symbolIds[symbolCount++] = symbolId;
             }

@@ -2,6 +2,7 @@ package com.rakestone.engine;
 
 import com.rakestone.engine.state.OrderExtensionTable;
 import com.rakestone.engine.state.OrderTable;
+import com.rakestone.engine.state.OwnBookPrefetcher;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.LookupBatch;
 import com.rakestone.engine.table.RowBatch;
@@ -10,6 +11,7 @@ import com.rakestone.engine.table.RowBatch;
 final class OrderPrefetcher {
     private final State state;
     private final OrderTable orders;
+    private final OwnBookPrefetcher ownBooks;
     private final RowBatch changedOrders;
     private final RowBatch positions;
     private final RowBatch extensions;
@@ -17,7 +19,8 @@ final class OrderPrefetcher {
     private final LookupBatch orderBuckets;
     private final LookupBatch aliasBuckets;
 
-    OrderPrefetcher(State state, int capacity) {
+    OrderPrefetcher(State state, OwnBookPrefetcher ownBooks, int capacity) {
+        this.ownBooks = ownBooks;
         this.state = state;
         orders = state.orders;
         changedOrders = new RowBatch(capacity);
@@ -46,6 +49,7 @@ final class OrderPrefetcher {
             positions.addRow(orders.getInt(order, OrderTable.POSITION));
             extensions.addRowIfPresent(orders.getExtension(order));
             orderBuckets.addKeyOfRow(order);
+            ownBooks.addOrder(order);
         }
         orderBuckets.loadBuckets();
         long sum = positions.loadRows(state.positions) + extensions.loadRows(orders.extensions) + loadIndexes();

@@ -20,6 +20,8 @@ public final class WarmUp {
     public static final String THREAD_NAME = "warm-up";
 
     private static final int REPLAY_REQUEST_COUNT = 200_000;
+    private static final int PRICE_UPDATE_COUNT = 700;
+    private static final int REQUESTS_PER_PRICE_UPDATE = 64;
     private static final long FAULT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(400);
     private static final long FIRST_ORDER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
     private static final long SUSPENSION_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -49,6 +51,18 @@ public final class WarmUp {
         }
     }
 
+    /** An operator can enable these limits or start a price feed at the peak. */
+    static void runOptionalLimits(BooleanSupplier isSuspended) {
+        try (WarmUpEngine engine = new WarmUpEngine()) {
+            WarmUpMarket.createOptionalLimits(WarmUpEngine.STRATEGY_ID).forEach(engine::applyCommand);
+            ReplayWarmUp requests = new ReplayWarmUp(engine);
+            for (int update = 1; update <= PRICE_UPDATE_COUNT && !isSuspended.getAsBoolean(); update++) {
+                requests.applyRequests(update * REQUESTS_PER_PRICE_UPDATE);
+                engine.applyCommand(WarmUpMarket.createPriceUpdate(update));
+            }
+        }
+    }
+
     /** A suspension can last all day, so it closes the private cluster. Returns the number of accepted orders. */
     static long runFor(
             Duration duration, Layout layout, Set<VenueProtocolName> protocols, BooleanSupplier isSuspended) {
@@ -59,6 +73,7 @@ public final class WarmUp {
                 LockSupport.parkNanos(SUSPENSION_POLL_INTERVAL_NS);
                 continue;
             }
+            runOptionalLimits(isSuspended);
             try (WarmUpCluster cluster = new WarmUpCluster(layout, protocols)) {
                 awaitFirstOrder(cluster, isSuspended);
                 long deadlineNs = System.nanoTime() + remainingNs;

@@ -19,6 +19,7 @@ import com.rakestone.protocol.RecordBuffer;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.LogonEntryEncoder;
 import com.rakestone.protocol.sbe.LogoutReason;
+import com.rakestone.protocol.sbe.TickEntryEncoder;
 import com.rakestone.protocol.sbe.VersionEntryEncoder;
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.memory.MemoryDisk;
@@ -43,6 +44,7 @@ final class WarmUpEngine implements EngineOutput, AutoCloseable {
     private final EventStore eventStore;
     private int batchLength;
     private long journalTimeNs;
+    private boolean isCommandIncomplete;
 
     WarmUpEngine() {
         Disk disk = new MemoryDisk(WarmUpGateway.SECTOR_LENGTH);
@@ -110,7 +112,12 @@ final class WarmUpEngine implements EngineOutput, AutoCloseable {
     public void onReferenceDataChanged(ReferenceSnapshot referenceData) {}
 
     @Override
-    public void onCommandResult(CommandResult result) {}
+    public void onCommandResult(CommandResult result) {
+        if (result.status() == CommandResult.Status.REFUSED) {
+            throw new IllegalStateException("a warm-up command was refused: " + result.detail());
+        }
+        isCommandIncomplete = result.status() == CommandResult.Status.INCOMPLETE;
+    }
 
     @Override
     public void onSnapshotRequested() {}
@@ -123,7 +130,18 @@ final class WarmUpEngine implements EngineOutput, AutoCloseable {
         eventStore.close();
     }
 
-    private void applyCommand(Command command) {
+    /** Repeats a command that waits for a revaluation, as a client does. */
+    void applyCommand(Command command) {
+        do {
+            sendCommand(command);
+            if (isCommandIncomplete) {
+                appendEntry(new TickEntryEncoder());
+                applyBatch();
+            }
+        } while (isCommandIncomplete);
+    }
+
+    private void sendCommand(Command command) {
         for (byte[] frame : CommandEncoder.encodeFrames(engine.getAppliedIndex() + 1, "warm-up", "", command)) {
             batch.putBytes(batchLength, frame);
             batchLength += frame.length;

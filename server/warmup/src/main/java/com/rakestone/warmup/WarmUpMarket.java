@@ -1,13 +1,18 @@
 package com.rakestone.warmup;
 
+import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.engine.api.LimitValues;
 import com.rakestone.gateway.admin.InitialData;
 import com.rakestone.protocol.Prices;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.LimitType;
+import com.rakestone.protocol.reference.ScopeLimitType;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The reference data of the warm-up cluster. */
@@ -42,6 +47,34 @@ final class WarmUpMarket {
             LIMITS.stream().map(AccountLimits::account).toList();
 
     private WarmUpMarket() {}
+
+    /** Returns the commands that enable every optional limit for the first account and {@code strategyId}. */
+    static List<Command> createOptionalLimits(int strategyId) {
+        return List.of(
+                new Command.SetLimits(LimitValues.ofAccount(HIGH_LIMITS
+                        .withLimit(LimitType.MAX_OPEN_NOTIONAL, HIGH_AMOUNT)
+                        .withLimit(LimitType.PREVENT_SELF_TRADES, 1))),
+                createScopeLimits(HaltTarget.FIRM),
+                createScopeLimits(HaltTarget.ofStrategy(strategyId)));
+    }
+
+    /** In each update, half of the bands rise and the others fall. */
+    static Command createPriceUpdate(int updateIndex) {
+        return new Command.SetReferencePrices(IntStream.range(0, SYMBOLS.size())
+                .boxed()
+                .collect(Collectors.toMap(
+                        index -> SYMBOLS.get(index).symbol(), index -> REFERENCE_PRICE + (index + updateIndex) % 2)));
+    }
+
+    private static Command createScopeLimits(HaltTarget target) {
+        return new Command.SetScopeLimits(
+                target,
+                ScopeLimitType.ALL.stream()
+                        .filter(type -> type.isValidFor(target.scope()))
+                        .collect(Collectors.toMap(
+                                type -> type,
+                                type -> type == ScopeLimitType.MAX_OPEN_NOTIONAL ? HIGH_AMOUNT : HIGH_COUNT)));
+    }
 
     static InitialData createInitialData() {
         return new InitialData(SYMBOLS, new LimitTable(LIMITS, List.of()), 2000_01_01, Set.of());

@@ -10,12 +10,14 @@ import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.StagingStatusTable;
 import com.rakestone.engine.state.StagingTable;
 import com.rakestone.engine.state.SymbolTable;
+import com.rakestone.engine.table.Column;
 import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.reference.Valuation;
 import com.rakestone.protocol.sbe.CommandEntryDecoder;
 import com.rakestone.protocol.sbe.StagedExchangeRateDecoder;
 import com.rakestone.protocol.sbe.StagedSymbolDecoder;
 import com.rakestone.protocol.sbe.StagedValuedSymbolDecoder;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +29,12 @@ import java.util.stream.IntStream;
 /** Adds symbols, and changes their price bands and valuations. */
 final class SymbolCommands implements RowHandler {
     private static final long BASIS_POINTS_PER_UNIT = 10_000;
+    private static final Column TICK_SIZE = StagingTable.getFieldColumn(StagedSymbolDecoder.tickSizeEncodingOffset());
+    private static final Column LOT_SIZE = StagingTable.getFieldColumn(StagedSymbolDecoder.lotSizeEncodingOffset());
+    private static final Column REFERENCE_PRICE =
+            StagingTable.getFieldColumn(StagedSymbolDecoder.referencePriceEncodingOffset());
+    private static final Column BAND_BASIS_POINTS =
+            StagingTable.getFieldColumn(StagedSymbolDecoder.priceBandBasisPointsEncodingOffset());
 
     private final EngineServices services;
     private final OrderRevaluation revaluation;
@@ -52,8 +60,8 @@ final class SymbolCommands implements RowHandler {
             validateValuation(
                     decoder.symbol(), new Valuation(decoder.multiplier(), decoder.currency(), decoder.exchangeRate()));
         }
-        if (isPriceUpdate()) {
-            validatePriceUpdate(Validation.requireKnownName("symbol", symbols, decoder.symbol()));
+        if (isPriceUpdate(row)) {
+            validatePriceUpdate(row, symbolId);
             return;
         }
         if (symbolId < 0) {
@@ -88,8 +96,7 @@ final class SymbolCommands implements RowHandler {
     /** As {@link #applySymbols}, for rows that add no name to the reference data. */
     long setReferencePrices() {
         for (int row = 1; row <= staging.size(); row++) {
-            staging.decodeRow(row, decoder);
-            if (!isPriceUpdate()) {
+            if (!isPriceUpdate(row)) {
                 throw new CommandRefusal("row " + row + " must have only a symbol and a referencePrice");
             }
         }
@@ -123,7 +130,7 @@ final class SymbolCommands implements RowHandler {
             Valuation valuation = decoder.multiplier() == 0
                     ? Valuation.IDENTITY
                     : new Valuation(decoder.multiplier(), decoder.currency(), decoder.exchangeRate());
-            if (isPriceUpdate()) {
+            if (isPriceUpdate(row)) {
                 continue;
             }
             if (!valuation.currency().isEmpty()
@@ -165,12 +172,11 @@ final class SymbolCommands implements RowHandler {
         valuations.keySet().forEach(symbolId -> maxPrices[symbolId] = symbols.get(symbolId, SymbolTable.MAX_PRICE));
         for (int row = 1; row <= rowCount; row++) {
             int symbolId = staging.getInt(row, StagingTable.TARGET);
-            staging.decodeRow(row, decoder);
-            maxPrices[symbolId] = getMaxPrice(symbolId);
+            maxPrices[symbolId] = getMaxPrice(row, symbolId);
         }
         revalueOrders(maxPrices, valuations);
-        long[] oldValues =
-                IntStream.range(0, symbols.size()).mapToLong(this::getUnitValue).toArray();
+        long[] oldValues = new long[symbols.size()];
+        Arrays.setAll(oldValues, this::getUnitValue);
         boolean hasFilledNotional = !valuations.isEmpty() && hasFilledNotional();
         valuations.forEach((symbolId, valuation) -> storeValuation(symbolId, valuation, hasFilledNotional));
         for (int row = 1; row <= rowCount; row++) {
@@ -186,7 +192,13 @@ final class SymbolCommands implements RowHandler {
     }
 
     private BitSet selectSymbols(IntPredicate filter) {
-        return IntStream.range(0, symbols.size()).filter(filter).collect(BitSet::new, BitSet::set, BitSet::or);
+        BitSet symbolIds = new BitSet(symbols.size());
+        for (int symbolId = 0; symbolId < symbols.size(); symbolId++) {
+            if (filter.test(symbolId)) {
+                symbolIds.set(symbolId);
+            }
+        }
+        return symbolIds;
     }
 
     /** Refuses the command for now, unless every working order and position is valued at least as high as the change requires. */
@@ -245,20 +257,26 @@ final class SymbolCommands implements RowHandler {
         return valuation;
     }
 
-    /** Returns whether the decoded row keeps the symbol's tick size, lot size and band width. */
-    private boolean isPriceUpdate() {
-        return decoder.tickSize() == 0
-                && decoder.lotSize() == 0
+    /** Returns whether the row keeps the symbol's tick size, lot size and band width. */
+    private boolean isPriceUpdate(int row) {
+        return staging.get(row, TICK_SIZE) == 0
+                && staging.get(row, LOT_SIZE) == 0
                 && services.state().group.isActive(Rule.REFERENCE_PRICE_UPDATES);
     }
 
-    private void validatePriceUpdate(int symbolId) {
+    private void validatePriceUpdate(int row, int symbolId) {
+        if (symbolId < 0) {
+            throw new CommandRefusal("unknown symbol '" + decoder.symbol() + "'");
+        }
         if (!symbols.isSet(symbolId, SymbolTable.REFERENCE_PRICE)) {
             throw new CommandRefusal("symbol '" + decoder.symbol()
                     + "' has no stored band width; run 'symbols apply' once with version 3 active");
         }
         requireRange(
-                "referencePrice", decoder.referencePrice(), 1, Long.MAX_VALUE / Math.max(1, getBasisPoints(symbolId)));
+                "referencePrice",
+                staging.get(row, REFERENCE_PRICE),
+                1,
+                Long.MAX_VALUE / Math.max(1, getBasisPoints(row, symbolId)));
     }
 
     private int findSymbolId(int row) {
@@ -267,29 +285,31 @@ final class SymbolCommands implements RowHandler {
 
     private void storeRow(int row) {
         int symbolId = staging.getInt(row, StagingTable.TARGET);
-        staging.decodeRow(row, decoder);
-        if (!isPriceUpdate()) {
-            symbols.set(symbolId, SymbolTable.TICK_SIZE, decoder.tickSize());
-            symbols.set(symbolId, SymbolTable.LOT_SIZE, decoder.lotSize());
+        long price = staging.get(row, REFERENCE_PRICE);
+        if (!isPriceUpdate(row)) {
+            symbols.set(symbolId, SymbolTable.TICK_SIZE, staging.get(row, TICK_SIZE));
+            symbols.set(symbolId, SymbolTable.LOT_SIZE, staging.get(row, LOT_SIZE));
         }
         if (services.state().group.isActive(Rule.REFERENCE_PRICE_UPDATES)) {
-            symbols.set(symbolId, SymbolTable.REFERENCE_PRICE, decoder.referencePrice());
-            symbols.set(symbolId, SymbolTable.BAND_BASIS_POINTS, getBasisPoints(symbolId));
+            symbols.set(symbolId, SymbolTable.REFERENCE_PRICE, price);
+            symbols.set(symbolId, SymbolTable.BAND_BASIS_POINTS, getBasisPoints(row, symbolId));
         }
-        symbols.set(symbolId, SymbolTable.MIN_PRICE, Math.max(1, decoder.referencePrice() - getBandDistance(symbolId)));
-        symbols.set(symbolId, SymbolTable.MAX_PRICE, getMaxPrice(symbolId));
+        symbols.set(symbolId, SymbolTable.MIN_PRICE, Math.max(1, price - getBandDistance(row, symbolId)));
+        symbols.set(symbolId, SymbolTable.MAX_PRICE, getMaxPrice(row, symbolId));
         symbols.resetWorkingValuation(symbolId);
     }
 
-    private long getMaxPrice(int symbolId) {
-        return Amounts.addSaturated(decoder.referencePrice(), getBandDistance(symbolId));
+    private long getMaxPrice(int row, int symbolId) {
+        return Amounts.addSaturated(staging.get(row, REFERENCE_PRICE), getBandDistance(row, symbolId));
     }
 
-    private long getBandDistance(int symbolId) {
-        return decoder.referencePrice() * getBasisPoints(symbolId) / BASIS_POINTS_PER_UNIT;
+    private long getBandDistance(int row, int symbolId) {
+        return staging.get(row, REFERENCE_PRICE) * getBasisPoints(row, symbolId) / BASIS_POINTS_PER_UNIT;
     }
 
-    private long getBasisPoints(int symbolId) {
-        return isPriceUpdate() ? symbols.get(symbolId, SymbolTable.BAND_BASIS_POINTS) : decoder.priceBandBasisPoints();
+    private long getBasisPoints(int row, int symbolId) {
+        return isPriceUpdate(row)
+                ? symbols.get(symbolId, SymbolTable.BAND_BASIS_POINTS)
+                : staging.getInt(row, BAND_BASIS_POINTS);
     }
 }

@@ -92,8 +92,9 @@ public final class OpenNotionals {
 
     /** Computes a term again after a move of its symbol's band. {@link #reviewAllAccounts} must follow. */
     public void revaluePosition(int position) {
-        int accountId = positions.getInt(position, PositionTable.ACCOUNT_ID);
-        if (isMaintained(accountId)) {
+        // No price changes a term of 0: it has no quantity, or its account is not maintained.
+        if (positions.isSet(position, PositionTable.OPEN_NOTIONAL)) {
+            int accountId = positions.getInt(position, PositionTable.ACCOUNT_ID);
             setTerm(accountId, position, computeTerm(accountId, position));
         }
     }

@@ -27,15 +27,10 @@ public final class HeapEstimate {
             totalSize += fullSizes[index] > initialSizes[index] ? fullSizes[index] * 3 / 2 : initialSizes[index];
             largestSize = Math.max(largestSize, fullSizes[index]);
         }
-        // The tables of self-trade prevention are not preallocated. An open order has at most one row in each.
-        long bytesPerOrder = SAMPLE.ownBooks.heaps.getBytesPerRow() + SAMPLE.ownBooks.roots.getBytesPerRow();
-        return totalSize
-                + largestSize
-                + capacities.maxOpenOrders() * bytesPerOrder * 3 / 2
-                + computeSessionLayerSize(sequencedSessionCount) * 3 / 2;
+        return totalSize + largestSize + computeSessionLayerSize(sequencedSessionCount) * 3 / 2;
     }
 
-    /** These tables are not preallocated either. Each session counts with a full window of unanswered requests. */
+    /** These tables are not preallocated. Each session counts with a full window of unanswered requests. */
     private static long computeSessionLayerSize(int sequencedSessionCount) {
         if (sequencedSessionCount == 0) {
             return 0;
@@ -72,6 +67,8 @@ public final class HeapEstimate {
                             + SAMPLE.orders.extensions.getBytesPerRow()
                             + OrderScopeIndex.BYTES_PER_ORDER),
             capacities.maxOpenOrders() * SAMPLE.orders.instructions.getBytesPerRow(),
+            capacities.maxOpenOrders()
+                    * (SAMPLE.ownBooks.heaps.getBytesPerRow() + SAMPLE.ownBooks.roots.getBytesPerRow()),
             countAliasRows(capacities) * SAMPLE.replaceChains.getBytesPerRow(),
             capacities.maxAccounts() * (SAMPLE.accounts.getBytesPerRow() + BYTES_PER_NAME),
             capacities.maxSymbols() * (SAMPLE.symbols.getBytesPerRow() + BYTES_PER_NAME),

@@ -12,7 +12,7 @@ import com.rakestone.protocol.sbe.TimeInForce;
 import java.util.BitSet;
 
 /**
- * The best prices of the accounts that prevent self-trades, for each symbol, session and side. An order counts at the most
+ * The best prices of the accounts that prevent self-trades, for each symbol, venue and side. An order counts at the most
  * aggressive price of its versions. One that cannot rest does not count, because its venue ends it before the session's next request.
  */
 public final class OwnBooks {
@@ -20,30 +20,30 @@ public final class OwnBooks {
     private static final int MAX_SCANNED_REPLACE_COUNT = 8;
 
     private static final RowLayout ROOT_LAYOUT = KeyedTable.createKeyedLayout();
-    private static final Column ROOT = ROOT_LAYOUT.addRowNumber("root");
+    static final Column ROOT = ROOT_LAYOUT.addRowNumber("root");
 
     /** A buy's priority is its price, and a sell's is its negated price. */
-    final RestingOrderTable heaps = new RestingOrderTable();
+    final RestingOrderTable heaps;
 
-    /** Keyed by the session ID and {@link #toKey}. */
-    final KeyedTable roots = new KeyedTable(ROOT_LAYOUT, 0);
+    /** Keyed by the venue ID and {@link #toKey}. */
+    final KeyedTable roots;
 
     private final State state;
     private final AccountTable accounts;
     private final OrderTable orders;
-    private final SessionTable sessions;
 
-    OwnBooks(State state) {
+    OwnBooks(State state, int initialCapacity) {
         this.state = state;
         accounts = state.accounts;
         orders = state.orders;
-        sessions = state.sessions;
+        heaps = new RestingOrderTable(initialCapacity);
+        roots = new KeyedTable(ROOT_LAYOUT, initialCapacity);
     }
 
     /** Returns the price of the account's best order on the other side if the candidate crosses it; otherwise 0. */
     public long findCrossedPrice(Candidate candidate) {
         int book = roots.findRow(
-                sessions.getRoutedSessionId(candidate.sessionId), toKey(candidate.position, !candidate.isSell()));
+                OrderTerms.getVenueId(candidate.attributes), toKey(candidate.position, !candidate.isSell()));
         long priority = heaps.getPriority(roots.getInt(book, ROOT));
         return priority + candidate.selectBySide(candidate.price, -candidate.price) >= 0 ? Math.abs(priority) : 0;
     }
@@ -84,7 +84,7 @@ public final class OwnBooks {
         });
     }
 
-    private boolean isEnabled(int accountId) {
+    public boolean isEnabled(int accountId) {
         return AccountTable.PREVENTS_SELF_TRADES.isSet(accounts.getWords(), Strides.ACCOUNTS.getOffset(accountId));
     }
 
@@ -113,9 +113,7 @@ public final class OwnBooks {
         if (priority == oldPriority) {
             return;
         }
-        int book = roots.findOrInsertRow(
-                sessions.getRoutedSessionId(orders.getInt(order, OrderTable.SESSION_ID)),
-                toKey(orders.getInt(order, OrderTable.POSITION), orders.isSell(order)));
+        int book = roots.findOrInsertRow(OrderTerms.getVenueId(orders.getAttributes(order)), getKey(order));
         int root = roots.getInt(book, ROOT);
         if (oldPriority != 0) {
             root = heaps.removeOrder(root, order);
@@ -130,7 +128,11 @@ public final class OwnBooks {
         }
     }
 
-    private static long toKey(int position, boolean isSell) {
+    long getKey(int order) {
+        return toKey(orders.getInt(order, OrderTable.POSITION), orders.isSell(order));
+    }
+
+    static long toKey(int position, boolean isSell) {
         return 2L * position + (isSell ? 1 : 0);
     }
 }

@@ -22,8 +22,8 @@ public final class RestingOrderTable extends RowTable {
     /** The previous sibling, or the parent of a first child. */
     private static final Column PREVIOUS = LAYOUT.addRowNumber("previous");
 
-    RestingOrderTable() {
-        super(LAYOUT, 1);
+    RestingOrderTable(int initialCapacity) {
+        super(LAYOUT, initialCapacity + 1);
     }
 
     /** Returns 0 for an order that is in no heap, and for {@code NO_ROW}. */

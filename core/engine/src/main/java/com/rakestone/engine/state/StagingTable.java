@@ -76,7 +76,7 @@ public final class StagingTable extends ListTable {
                 .toList();
     }
 
-    /** Returns the column of the int64 field at {@code fieldOffset}, a multiple of 8, in a row's message. */
+    /** Returns the column of the field at {@code fieldOffset}, a multiple of 8, in a row's message. */
     public static Column getFieldColumn(int fieldOffset) {
         return BODY.getWordColumn(fieldOffset / Long.BYTES);
     }

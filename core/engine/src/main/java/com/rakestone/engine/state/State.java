@@ -79,7 +79,7 @@ public final class State {
         shedRanges = new ShedRangeTable(strategies);
         rateWindow = new RateWindowTable(preallocation.maxOrdersPerSecond(), group, accounts, strategies);
         limits = new Limits(this, HeapEstimate.countFileRows(preallocation));
-        ownBooks = new OwnBooks(this);
+        ownBooks = new OwnBooks(this, preallocation.maxOpenOrders());
         orderScopes = new OrderScopeIndex(this, preallocation.maxOpenOrders());
         cancelableOrders = new CancelableOrderIndex(orderScopes, preallocation.maxOpenOrders());
         tables.addTable("group", group)
