@@ -16,7 +16,8 @@ confirmed before it crosses the old price.
 | A heap that is derived from the orders | A sell's lowest pending price is not kept anywhere, so a replica that loads a snapshot could compute another. |
 | **Pairing heaps in a replicated table** | Three links for each order, no allocation, and a constant-time insert. |
 
-An account without the mode has no rows. The tables grow on demand, and the heap estimate counts them as full.
+An account without the mode has no rows. The tables are preallocated, because each growth rebuilt an index on the order path, and the heap estimate counted them as full anyway.
+A book's key has the venue instead of the session, so the prefetcher can compute it from an entry, without the routes.
 Setting the mode inserts the account's open orders in one entry.
 
 ## Checks
