@@ -9,6 +9,7 @@ import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.OwnBookPrefetcher;
 import com.rakestone.engine.state.ReplaceChainTable;
 import com.rakestone.engine.state.RequestTable;
+import com.rakestone.engine.state.SentRequestTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.engine.table.LookupBatch;
@@ -19,6 +20,8 @@ import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.CancelEntryDecoder;
 import com.rakestone.protocol.sbe.DeadlineOrderEntryDecoder;
 import com.rakestone.protocol.sbe.ExecutionReportEntryDecoder;
+import com.rakestone.protocol.sbe.InboundMessageEntryDecoder;
+import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.NewOrderEntryDecoder;
 import com.rakestone.protocol.sbe.ReplaceEntryDecoder;
 import com.rakestone.protocol.sbe.ReportRunEntryDecoder;
@@ -50,8 +53,8 @@ public final class EntryPrefetcher {
     private final int[] targetStrategyIds = new int[WINDOW_ENTRY_COUNT];
     private final long[] targetIds = new long[WINDOW_ENTRY_COUNT];
 
-    /** A cancel request modifies only the order's own row. */
-    private final boolean[] isCancelTarget = new boolean[WINDOW_ENTRY_COUNT];
+    /** A cancel request or an acceptance modifies only the order's own row. */
+    private final boolean[] needsOnlyOwnRow = new boolean[WINDOW_ENTRY_COUNT];
 
     private final ReportRunReader runReader = new ReportRunReader();
     private final RowBatch answeredRequests = new RowBatch(WINDOW_ENTRY_COUNT);
@@ -65,6 +68,9 @@ public final class EntryPrefetcher {
     private final LookupBatch orderBuckets;
 
     private final LookupBatch aliasBuckets;
+    /** The requests that the reports of sequenced sessions may answer. */
+    private final LookupBatch sentRequests;
+
     private final int[] symbolIds = new int[WINDOW_ENTRY_COUNT];
     private int symbolCount;
     private int entryCount;
@@ -82,6 +88,7 @@ public final class EntryPrefetcher {
         positions = new LookupBatch(state.positions, WINDOW_ENTRY_COUNT);
         orderBuckets = new LookupBatch(orders, WINDOW_ENTRY_COUNT);
         aliasBuckets = new LookupBatch(replaceChains, WINDOW_ENTRY_COUNT);
+        sentRequests = new LookupBatch(state.sentRequests, 2 * WINDOW_ENTRY_COUNT);
         targets = new LookupBatch(orders, WINDOW_ENTRY_COUNT);
         targetAliases = new LookupBatch(replaceChains, WINDOW_ENTRY_COUNT);
     }
@@ -105,7 +112,8 @@ public final class EntryPrefetcher {
         targets.loadBuckets();
         positions.loadBuckets();
         orderBuckets.loadBuckets();
-        loadedSum += targets.loadFirstRows() + positions.loadFirstRows();
+        sentRequests.loadBuckets();
+        loadedSum += targets.loadFirstRows() + positions.loadFirstRows() + sentRequests.loadFirstRows();
         loadedSum += targets.loadSecondRows() + positions.loadSecondRows();
         classifyTargets();
         loadedSum += loadAnsweredOrders() + loadAliases() + loadSymbols() + changedOrders.loadReferences();
@@ -116,6 +124,7 @@ public final class EntryPrefetcher {
         orderBuckets.clear();
         aliasBuckets.clear();
         positions.clear();
+        sentRequests.clear();
         targets.clear();
         targetAliases.clear();
         answeredRequests.clear();
@@ -134,7 +143,7 @@ public final class EntryPrefetcher {
             int order = targets.getRow(index);
             if (order == NO_ROW) {
                 targetAliases.addKey(targetStrategyIds[index], targetIds[index]);
-            } else if (!isCancelTarget[index]) {
+            } else if (!needsOnlyOwnRow[index]) {
                 changedOrders.addOrderWithExtension(order);
             }
         }
@@ -192,6 +201,21 @@ public final class EntryPrefetcher {
                     getUnsignedShort(bytes, offset + ExecutionReportEntryDecoder.strategyIdEncodingOffset()),
                     getLong(bytes, offset + ExecutionReportEntryDecoder.orderIdEncodingOffset()),
                     false);
+        } else if (type == InboundMessageEntryDecoder.TEMPLATE_ID
+                && length >= InboundMessageEntryDecoder.BLOCK_LENGTH) {
+            addInboundMessage(bytes, offset);
+        }
+    }
+
+    /** A session message names no order, so its keys are absent. */
+    private void addInboundMessage(byte[] bytes, int offset) {
+        int strategyId = getUnsignedShort(bytes, offset + InboundMessageEntryDecoder.strategyIdEncodingOffset());
+        long orderId = getLong(bytes, offset + InboundMessageEntryDecoder.argumentEncodingOffset());
+        byte type = bytes[offset + InboundMessageEntryDecoder.typeEncodingOffset()];
+        addTarget(strategyId, orderId, type == InboundType.ACCEPTED.value());
+        sentRequests.addKey(SentRequestTable.packOwner(RequestTable.NEW, strategyId), orderId);
+        if (type == InboundType.CANCELED.value()) {
+            sentRequests.addKey(SentRequestTable.packOwner(RequestTable.CANCEL, strategyId), orderId);
         }
     }
 
@@ -243,8 +267,8 @@ public final class EntryPrefetcher {
         }
     }
 
-    private void addTarget(int strategyId, long targetId, boolean isCancel) {
-        isCancelTarget[targets.size()] = isCancel;
+    private void addTarget(int strategyId, long targetId, boolean isOwnRowSufficient) {
+        needsOnlyOwnRow[targets.size()] = isOwnRowSufficient;
         targetStrategyIds[targets.size()] = strategyId;
         targetIds[targets.size()] = targetId;
         targets.addKey(strategyId, targetId);

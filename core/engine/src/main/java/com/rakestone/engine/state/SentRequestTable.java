@@ -46,6 +46,10 @@ public final class SentRequestTable extends KeyedTable {
         this.aliases = aliases;
     }
 
+    public static int packOwner(int kind, int strategyId) {
+        return kind << Short.SIZE | strategyId;
+    }
+
     /** Adds the row of an unanswered request of an order, and returns it. */
     public int addRequest(int sessionId, long number) {
         int request = requests.findRow(sessionId, number);
@@ -88,7 +92,7 @@ public final class SentRequestTable extends KeyedTable {
     }
 
     public boolean isAbsentOrder(int strategyId, long orderId) {
-        return findRow(ABSENT_ORDER << Short.SIZE | strategyId, orderId) != NO_ROW;
+        return findRow(packOwner(ABSENT_ORDER, strategyId), orderId) != NO_ROW;
     }
 
     public int findNewOrder(int order) {
@@ -145,7 +149,7 @@ public final class SentRequestTable extends KeyedTable {
     }
 
     private int getOwner(int order, int kind) {
-        return kind << Short.SIZE | orders.getInt(order, OrderTable.STRATEGY_ID);
+        return packOwner(kind, orders.getInt(order, OrderTable.STRATEGY_ID));
     }
 
     private long getKey(int request) {
