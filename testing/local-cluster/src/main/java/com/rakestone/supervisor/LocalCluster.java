@@ -51,14 +51,18 @@ public final class LocalCluster implements AutoCloseable {
                 // Another program accepts this venue's FIX sessions.
                 continue;
             }
-            venues.add(new LocalNode(
+            LocalNode node = new LocalNode(
                     "venue-" + venue.id(),
                     configuration.clusterId(),
                     configurationFile,
                     venue.getDataDirectory(),
-                    List.of("venue", "--venue=" + venue.name())));
+                    List.of("venue", "--venue=" + venue.name()));
+            node.addJvmOptions(JavaCommand.readOptions("participant.jvm.options"));
+            if (venue.isFix()) {
+                node.addJvmOptions(JavaCommand.readOptions("fix-venue.jvm.options"));
+            }
+            venues.add(node);
         }
-        venues.forEach(venue -> venue.addJvmOptions(JavaCommand.readOptions("participant.jvm.options")));
     }
 
     /** Opens an existing cluster directory. Its nodes may be running. */
