@@ -22,7 +22,9 @@ import quickfix.SessionSettings;
 import quickfix.SocketInitiator;
 import quickfix.SystemTime;
 import quickfix.field.Account;
+import quickfix.field.BeginSeqNo;
 import quickfix.field.ClOrdID;
+import quickfix.field.EndSeqNo;
 import quickfix.field.HandlInst;
 import quickfix.field.MsgType;
 import quickfix.field.OrdType;
@@ -94,6 +96,16 @@ final class FixInitiator implements AutoCloseable {
 
     void sendMessage(Message message) {
         Objects.requireNonNull(Session.lookupSession(sessionId)).send(message);
+    }
+
+    /** Requests the latest {@code messageCount} messages again. QuickFIX/J discards them as duplicates. */
+    void requestResend(int messageCount) {
+        Session session = Objects.requireNonNull(Session.lookupSession(sessionId));
+        Message request = new Message();
+        request.getHeader().setString(MsgType.FIELD, MsgType.RESEND_REQUEST);
+        request.setInt(BeginSeqNo.FIELD, Math.max(1, session.getExpectedTargetNum() - messageCount));
+        request.setInt(EndSeqNo.FIELD, 0);
+        session.send(request);
     }
 
     /** Returns the next application message or session Reject. */

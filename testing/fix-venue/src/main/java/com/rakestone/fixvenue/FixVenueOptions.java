@@ -5,6 +5,7 @@ import com.rakestone.config.FixVenueSettings;
 import com.rakestone.config.VenueConfiguration;
 import com.rakestone.config.VenueSwitches;
 import com.rakestone.venue.ledger.LedgerHeader;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import quickfix.DataDictionary;
@@ -36,8 +37,9 @@ public record FixVenueOptions(
                 new LedgerHeader(configuration.clusterId(), venue.id(), venueName), fix, venue.simulator(), sessions);
     }
 
-    FixVenueOptions withDefaultSwitches() {
-        return new FixVenueOptions(ledgerHeader, fix, VenueSwitches.DEFAULTS, sessions);
+    FixVenueOptions withWarmUpSwitches() {
+        return new FixVenueOptions(
+                ledgerHeader, fix, VenueSwitches.DEFAULTS.withOverrides(List.of("fix_memory_store=true")), sessions);
     }
 
     /** Returns QuickFIX/J's defaults, with validation by its {@link DataDictionary}, for sessions without a schedule. */

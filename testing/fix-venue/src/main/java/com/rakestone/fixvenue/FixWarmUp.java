@@ -1,5 +1,6 @@
 package com.rakestone.fixvenue;
 
+import com.rakestone.config.Address;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.SymbolsFile;
 import com.rakestone.protocol.reference.SymbolDefinition;
@@ -11,36 +12,31 @@ import java.util.List;
 import org.agrona.IoUtil;
 import quickfix.ConfigError;
 import quickfix.NoopStoreFactory;
+import quickfix.SessionID;
+import quickfix.field.ClOrdID;
 
-/** Compiles QuickFIX/J's request path, by trading with a temporary venue before the real one starts. */
+/** Compiles QuickFIX/J's request and resend paths, by trading with a temporary venue before the real one starts. */
 public final class FixWarmUp {
     private static final int ROUNDS_PER_BATCH = 50;
     private static final int REQUESTS_PER_ROUND = 4;
-    private static final int MAX_REQUEST_COUNT = 200_000;
+    private static final int REQUESTS_PER_RESEND = 20_000;
+    private static final int RESENT_REPORT_COUNT = 5000;
 
     private FixWarmUp() {}
 
     /** The temporary venue has its own port and its own ledger, which is deleted afterwards. */
-    public static void run(ClusterConfiguration configuration, String venueName, Duration maxDuration) {
+    public static void run(ClusterConfiguration configuration, String venueName, Duration duration) {
         FixVenueOptions options = FixVenueOptions.create(configuration, venueName);
         List<SymbolDefinition> symbols = SymbolsFile.read(configuration.symbolsFile());
-        if (maxDuration.isZero() || options.sessions().isEmpty() || symbols.isEmpty()) {
+        if (duration.isZero() || options.sessions().isEmpty() || symbols.isEmpty()) {
             return;
         }
         Path directory = configuration.getVenue(venueName).getDataDirectory().resolve("warm-up");
         IoUtil.delete(directory.toFile(), true);
         try (FixVenueProcess venue = FixVenueProcess.startTemporary(
-                        options.withDefaultSwitches(), FileSystemDisk.create(directory), configuration.symbolsFile());
-                FixInitiator initiator = new FixInitiator(
-                        options.sessions().values().iterator().next(),
-                        venue.getAddress(),
-                        symbols.get(0).symbol(),
-                        new NoopStoreFactory())) {
-            long endTimeNs = System.nanoTime() + maxDuration.toNanos();
-            long firstId = 1;
-            while (firstId < MAX_REQUEST_COUNT && System.nanoTime() < endTimeNs) {
-                firstId = tradeBatch(initiator, symbols.get(0), firstId);
-            }
+                options.withWarmUpSwitches(), FileSystemDisk.create(directory), configuration.symbolsFile())) {
+            SessionID sessionId = options.sessions().values().iterator().next();
+            tradeUntil(System.nanoTime() + duration.toNanos(), venue.getAddress(), sessionId, symbols.get(0));
         } catch (ConfigError | InterruptedException cause) {
             throw new IllegalStateException("the warm-up of venue " + venueName + " failed", cause);
         } finally {
@@ -48,7 +44,20 @@ public final class FixWarmUp {
         }
     }
 
-    /** Returns the next unused ID. Each request has at least one report. */
+    private static void tradeUntil(long endTimeNs, Address address, SessionID sessionId, SymbolDefinition symbol)
+            throws ConfigError, InterruptedException {
+        try (FixInitiator initiator = new FixInitiator(sessionId, address, symbol.symbol(), new NoopStoreFactory())) {
+            long firstId = 1;
+            while (System.nanoTime() - endTimeNs < 0) {
+                firstId = tradeBatch(initiator, symbol, firstId);
+                if (firstId % REQUESTS_PER_RESEND == 1) {
+                    initiator.requestResend(RESENT_REPORT_COUNT);
+                }
+            }
+        }
+    }
+
+    /** Returns the next unused ID, once the last request has an answer. */
     private static long tradeBatch(FixInitiator initiator, SymbolDefinition symbol, long firstId)
             throws InterruptedException {
         long endId = firstId + ROUNDS_PER_BATCH * REQUESTS_PER_ROUND;
@@ -60,9 +69,11 @@ public final class FixWarmUp {
             initiator.sendMessage(initiator.createCancel(id + 2, id + 1, Side.BUY));
             initiator.sendMessage(initiator.createOrder(id + 3, Side.SELL, quantity, price));
         }
-        for (long id = firstId; id < endId; id++) {
-            initiator.receiveMessage();
-        }
+        String answeredId;
+        do {
+            answeredId =
+                    initiator.receiveMessage().getOptionalString(ClOrdID.FIELD).orElse("");
+        } while (!answeredId.isEmpty() && !answeredId.equals(FixInitiator.formatId(endId - 1)));
         return endId;
     }
 }

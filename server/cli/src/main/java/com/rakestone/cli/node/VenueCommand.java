@@ -2,11 +2,13 @@ package com.rakestone.cli.node;
 
 import com.rakestone.config.Address;
 import com.rakestone.config.InvalidInputException;
-import com.rakestone.config.NodeTuning;
 import com.rakestone.config.VenueConfiguration;
 import com.rakestone.fixvenue.FixVenueProcess;
 import com.rakestone.fixvenue.FixWarmUp;
 import com.rakestone.venue.VenueProcess;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -30,15 +32,21 @@ public final class VenueCommand extends NodeCommand {
         return configuration.get().getVenue(requireVenueName()).address();
     }
 
+    /** A FIX venue's warm-up uses the real sessions' IDs, so it cannot run after the start. */
+    @Override
+    CompletableFuture<@Nullable Void> startWarmUp(Duration duration, BooleanSupplier isSuspended) {
+        if (!configuration.get().getVenue(requireVenueName()).isFix()) {
+            return super.startWarmUp(duration, isSuspended);
+        }
+        if (isWarmUpFirst) {
+            FixWarmUp.run(configuration.get(), requireVenueName(), duration);
+        }
+        return CompletableFuture.completedFuture(null);
+    }
+
     @Override
     RunningNode startNode() {
         if (configuration.get().getVenue(requireVenueName()).isFix()) {
-            if (isWarmUpFirst) {
-                FixWarmUp.run(
-                        configuration.get(),
-                        requireVenueName(),
-                        NodeTuning.of(configuration.get(), getNodeAddress()).getWarmUpDuration());
-            }
             FixVenueProcess venue = FixVenueProcess.start(configuration.get(), requireVenueName());
             return new RunningNode(() -> {}, () -> false, venue::awaitTermination, venue::close);
         }

@@ -88,7 +88,7 @@ abstract class NodeCommand extends BaseCommand {
         return ExitCodes.DONE;
     }
 
-    private CompletableFuture<@Nullable Void> startWarmUp(Duration duration, BooleanSupplier isSuspended) {
+    CompletableFuture<@Nullable Void> startWarmUp(Duration duration, BooleanSupplier isSuspended) {
         return logFailure(WarmUp.start(
                 duration,
                 configuration.get().deriveLayout(),
