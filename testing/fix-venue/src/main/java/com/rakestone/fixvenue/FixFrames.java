@@ -30,6 +30,12 @@ public final class FixFrames {
         return type == 'D' || type == 'F' || type == 'G';
     }
 
+    /** Returns whether the complete message at {@code offset} is an ExecutionReport or an OrderCancelReject. */
+    static boolean isReport(DirectBuffer buffer, int offset) {
+        int type = getType(buffer, offset);
+        return type == '8' || type == '9';
+    }
+
     /** Returns the first character of the MsgType of the complete message at {@code offset}. */
     public static int getType(DirectBuffer buffer, int offset) {
         return buffer.getByte(findBodyOffset(buffer, offset, buffer.capacity()) + "35=".length());

@@ -17,13 +17,15 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
@@ -50,13 +52,14 @@ public final class FixMarket extends ApplicationAdapter {
 
     private static final long MAX_LOCK_SPIN_NS = TimeUnit.MICROSECONDS.toNanos(100);
 
-    /** Bounds how many reports wait for one ledger write. */
-    private static final int MAX_UNCOMMITTED_REPORT_COUNT = 32;
+    /** Bounds how many requests of a session share one acquisition of the lock and one ledger write. */
+    private static final int MAX_BATCH_SIZE = 32;
 
     private final Lock lock = new ReentrantLock();
     private final Map<SessionID, Integer> sessionIds = new HashMap<>();
     private final Map<Integer, ReportSender> senders = new TreeMap<>();
     private final Map<Integer, Throttle> throttles = new HashMap<>();
+    private final Map<Integer, Queue<FixRequest>> pendingRequests = new TreeMap<>();
     private final OrderDirectory directory = new OrderDirectory();
     private final List<FixReport> uncommittedReports = new ArrayList<>();
     private final RequestParser parser;
@@ -65,11 +68,11 @@ public final class FixMarket extends ApplicationAdapter {
     private final Ledger ledger;
     private final VenueState state;
     private final Market market;
-    private volatile BooleanSupplier hasQueuedMessages = () -> false;
+    private volatile Predicate<SessionID> hasQueuedMessages = fixId -> false;
     private @Nullable FixRequest currentRequest;
     private @Nullable RuntimeException failure;
     private boolean isRecovered;
-    private boolean isStopped;
+    private volatile boolean isStopped;
 
     /** Rebuilds the book from {@code ledger}. It lists no symbol until {@link #setSymbols}. */
     public FixMarket(
@@ -87,6 +90,7 @@ public final class FixMarket extends ApplicationAdapter {
         options.sessions().forEach((sessionId, fixId) -> {
             sessionIds.put(fixId, sessionId);
             senders.put(sessionId, new ReportSender(() -> sessionLookup.apply(fixId), encoder));
+            pendingRequests.put(sessionId, new LinkedBlockingQueue<>());
             throttles.put(sessionId, new Throttle(options.switches().maxRequestsPerSecond(), clock.nanoTime()));
         });
         // QuickFIX/J's store serves resends, so the state needs no history.
@@ -100,8 +104,8 @@ public final class FixMarket extends ApplicationAdapter {
         runLocked(() -> market.setSymbols(symbols));
     }
 
-    /** While {@code probe} is true, requests share a ledger write. {@link #advanceTime} writes what remains. */
-    void setQueueProbe(BooleanSupplier probe) {
+    /** While {@code probe} is true for a session, its requests form a batch. {@link #advanceTime} processes what remains. */
+    void setQueueProbe(Predicate<SessionID> probe) {
         hasQueuedMessages = probe;
     }
 
@@ -152,43 +156,44 @@ public final class FixMarket extends ApplicationAdapter {
             throws FieldNotFound, IncorrectTagValue, UnsupportedMessageType {
         FixRequest request = parser.parseRequest(message);
         int sessionId = getSessionId(fixId);
-        applyChange(
-                () -> processRequest(request, sessionId),
-                hasQueuedMessages.getAsBoolean() ? MAX_UNCOMMITTED_REPORT_COUNT : 0);
-    }
-
-    private void applyChange(Runnable change) {
-        applyChange(change, 0);
-    }
-
-    /** Runs {@code change}. With at least {@code minReportCount} reports, writes the ledger, and only then sends them. */
-    private void applyChange(Runnable change, int minReportCount) {
-        Set<ReportSender> affectedSenders = new LinkedHashSet<>();
-        long maxReportTimeNs;
-        acquireLock();
-        try {
-            long nowNs = clock.nanoTime();
-            maxReportTimeNs = isStopped ? Long.MAX_VALUE : nowNs - reportLatencyNs;
-            state.setTimeNs(nowNs);
-            currentRequest = null;
-            runUnlessFailed(change);
-            if (uncommittedReports.size() < minReportCount && !isStopped) {
-                return;
-            }
-            runUnlessFailed(ledger::commit);
-            for (FixReport report : uncommittedReports) {
-                // The ledger can have open orders of a session that the configuration no longer has.
-                ReportSender sender = senders.get(report.row().getSessionId());
-                if (sender != null) {
-                    sender.addReport(report);
-                    affectedSenders.add(sender);
-                }
-            }
-            uncommittedReports.clear();
-        } finally {
-            lock.unlock();
+        Queue<FixRequest> requests = Objects.requireNonNull(pendingRequests.get(sessionId));
+        requests.add(request);
+        if (isStopped || requests.size() >= MAX_BATCH_SIZE || !hasQueuedMessages.test(fixId)) {
+            commitChange(() -> processRequests(sessionId, requests));
         }
+    }
+
+    /** Commits {@code change} after every request that QuickFIX/J has delivered. */
+    private void applyChange(Runnable change) {
+        commitChange(() -> {
+            pendingRequests.forEach(this::processRequests);
+            change.run();
+        });
+    }
+
+    /** Runs {@code change}, writes the ledger, and only then sends the reports. */
+    private void commitChange(Runnable change) {
+        Set<ReportSender> affectedSenders = new LinkedHashSet<>();
+        runLocked(() -> runUnlessFailed(() -> {
+            state.setTimeNs(clock.nanoTime());
+            change.run();
+            ledger.commit();
+            queueReports(affectedSenders);
+        }));
+        long maxReportTimeNs = isStopped ? Long.MAX_VALUE : clock.nanoTime() - reportLatencyNs;
         affectedSenders.forEach(sender -> sender.sendReports(maxReportTimeNs));
+    }
+
+    private void queueReports(Set<ReportSender> affectedSenders) {
+        for (FixReport report : uncommittedReports) {
+            // The ledger can have open orders of a session that the configuration no longer has.
+            ReportSender sender = senders.get(report.row().getSessionId());
+            if (sender != null) {
+                sender.addReport(report);
+                affectedSenders.add(sender);
+            }
+        }
+        uncommittedReports.clear();
     }
 
     private void runLocked(Runnable action) {
@@ -200,7 +205,7 @@ public final class FixMarket extends ApplicationAdapter {
         }
     }
 
-    /** Spins first, because waking a thread takes many times longer than a request holds the lock. */
+    /** Spins first, because waking a thread can take longer than a batch holds the lock. */
     private void acquireLock() {
         long startTimeNs = System.nanoTime();
         while (!lock.tryLock()) {
@@ -223,6 +228,15 @@ public final class FixMarket extends ApplicationAdapter {
             failure = error;
             throw error;
         }
+    }
+
+    private void processRequests(int sessionId, Queue<FixRequest> requests) {
+        for (FixRequest request = requests.poll(); request != null; request = requests.poll()) {
+            // The session's thread may have added the request after this change began.
+            state.setTimeNs(clock.nanoTime());
+            processRequest(request, sessionId);
+        }
+        currentRequest = null;
     }
 
     private void processRequest(FixRequest request, int sessionId) {

@@ -59,6 +59,9 @@ public final class FixVenueProcess implements AutoCloseable {
     private static final int MEMORY_STORE_CAPACITY = 64 << 20;
     private static final long BLOCK_TIMEOUT_MS = 2;
 
+    /** A parsed message takes kilobytes of heap, which each collection copies, so a backlog stays in the socket. */
+    private static final int QUEUE_CAPACITY = 256;
+
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
 
     /** In closing order. */
@@ -183,14 +186,15 @@ public final class FixVenueProcess implements AutoCloseable {
         settings.setBool(NetworkingOptions.SETTING_SOCKET_TCP_NODELAY, true);
         settings.setBool(NetworkingOptions.SETTING_SOCKET_REUSE_ADDRESS, true);
         try {
-            ThreadedSocketAcceptor started = new ThreadedSocketAcceptor(
-                    market, stores, settings, new SLF4JLogFactory(settings), new DefaultMessageFactory());
-            certificate
-                    .map(FixVenueProcess::createTlsFilter)
-                    .ifPresent(filter -> started.setIoFilterChainBuilder(chain -> chain.addFirst("tls", filter)));
+            ProbedAcceptor started = new ProbedAcceptor(market, stores, settings);
+            Optional<SslFilter> tlsFilter = certificate.map(FixVenueProcess::createTlsFilter);
+            started.setIoFilterChainBuilder(chain -> {
+                chain.addFirst("coalescing", new ReportCoalescingFilter());
+                tlsFilter.ifPresent(filter -> chain.addFirst("tls", filter));
+            });
             // A file store keeps a request's sequence number through a crash, so its row must be written first.
-            if (!(stores instanceof FileStoreFactory)) {
-                market.setQueueProbe(() -> started.getQueueSize() > 0);
+            if (options.switches().fixMemoryStore()) {
+                market.setQueueProbe(started::hasQueuedMessages);
             }
             started.start();
             resources.push(started::stop);
@@ -229,6 +233,17 @@ public final class FixVenueProcess implements AutoCloseable {
             return new RecentMessageStore(MEMORY_STORE_CAPACITY);
         } catch (IOException cause) {
             throw new UncheckedIOException("cannot create the store of " + sessionId, cause);
+        }
+    }
+
+    /** QuickFIX/J's acceptor, which itself publishes only the total length of its sessions' queues. */
+    private static final class ProbedAcceptor extends ThreadedSocketAcceptor {
+        ProbedAcceptor(FixMarket market, MessageStoreFactory stores, SessionSettings settings) throws ConfigError {
+            super(market, stores, settings, new SLF4JLogFactory(settings), new DefaultMessageFactory(), QUEUE_CAPACITY);
+        }
+
+        boolean hasQueuedMessages(SessionID sessionId) {
+            return getEventHandlingStrategy().getQueueSize(sessionId) > 0;
         }
     }
 
