@@ -7,6 +7,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.agrona.CloseHelper;
@@ -30,12 +31,17 @@ public final class ProxyLink implements AutoCloseable {
     private final ServerSocketChannel listener;
     private final InetSocketAddress address;
     private final @Nullable Withholding withholding;
+    private final Duration readInterval;
     private final Set<ProxyConnection> connections = ConcurrentHashMap.newKeySet();
     private final Gate trafficGate = new Gate();
     private final Gate frameGate = new Gate();
 
-    /** Without {@code withholding}, the link forwards bytes of any protocol. */
-    public ProxyLink(InetSocketAddress destination, @Nullable Withholding withholding) {
+    /**
+     * @param withholding null if the link forwards bytes of any protocol
+     * @param readInterval how long each direction collects bytes after a small write, which saves wakeups at both ends
+     */
+    public ProxyLink(InetSocketAddress destination, @Nullable Withholding withholding, Duration readInterval) {
+        this.readInterval = readInterval;
         this.destination = destination;
         this.withholding = withholding;
         try {
@@ -94,7 +100,7 @@ public final class ProxyLink implements AutoCloseable {
     private void serveConnection(SocketChannel accepted) {
         try (accepted;
                 SocketChannel outbound = SocketChannel.open()) {
-            ProxyConnection connection = new ProxyConnection(accepted, outbound, trafficGate);
+            ProxyConnection connection = new ProxyConnection(accepted, outbound, trafficGate, readInterval);
             connections.add(connection);
             try {
                 connection.relayUntilClosed(destination, withholding, frameGate);
