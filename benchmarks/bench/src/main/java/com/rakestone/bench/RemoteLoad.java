@@ -71,7 +71,7 @@ public final class RemoteLoad {
 
     /** Fails before any request is sent if a strategy, its key or a venue of the trace is missing. */
     private static void requireRoutes(TraceSummary trace, ClusterConfiguration configuration) {
-        trace.venues().forEach(configuration::getVenue);
+        trace.getVenueNames().forEach(configuration::getVenue);
         trace.strategies().forEach(strategy -> StrategyClients.buildOptions(configuration, strategy.id()));
     }
 }

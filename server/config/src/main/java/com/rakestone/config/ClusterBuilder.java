@@ -6,9 +6,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Generates the configuration of a standard layout. */
 public final class ClusterBuilder {
@@ -29,7 +31,8 @@ public final class ClusterBuilder {
     private VenueSwitches venueSwitches = VenueSwitches.DEFAULTS;
     private Predicate<String> isFixVenue = name -> false;
     private List<String> fixOverrides = List.of();
-    private int fixSessionCount = 1;
+    private BiFunction<String, List<String>, List<List<String>>> fixAccountSplitter =
+            (venue, accounts) -> List.of(accounts);
     private boolean hasFixSpares;
     private final List<String> overrides = new ArrayList<>();
 
@@ -86,7 +89,17 @@ public final class ClusterBuilder {
 
     /** Spreads each group's accounts over up to {@code count} sessions at each FIX venue. */
     public ClusterBuilder fixSessionCount(int count) {
-        fixSessionCount = count;
+        return fixAccountSplitter((venue, accounts) -> IntStream.range(0, Math.min(count, accounts.size()))
+                .mapToObj(sessionIndex -> IntStream.range(0, accounts.size())
+                        .filter(index -> index % count == sessionIndex)
+                        .mapToObj(accounts::get)
+                        .toList())
+                .toList());
+    }
+
+    /** {@code splitter} maps a FIX venue's name and a group's accounts to the accounts of each session. */
+    public ClusterBuilder fixAccountSplitter(BiFunction<String, List<String>, List<List<String>>> splitter) {
+        fixAccountSplitter = splitter;
         return this;
     }
 
@@ -187,7 +200,7 @@ public final class ClusterBuilder {
                     sessions.add(new SessionConfiguration(sessions.size() + 1, venue, groupId, accounts));
                     continue;
                 }
-                for (List<String> sessionAccounts : splitAccounts(accounts)) {
+                for (List<String> sessionAccounts : splitAccounts(venue, accounts)) {
                     int sessionId = sessions.size() + 1;
                     sessions.add(new SessionConfiguration(sessionId, venue, groupId, sessionAccounts)
                             .withFix(new FixSessionSettings("FIRM" + sessionId)));
@@ -203,16 +216,13 @@ public final class ClusterBuilder {
     }
 
     /** Returns the accounts of each FIX session. If {@code accounts} is empty, the first one takes every unlisted account. */
-    private List<List<String>> splitAccounts(List<String> accounts) {
-        List<String> routedAccounts = accounts.isEmpty() ? listAccounts() : accounts;
-        int sessionCount = Math.max(1, Math.min(fixSessionCount, routedAccounts.size()));
-        return IntStream.range(0, sessionCount)
-                .mapToObj(sessionIndex -> sessionIndex == 0 && accounts.isEmpty()
-                        ? accounts
-                        : IntStream.range(0, routedAccounts.size())
-                                .filter(index -> index % sessionCount == sessionIndex)
-                                .mapToObj(routedAccounts::get)
-                                .toList())
+    private List<List<String>> splitAccounts(String venue, List<String> accounts) {
+        if (!accounts.isEmpty()) {
+            return fixAccountSplitter.apply(venue, accounts);
+        }
+        return Stream.concat(
+                        Stream.of(accounts),
+                        fixAccountSplitter.apply(venue, listAccounts()).stream().skip(1))
                 .toList();
     }
 

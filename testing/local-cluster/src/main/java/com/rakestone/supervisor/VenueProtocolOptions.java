@@ -29,12 +29,13 @@ public record VenueProtocolOptions(
         return protocol == VenueProtocolName.FIX;
     }
 
-    public void configureBuilder(ClusterBuilder builder, long defaultFixSessionCount) {
+    public int resolveFixSessionCount(long defaultCount) {
+        return fixSessionCount == 0 ? (int) Math.min(defaultCount, MAX_FIX_SESSION_COUNT) : fixSessionCount;
+    }
+
+    public void configureBuilder(ClusterBuilder builder) {
         builder.fixVenues(name -> isFix(), fixOverrides)
                 .fixSpares(hasFixSpares)
-                .fixSessionCount(
-                        fixSessionCount == 0
-                                ? (int) Math.min(defaultFixSessionCount, MAX_FIX_SESSION_COUNT)
-                                : fixSessionCount);
+                .fixSessionCount(resolveFixSessionCount(1));
     }
 }

@@ -1,6 +1,7 @@
 package com.rakestone.bench.cluster;
 
 import com.rakestone.bench.spool.TraceSummary;
+import com.rakestone.bench.support.Partitions;
 import com.rakestone.bench.support.Ranges;
 import com.rakestone.config.ClusterBuilder;
 import com.rakestone.config.Durability;
@@ -32,7 +33,7 @@ public record ClusterOptions(
     private static final int MAX_GROUP_COUNT = 64;
 
     /** A session has one QuickFIX/J thread. This rate leaves it room for bursts, resends and uneven venues. */
-    private static final long RATE_PER_FIX_SESSION = 10_000;
+    private static final long RATE_PER_FIX_SESSION = 12_500;
 
     public ClusterOptions {
         Ranges.requireInRange("--groups", groupCount, 0, MAX_GROUP_COUNT);
@@ -67,8 +68,8 @@ public record ClusterOptions(
                         .map(strategy -> new StrategyConfiguration(strategy.id(), strategy.accounts()))
                         .toList())
                 .addOverrides(overrides);
-        long venueRate = trace.countRequests() / trace.countSeconds() / venues.size();
-        venueProtocol.configureBuilder(builder, 1 + venueRate / RATE_PER_FIX_SESSION);
+        venueProtocol.configureBuilder(builder);
+        builder.fixAccountSplitter((venue, accounts) -> splitAccounts(trace, trace.getVenue(venue), accounts));
         if (layout == Layout.PER_ACCOUNT) {
             int count = groupCount == 0 ? DEFAULT_ACCOUNT_GROUP_COUNT : groupCount;
             return builder.groupCount(count).groupIdsByAccount(AccountGrouping.assignGroups(trace.strategies(), count));
@@ -81,10 +82,19 @@ public record ClusterOptions(
         return builder;
     }
 
+    /** Balances the orders of one group's {@code accounts} over its FIX sessions at {@code venue}. */
+    private List<List<String>> splitAccounts(TraceSummary trace, TraceSummary.Venue venue, List<String> accounts) {
+        long venueRate = venue.requestCount() / trace.countSeconds();
+        return Partitions.balanceItems(
+                accounts,
+                account -> venue.orderCountsByAccount().getOrDefault(account, 1L),
+                venueProtocol.resolveFixSessionCount(1 + venueRate / RATE_PER_FIX_SESSION));
+    }
+
     /** Returns the default venues, unless {@code trace} names others. */
     public static List<String> selectVenues(TraceSummary trace) {
-        return ClusterBuilder.DEFAULT_VENUES.containsAll(trace.venues())
+        return ClusterBuilder.DEFAULT_VENUES.containsAll(trace.getVenueNames())
                 ? ClusterBuilder.DEFAULT_VENUES
-                : trace.venues();
+                : trace.getVenueNames();
     }
 }

@@ -68,9 +68,9 @@ final class WarmUp {
         ByteArrayOutputStream requestBytes = new ByteArrayOutputStream();
         TraceSummary summary = TraceSplitter.splitTrace(
                 Workload.generate(TRAFFIC, 1, SYMBOL_COUNT).trace(), id -> requestBytes);
-        Map<String, Integer> venueIds = summary.venues().stream()
+        Map<String, Integer> venueIds = summary.getVenueNames().stream()
                 .collect(Collectors.toMap(
-                        venue -> venue, venue -> summary.venues().indexOf(venue) + 1));
+                        venue -> venue, venue -> summary.getVenueNames().indexOf(venue) + 1));
         GroupRoute route = new GroupRoute(1, Collections.nCopies(GroupConfiguration.REPLICA_COUNT, address), venueIds);
 
         control.setStartTimeNs(System.nanoTime());

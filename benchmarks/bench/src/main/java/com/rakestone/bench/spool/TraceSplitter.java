@@ -5,6 +5,7 @@ import com.rakestone.checker.history.TraceRow;
 import com.rakestone.config.InvalidInputException;
 import java.io.OutputStream;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,13 +14,14 @@ import java.util.Set;
 import java.util.function.IntFunction;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.MutableLong;
+import org.agrona.collections.Object2LongHashMap;
 
 /** Splits a trace into one request file per strategy in a single pass. */
 public final class TraceSplitter implements AutoCloseable {
     private final IntFunction<OutputStream> fileCreator;
     private final Int2ObjectHashMap<StrategyOutput> outputs = new Int2ObjectHashMap<>();
     private final Map<String, Integer> nameIndexes = new LinkedHashMap<>();
-    private final Set<String> venues = new HashSet<>();
+    private final Map<String, VenueCounts> venues = new HashMap<>();
     private long lastTimeUs;
 
     private TraceSplitter(IntFunction<OutputStream> fileCreator) {
@@ -41,10 +43,13 @@ public final class TraceSplitter implements AutoCloseable {
         StrategyOutput output = outputs.computeIfAbsent(row.strategyId, (int id) -> createOutput(id));
         output.writer().writeRow(row);
         output.requestCount().increment();
+        VenueCounts venue = venues.computeIfAbsent(
+                row.venue, name -> new VenueCounts(name, new MutableLong(), new Object2LongHashMap<>(0)));
+        venue.requestCount().increment();
         if (!row.account.isEmpty()) {
             output.accounts().add(row.account);
+            venue.orderCounts().put(row.account, venue.orderCounts().getValue(row.account) + 1);
         }
-        venues.add(row.venue);
         lastTimeUs = Math.max(lastTimeUs, row.timeUs);
     }
 
@@ -56,8 +61,12 @@ public final class TraceSplitter implements AutoCloseable {
                         output.accounts().stream().sorted().toList()))
                 .sorted(Comparator.comparingInt(TraceSummary.Strategy::id))
                 .toList();
-        return new TraceSummary(
-                strategies, venues.stream().sorted().toList(), List.copyOf(nameIndexes.keySet()), lastTimeUs);
+        List<TraceSummary.Venue> venueSummaries = venues.values().stream()
+                .map(venue -> new TraceSummary.Venue(
+                        venue.name(), venue.requestCount().get(), new HashMap<>(venue.orderCounts())))
+                .sorted(Comparator.comparing(TraceSummary.Venue::name))
+                .toList();
+        return new TraceSummary(strategies, venueSummaries, List.copyOf(nameIndexes.keySet()), lastTimeUs);
     }
 
     @Override
@@ -78,6 +87,8 @@ public final class TraceSplitter implements AutoCloseable {
         }
         return index;
     }
+
+    private record VenueCounts(String name, MutableLong requestCount, Object2LongHashMap<String> orderCounts) {}
 
     private record StrategyOutput(
             int strategyId, RequestWriter writer, MutableLong requestCount, Set<String> accounts) {}

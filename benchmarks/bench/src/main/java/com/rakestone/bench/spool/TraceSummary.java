@@ -1,6 +1,7 @@
 package com.rakestone.bench.spool;
 
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -9,9 +10,24 @@ import java.util.concurrent.TimeUnit;
  * @param names the dictionary of the request files
  * @param durationUs the time of the last request
  */
-public record TraceSummary(List<Strategy> strategies, List<String> venues, List<String> names, long durationUs) {
+public record TraceSummary(List<Strategy> strategies, List<Venue> venues, List<String> names, long durationUs) {
     /** A strategy that sends at least one request. */
     public record Strategy(int id, long requestCount, List<String> accounts) {}
+
+    /** A venue that gets at least one request. */
+    public record Venue(String name, long requestCount, Map<String, Long> orderCountsByAccount) {}
+
+    public List<String> getVenueNames() {
+        return venues.stream().map(Venue::name).toList();
+    }
+
+    /** Returns a venue without requests if the trace does not name {@code name}. */
+    public Venue getVenue(String name) {
+        return venues.stream()
+                .filter(venue -> venue.name().equals(name))
+                .findAny()
+                .orElse(new Venue(name, 0, Map.of()));
+    }
 
     public long countRequests() {
         return strategies.stream().mapToLong(Strategy::requestCount).sum();

@@ -62,7 +62,7 @@ final class NewClusterOptions extends CommonClusterOptions {
                 .venueSwitches(VenueSwitches.DEFAULTS.withOverrides(venueSettings))
                 .strategies(ClusterBuilder.createStrategies(strategyCount))
                 .addOverrides(listOverrides());
-        createVenueProtocolOptions().configureBuilder(builder, 1);
+        createVenueProtocolOptions().configureBuilder(builder);
         LimitTable limits = ReferenceData.createDefaultLimits(builder.getStrategies());
         if (limitsFile != null) {
             limits = LimitsFile.read(limitsFile);
