@@ -110,6 +110,23 @@ class RiskDeskCommandsTest extends ClusterTestBase {
     }
 
     @Test
+    void preflightFindsAMultiplierOrCurrencyThatIsNotApplied() {
+        writeFile("valued.csv", """
+                symbol,reference_price,tick_size,lot_size,multiplier,currency,exchange_rate
+                SYM1,100,0.01,1,50,,
+                SYM2,100,0.01,1,1,EUR,1.08
+                SYM3,120,0.01,1,1,,
+                """);
+        Path edited = writeFile(
+                "valued.toml", TextFiles.read(cluster.getConfigurationFile()).replace("symbols.csv", "valued.csv"));
+
+        CommandRun preflight = CommandRun.execute("preflight --config", edited);
+
+        preflight.expectRefusal("symbol 'SYM1'", "symbol 'SYM2'");
+        assertThat(preflight.output()).doesNotContain("SYM3");
+    }
+
+    @Test
     void dropCopyHasTheEventsOfItsAccountsInEveryGroup() {
         run("order submit --strategy 8 --venue ALPHA --symbol SYM3 --side BUY --quantity 3 --price 101 --wait 30")
                 .expectDone();
