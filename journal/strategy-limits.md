@@ -32,7 +32,7 @@ In `per-venue` each group at first applied a strategy's whole limit, so four gro
 |---|---|
 | The whole limit in each group | Suits a strategy that trades at one venue, but the configured number bounds nothing. |
 | Moving allocations | Exact, but they are keyed by account, and a strategy's accounts can have different home groups. Not built. |
-| **Fixed shares, as for the firm** | A strategy that trades at one of four venues gets a quarter of its limit, unless `--weights` says otherwise. A limit below the number of groups leaves some a share of 0. |
+| **Fixed shares, as for the firm** | A strategy that trades at one of four venues gets a quarter of its limit, unless `--weights` says otherwise. A limit below the number of groups leaves some a share of 0, which silently blocked a venue, so `limits set` now refuses it without `--weights`. |
 
 The order rate and the denials are divided: if the sum exceeds the limit, some group exceeds its share. Identical orders have one venue, so one group
 already counts a whole run, and a share would only halt too early. The breaker's halt stays in its group, since the others are bounded by their own shares.

@@ -97,6 +97,19 @@ class PerVenueCommandsTest extends ClusterTestBase {
     }
 
     @Test
+    void shareOfZeroNeedsWeightsOrALimitOfZero() {
+        run("limits set --strategy 4 --max-orders-per-second 1")
+                .expectErrorLine(ExitCodes.BAD_INPUT, "--max-orders-per-second 1 is divided among 2 groups");
+        run("limits set --strategy 4 --max-denials-per-second 1")
+                .expectErrorLine(ExitCodes.BAD_INPUT, "expected at least 2");
+        assertThat(run("limits show").expectDone().output()).doesNotContain("STRATEGY 4");
+
+        run("limits set --strategy 4 --max-orders-per-second 1 --weights 2=1").expectDone();
+        run("limits set --strategy 4 --max-orders-per-second 0").expectDone();
+        run("limits set --strategy 4 --max-orders-per-second none").expectDone();
+    }
+
+    @Test
     void allocatedIdIsAboveTheIdsOfEveryGroup() {
         String cancel = "order cancel --strategy 2 --orig-id 1 --json --venue ";
         run(cancel + "ALPHA --id 70").expectRefusal("UNKNOWN_ORDER");

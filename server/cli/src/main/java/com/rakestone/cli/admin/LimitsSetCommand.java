@@ -115,12 +115,26 @@ final class LimitsSetCommand extends ChangeCommand {
         Map<ScopeLimitType, Long> limits = types.stream()
                 .filter(type -> isGiven(type.getColumnName()))
                 .collect(Collectors.toMap(type -> type, type -> getLimit(type.getColumnName())));
-        Command command = LimitShares.createCommand(session.configuration(), target, limits, weightsByGroupId);
+        Command.SetScopeLimits command =
+                LimitShares.createCommand(session.configuration(), target, limits, weightsByGroupId);
+        if (weightsByGroupId.isEmpty()) {
+            command.shares().forEach(this::requirePositiveShares);
+        }
         GroupResults results = session.execute(target, createOrigin(report), command);
         LimitTables.addScopeLimits(results, report);
         return limits.containsKey(ScopeLimitType.MAX_OPEN_NOTIONAL)
                 ? AllocationTables.awaitCut(session, results, report)
                 : results.reportOutcomes(report);
+    }
+
+    /** A group with a share of 0 denies every order, or halts the strategy at its first denial. */
+    private void requirePositiveShares(ScopeLimitType type, Map<Integer, Long> sharesByGroupId) {
+        long limit = getLimit(type.getColumnName());
+        if (limit > 0 && type != ScopeLimitType.MAX_OPEN_NOTIONAL && sharesByGroupId.containsValue(0L)) {
+            throw new InvalidInputException(toOptionName(type.getColumnName()) + " " + limit + " is divided among "
+                    + sharesByGroupId.size() + " groups, which leaves a share of 0; expected at least "
+                    + sharesByGroupId.size() + ", or --weights to accept that");
+        }
     }
 
     private void validateWeights(ClusterConfiguration cluster) {
