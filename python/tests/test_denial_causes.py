@@ -1,4 +1,4 @@
-"""The causes of the denials by optional limits, in the words of the Java client."""
+"""The causes of the denials by limits, in the words of the Java client."""
 
 import unittest
 
@@ -30,6 +30,19 @@ class DenialCauseTest(unittest.TestCase):
         )
         self.assertEqual(
             describe_denial(Reason.STRATEGY_RATE_LIMIT, 2, 2, 1), "the strategy has reached its max_orders_per_second 2"
+        )
+
+    def test_required_limits_have_causes(self) -> None:
+        self.assertEqual(
+            describe_denial(Reason.NOTIONAL_LIMIT, 30_000, 25_000, 10_000, is_notional=True),
+            "gross notional 2.5 plus 1 exceeds max_gross_notional 3",
+        )
+        self.assertEqual(
+            describe_denial(Reason.POSITION_LIMIT, 150, 110, 100),
+            "position with working orders 110 plus 100 exceeds this side's limit 150",
+        )
+        self.assertEqual(
+            describe_denial(Reason.RATE_LIMIT, 2, 2, 1), "the account has reached its max_orders_per_second 2"
         )
 
     def test_reason_without_a_description_has_no_cause(self) -> None:

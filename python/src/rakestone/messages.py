@@ -257,11 +257,15 @@ class Event(NamedTuple):
 
 
 _OPEN_NOTIONAL_CAUSE = "open notional {used} plus {requested} exceeds max_open_notional {limit}"
+_POSITION_CAUSE = "position with working orders {used} plus {requested} exceeds this side's limit {limit}"
 _REDUCE_ONLY_CAUSE = "the account is reduce-only, and quantity {requested} exceeds the {reducible} left to reduce"
 # By the reason, and whether the amounts are notional.
 _LIMIT_CAUSES = {
     (Reason.ORDER_LIMIT, False): "quantity {requested} exceeds max_order_quantity {limit}",
     (Reason.ORDER_LIMIT, True): "notional {requested} exceeds max_order_notional {limit}",
+    (Reason.POSITION_LIMIT, False): _POSITION_CAUSE,
+    (Reason.NOTIONAL_LIMIT, True): "gross notional {used} plus {requested} exceeds max_gross_notional {limit}",
+    (Reason.RATE_LIMIT, False): "the account has reached its max_orders_per_second {limit}",
     (Reason.SELF_TRADE, True): "price {requested} crosses the account's own order at {limit}",
     (Reason.OPEN_NOTIONAL_LIMIT, True): _OPEN_NOTIONAL_CAUSE,
     (Reason.REDUCE_ONLY, False): _REDUCE_ONLY_CAUSE,

@@ -68,6 +68,16 @@ class RiskDeskCommandsTest extends ClusterTestBase {
     }
 
     @Test
+    void requiredLimitsNameTheirCauses() {
+        run("limits set --account ACCOUNT11 --max-orders-per-second 0").expectDone();
+        submitRestingOrder(11, 1).expectRefusal("the account has reached its max_orders_per_second 0");
+        run("limits set --account ACCOUNT11 --max-orders-per-second 100 --max-gross-notional 900.5").expectDone();
+        submitRestingOrder(11, 2).expectRefusal("gross notional 0 plus 950 exceeds max_gross_notional 900.5");
+        run("limits set --account ACCOUNT11 --max-gross-notional 9000 --max-long-position 9").expectDone();
+        submitRestingOrder(11, 3).expectRefusal("position with working orders 0 plus 10 exceeds this side's limit 9");
+    }
+
+    @Test
     void wrongSideListsOnlyTheValidSides() {
         run("order submit --strategy 5 --venue ALPHA --symbol SYM1 --side SHORT --quantity 1 --price 100")
                 .expectErrorLine(2, "'SHORT' is not BUY or SELL or SELL_SHORT");
