@@ -112,19 +112,23 @@ record GroupDiagnosis(List<ReplicaStatus> replicas, Optional<ReplicaStatus> refe
     }
 
     private static Optional<Problem> findSessionOutage(ReplicaStatus source) {
-        Map<SessionState, Long> countsByState = source.getVenuesBySessionId().keySet().stream()
-                .filter(sessionId -> !source.isRetired(sessionId))
-                .collect(Collectors.groupingBy(source::getSessionState, TreeMap::new, Collectors.counting()));
-        if (countsByState.containsKey(SessionState.UP)) {
+        Map<SessionState, List<String>> venuesByState = source.getVenuesBySessionId().entrySet().stream()
+                .filter(session -> !source.isRetired(session.getKey()))
+                .collect(Collectors.groupingBy(
+                        session -> source.getSessionState(session.getKey()),
+                        TreeMap::new,
+                        Collectors.mapping(Map.Entry::getValue, Collectors.toList())));
+        if (venuesByState.containsKey(SessionState.UP)) {
             return Optional.empty();
         }
-        String counts = countsByState.entrySet().stream()
-                .map(entry -> entry.getValue() + " " + entry.getKey())
+        String states = venuesByState.entrySet().stream()
+                .flatMap(entry -> entry.getValue().stream().map(venue -> venue + " " + entry.getKey()))
+                .distinct()
                 .collect(Collectors.joining(", "));
         boolean hasHalt =
-                countsByState.containsKey(SessionState.KILLED) || countsByState.containsKey(SessionState.HALTED);
+                venuesByState.containsKey(SessionState.KILLED) || venuesByState.containsKey(SessionState.HALTED);
         return createOutage(
-                "no venue session takes orders" + prefixText(": ", counts),
+                "no venue session takes orders" + prefixText(": ", states),
                 hasHalt ? formatResumeCommand(HaltScope.VENUE, "") : "restore one of the sessions");
     }
 

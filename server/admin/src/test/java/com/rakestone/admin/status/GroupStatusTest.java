@@ -75,7 +75,7 @@ class GroupStatusTest {
 
         assertThat(group.state()).isEqualTo(TradingState.NOT_TRADING);
         assertThat(group.getSessionState(1)).isEqualTo(SessionState.KILLED);
-        assertThat(group.reasons().get(0)).isEqualTo("no venue session takes orders: 1 KILLED");
+        assertThat(group.reasons().get(0)).isEqualTo("no venue session takes orders: ALPHA KILLED");
         assertThat(group.reasons()).last().asString().startsWith("VENUE ALPHA killed by desk");
         assertThat(group.problems()).last().returns("rakestone resume --venue ALPHA --reason TEXT", Problem::nextStep);
     }
