@@ -3,6 +3,7 @@ package com.rakestone.protocol;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.Side;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -157,7 +158,7 @@ public final class Event {
         StringBuilder text = new StringBuilder(type.name());
         appendIfSet(text, "sequence", sequence);
         appendIfSet(text, "client_order_id", clientOrderId);
-        appendIfSet(text, "order_id", orderId);
+        appendIfSet(text, "order_id", order == null ? orderId : order.orderId());
         appendIfSet(text, "quantity", quantity);
         appendIfSet(text, "price", price, true);
         appendIfSet(text, "execution_id", executionId);
@@ -177,6 +178,9 @@ public final class Event {
         }
         if (order != null) {
             appendOrder(text, order);
+        }
+        if (wallClockNs != 0) {
+            text.append(" time=").append(Instant.EPOCH.plusNanos(wallClockNs));
         }
         String venueFields = venueDetails == null ? "" : venueDetails.toString();
         if (!venueFields.isEmpty()) {

@@ -71,9 +71,11 @@ class RiskDeskCommandsTest extends ClusterTestBase {
     void requiredLimitsNameTheirCauses() {
         run("limits set --account ACCOUNT11 --max-orders-per-second 0").expectDone();
         submitRestingOrder(11, 1).expectRefusal("the account has reached its max_orders_per_second 0");
-        run("limits set --account ACCOUNT11 --max-orders-per-second 100 --max-gross-notional 900.5").expectDone();
+        run("limits set --account ACCOUNT11 --max-orders-per-second 100 --max-gross-notional 900.5")
+                .expectDone();
         submitRestingOrder(11, 2).expectRefusal("gross notional 0 plus 950 exceeds max_gross_notional 900.5");
-        run("limits set --account ACCOUNT11 --max-gross-notional 9000 --max-long-position 9").expectDone();
+        run("limits set --account ACCOUNT11 --max-gross-notional 9000 --max-long-position 9")
+                .expectDone();
         submitRestingOrder(11, 3).expectRefusal("position with working orders 0 plus 10 exceeds this side's limit 9");
     }
 
@@ -160,6 +162,26 @@ class RiskDeskCommandsTest extends ClusterTestBase {
                 .last()
                 .asString()
                 .contains("\"remaining_quantity\":0,\"status\":\"CANCELED\"");
+    }
+
+    @Test
+    void eventsHaveTheirOrderAndTimeWithAnObserverKey() {
+        submitRestingOrder(12, 1).expectDone();
+        run("order cancel --strategy 12 --orig-id 1 --venue ALPHA --wait 30").expectDone();
+        Path keyFile = cluster.getConfigurationFile().resolveSibling("keys/observer-12.key");
+
+        assertThat(run("events --strategy 12 --key", keyFile)
+                        .expectDone()
+                        .output()
+                        .lines())
+                .hasSize(4)
+                .allMatch(line -> line.matches(".* order_id=1 .*account=ACCOUNT12 .* time=20.*"));
+        assertThat(run("events --strategy 12 --json --key", keyFile)
+                        .expectDone()
+                        .output()
+                        .lines())
+                .hasSize(4)
+                .allMatch(line -> line.contains("\"time\":\"20") && line.contains("\"order\":{\"order_id\":1,"));
     }
 
     @Test

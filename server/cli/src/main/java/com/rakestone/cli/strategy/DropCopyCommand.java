@@ -5,7 +5,6 @@ import com.rakestone.admin.Outcome;
 import com.rakestone.cli.BaseCommand;
 import com.rakestone.cli.ConfigurationOption;
 import com.rakestone.cli.ExitCodes;
-import com.rakestone.cli.Report;
 import com.rakestone.client.ClientListener;
 import com.rakestone.client.ClientOptions;
 import com.rakestone.client.ClientTerminatedException;
@@ -18,10 +17,8 @@ import com.rakestone.config.KeyDirectory;
 import com.rakestone.config.StrategyClients;
 import com.rakestone.config.StrategyConfiguration;
 import com.rakestone.protocol.Event;
-import com.rakestone.protocol.OrderState;
 import com.rakestone.transport.TransportContext;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -114,20 +111,6 @@ public final class DropCopyCommand extends BaseCommand {
         return waiting.isEmpty();
     }
 
-    private static void addOrder(OrderState order, ObjectNode object) {
-        object.put("order_id", order.orderId())
-                .put("venue", order.venue())
-                .put("account", order.account())
-                .put("symbol", order.symbol())
-                .put("side", order.side().name())
-                .put("time_in_force", order.timeInForce().name())
-                .put("quantity", order.quantity())
-                .put("price", Report.toDecimal(order.price()))
-                .put("filled_quantity", order.filledQuantity())
-                .put("remaining_quantity", order.getRemainingQuantity())
-                .put("status", order.status().name());
-    }
-
     private final class Observer implements ClientListener {
         final StrategyConfiguration strategy;
         GatewayClient client;
@@ -160,12 +143,6 @@ public final class DropCopyCommand extends BaseCommand {
             ObjectNode line = StrategyCommand.convertToJson(groupId, event)
                     .put("strategy", strategy.id())
                     .put("trading_day", client.getResumePoint(groupId).tradingDay());
-            if (event.wallClockNs != 0) {
-                line.put("time", Instant.EPOCH.plusNanos(event.wallClockNs).toString());
-            }
-            if (event.order != null) {
-                addOrder(event.order, line.putObject("order"));
-            }
             getOutput().println(line);
         }
 

@@ -19,7 +19,10 @@ import picocli.CommandLine.Option;
 /** {@code rakestone events}. */
 @Command(
         name = "events",
-        description = "Print a strategy's events of the trading day. A running strategy is not disturbed.")
+        description = {
+            "Print a strategy's events of the trading day. A running strategy is not disturbed.",
+            "With --key observer-ID.key, each event has its time, and its order if that was acked after --after."
+        })
 public final class EventsCommand extends StrategyCommand {
     @Option(
             names = "--after",

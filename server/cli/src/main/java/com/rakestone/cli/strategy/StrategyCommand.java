@@ -17,6 +17,7 @@ import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.KeyDirectory;
 import com.rakestone.config.StrategyClients;
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.OrderState;
 import com.rakestone.protocol.VenueDetails;
 import com.rakestone.transport.Credential;
 import java.nio.file.Path;
@@ -169,7 +170,27 @@ abstract class StrategyCommand extends BaseCommand {
         if (event.venueDetails != null) {
             addVenueDetails(event.venueDetails, object);
         }
+        if (event.wallClockNs != 0) {
+            object.put("time", Instant.EPOCH.plusNanos(event.wallClockNs).toString());
+        }
+        if (event.order != null) {
+            addOrder(event.order, object.putObject("order"));
+        }
         return object.put("price", Report.toDecimal(event.price)).put("group", groupId);
+    }
+
+    private static void addOrder(OrderState order, ObjectNode object) {
+        object.put("order_id", order.orderId())
+                .put("venue", order.venue())
+                .put("account", order.account())
+                .put("symbol", order.symbol())
+                .put("side", order.side().name())
+                .put("time_in_force", order.timeInForce().name())
+                .put("quantity", order.quantity())
+                .put("price", Report.toDecimal(order.price()))
+                .put("filled_quantity", order.filledQuantity())
+                .put("remaining_quantity", order.getRemainingQuantity())
+                .put("status", order.status().name());
     }
 
     /** The keys are the column names of the audit export. */
