@@ -59,7 +59,7 @@ See [order-cache.md](order-cache.md) and [risk-desk.md](risk-desk.md).
 
 - A feed of 3,000 prices, ten times a second, raised p99 from about 1.2 to 3 ms at 200,000 requests/s.
 - The cost of an order with tags or post-only is not measured.
-- A drop copy's denials have no order, and its orders have no tags. Without a cache or, in Java, an observer key, an event has neither its order nor its wall-clock time.
+- A drop copy's denials have no order, and its orders have no tags. Without a cache or an observer key, an event has neither its order nor its wall-clock time.
 
 ## Catching up after an outage
 

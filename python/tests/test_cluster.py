@@ -21,6 +21,7 @@ from rakestone import (
     GatewayClient,
     Key,
     OpenOrder,
+    OrderCache,
     OrderInstructions,
     Position,
     Reason,
@@ -81,6 +82,26 @@ class ClusterTest(ClusterTestCase):
         wait_for_event(trader, EventType.ACKED)
         with GatewayClient(configuration, ClientOptions(is_observer=True, resume_points={})) as observer:
             wait_for_event(observer, EventType.ACKED)
+
+    def test_observer_key_receives_the_orders_and_times_of_a_cache(self) -> None:
+        trader = self.connect_client(1, ClientOptions(cache=OrderCache()))
+        image_order_id = submit_buy(trader)
+        wait_for_event(trader, EventType.ACCEPTED)
+        key_path = self.cluster.directory / "keys/observer-1.key"
+        options = ClientOptions(is_observer=True)
+        with GatewayClient.connect(self.cluster.configuration_path, 1, options, TIMEOUT_S, key_path) as observer:
+            submit_buy(trader, price="101")
+            expected = poll_until(trader, lambda events: any(event.type is EventType.FILLED for event in events))
+            trader.replace_order(venue="ALPHA", orig_client_order_id=image_order_id, quantity=20, price=960_000)
+            expected += poll_until(trader, lambda events: any(event.type is EventType.REPLACED for event in events))
+            trader.cancel_order(venue="ALPHA", orig_client_order_id=image_order_id)
+            expected += poll_until(trader, lambda events: any(event.type is EventType.CANCELED for event in events))
+            observed = poll_until(observer, lambda events: len(events) >= len(expected))
+
+        self.assertEqual([event.order for event in observed], [event.order for event in expected])
+        for event, expected_event in zip(observed, expected, strict=True):
+            self.assertIsNotNone(event.order)
+            self.assertAlmostEqual(event.wall_clock_ns, expected_event.wall_clock_ns, delta=10**9)
 
     def test_failover_after_crash_loses_and_repeats_nothing(self) -> None:
         self.addCleanup(self.cluster.start_nodes)

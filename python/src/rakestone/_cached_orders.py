@@ -1,9 +1,10 @@
 """One group's orders, by the ID of each of their requests."""
 
 from collections import deque
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 
-from .messages import Event, EventType, Order, OrderStatus
+from .messages import Event, EventType, Order, OrderStatus, StateImage
 
 RETAINED_ID_COUNT = 65_536
 """How many IDs of finished orders and completed requests stay in the index, for late events."""
@@ -58,8 +59,14 @@ class CachedOrders:
     def list_open_orders(self) -> list[Order]:
         return [entry.order for entry in self._open_entries.values()]
 
-    def load_order(self, order: Order) -> None:
-        """Add an order of the state image."""
+    def load_image(self, image: StateImage, venue_names: Mapping[int, str]) -> None:
+        for order in image.orders:
+            fields = order._asdict()
+            venue = venue_names.get(fields.pop("venue_id"), f"venue {order.venue_id}")
+            status = get_fill_status(order.quantity, order.filled_quantity)
+            self._load_order(Order(**fields, venue=venue, status=status))
+
+    def _load_order(self, order: Order) -> None:
         self.discard_request(order.order_id)
         self.discard_request(order.client_order_id)
         self._entries[order.order_id] = self._entries[order.client_order_id] = entry = _Entry(order)

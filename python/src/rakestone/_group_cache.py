@@ -2,10 +2,10 @@
 
 from collections import Counter
 
-from ._cached_orders import CachedOrders, get_fill_status
+from ._cached_orders import CachedOrders
 from ._risk_status import RiskStatus
 from .configuration import ClientConfiguration
-from .messages import Event, EventType, Order, Side, StateImage
+from .messages import Event, EventType, Side, StateImage
 
 _EXECUTION_TYPES = (EventType.FILLED, EventType.BUSTED)
 _ORDER_INDEX = Event._fields.index("order")
@@ -16,9 +16,7 @@ class GroupCache:
         self, group_id: int, configuration: ClientConfiguration, own_positions: Counter[tuple[str, str]]
     ) -> None:
         """All groups share `own_positions`, whose keys are an account and a symbol."""
-        self._venue_names = {
-            route.venue_id: name for name, route in configuration.routes.items() if route.group_id == group_id
-        }
+        self._venue_names = configuration.get_venue_names(group_id)
         self._own_positions = own_positions
         self.orders = CachedOrders()
         self.risk_status = RiskStatus(group_id, self._venue_names)
@@ -27,11 +25,7 @@ class GroupCache:
 
     def load_image(self, image: StateImage) -> None:
         self.account_positions = Counter({(row.account, row.symbol): row.position for row in image.positions})
-        for order in image.orders:
-            fields = order._asdict()
-            venue = self._venue_names.get(fields.pop("venue_id"), f"venue {order.venue_id}")
-            status = get_fill_status(order.quantity, order.filled_quantity)
-            self.orders.load_order(Order(**fields, venue=venue, status=status))
+        self.orders.load_image(image, self._venue_names)
 
     def apply_event(self, event: Event) -> Event:
         """Return the event with its order and wall-clock time."""

@@ -6,6 +6,7 @@ import struct
 
 from . import _wire
 from ._connection import ReplicaConnection
+from ._observed_orders import ObservedOrders
 from ._paths import PathSelector
 from ._pending import PendingRequests
 from ._risk_status import NOTICE_TYPES
@@ -30,6 +31,8 @@ class GroupSession:
     ) -> None:
         self.group_id = group_id
         self.stream = EventStream(group_id, secrets.randbits(62) + 1, options)
+        if configuration.key.is_read_only:
+            self.stream.observed = ObservedOrders(configuration.get_venue_names(group_id))
         self.pending = PendingRequests()
         self.day_end: ClientTerminatedError | None = None
         self._undelivered_events = undelivered_events
@@ -150,6 +153,10 @@ class GroupSession:
         if event.is_answer:
             self.pending.remove_answered(event.client_order_id)
             self._paths.handle_answer()
+        if observed := self.stream.observed:
+            if message_type == MessageType.NAMED_ACK_EVENT:
+                observed.add_request(event, body)
+            event = observed.apply_event(event)
         self._undelivered_events.append(cache.apply_event(event) if cache else event)
 
     def _handle_logon_frame(self, connection: ReplicaConnection, message_type: int, body: bytes) -> None:
@@ -161,6 +168,8 @@ class GroupSession:
                 self._paths.handle_answer()
             elif message_type == MessageType.JOURNAL_GENERATION:
                 self.stream.record_generation(body)
+            elif self.stream.observed and message_type == MessageType.WALL_CLOCK_OFFSET:
+                self.stream.observed.add_offset(body)
         elif cache and message_type in NOTICE_TYPES:
             self._undelivered_events += cache.risk_status.apply_notice(message_type, body)
         elif message_type != MessageType.SEND_WINDOW:  # This client does not shed, so the gateway denies its excess.

@@ -2,6 +2,7 @@
 
 from . import _wire
 from ._group_cache import GroupCache
+from ._observed_orders import ObservedOrders
 from ._wire import LogonFlags, MessageType
 from .errors import ClientTerminatedError, ProtocolError
 from .messages import Event, StateImage, TerminationReason
@@ -24,6 +25,7 @@ class EventStream:
         self._needs_image = options.resume_points is None
         self._partial_image = StateImage()
         self.cache: GroupCache | None = None
+        self.observed: ObservedOrders | None = None
         self.is_closed = False
         self.is_reading_history = False
         """Whether the cache receives the executions that precede its state image."""
@@ -70,6 +72,8 @@ class EventStream:
             flags |= LogonFlags.STATE_IMAGE
         if self.cache:
             flags |= LogonFlags.CACHE | (LogonFlags.EXECUTION_HISTORY if self._needs_image else 0)
+        elif self.observed:
+            flags |= LogonFlags.CACHE
         if grace_period_ms is not None:
             flags |= LogonFlags.CANCEL_ON_DISCONNECT
         body = _wire.LOGON.pack(
@@ -147,6 +151,8 @@ class EventStream:
             self._needs_image = False
             if self.cache:
                 self.cache.load_image(self.state_image)
+            elif self.observed:
+                self.observed.load_image(self.state_image)
 
     def _require_cache_point_in_history(self, logon_sequence: int) -> None:
         is_same_generation = self._is_reading_earlier_day or self.journal_generation == self._announced_generation

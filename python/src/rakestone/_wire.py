@@ -42,6 +42,8 @@ class MessageType(IntEnum):
     LIMITS_NOTICE = 32
     RISK_STATUS_END = 33
     SCOPE_LIMIT_NOTICE = 34
+    NAMED_ACK_EVENT = 35
+    WALL_CLOCK_OFFSET = 36
     JOURNAL_GENERATION = 40
     SEND_WINDOW = 41
     HELLO = 240
@@ -81,6 +83,8 @@ HALT_NOTICE = Struct("<24sHB?")
 LIMITS_NOTICE = Struct("<i24sHH")
 RISK_STATUS_END = Struct("<q")
 SCOPE_LIMIT_NOTICE = Struct("<qBB")
+WALL_CLOCK_OFFSET = Struct("<qq")
+NAMED_ACK_TERMS = Struct("<60x24s24sBB")
 VENUE_DETAILS = Struct("<qBBB")
 EVENT_LAYOUTS: dict[int, Struct] = {
     MessageType.ORDER_EVENT: Struct("<qqqqqqHBB"),
@@ -88,6 +92,7 @@ EVENT_LAYOUTS: dict[int, Struct] = {
     MessageType.NAMED_EXECUTION_EVENT: Struct("<qqqqqqHBBq24s24sB"),
     MessageType.DENIAL_EVENT: Struct("<qqqqqqHBBqqq?"),
     MessageType.REPLACE_EVENT: Struct("<qqqqqqHBBq"),
+    MessageType.NAMED_ACK_EVENT: Struct("<qqqqqqHBBq50x"),
 }
 
 _LIMIT_NAMES = (
@@ -107,6 +112,7 @@ _COMMON_FIELD_COUNT = 9
 _EXTENSION_DEFAULTS = tuple(Event._field_defaults.values())
 _DETAILS_INDEX = list(Event._field_defaults).index("venue_details")
 _NO_DENIAL = (0, 0, 0, False)
+_ORDER_ID_TYPES = frozenset({MessageType.REPLACE_EVENT, MessageType.NAMED_ACK_EVENT})
 
 
 def encode_frame(message_type: int, body: bytes = b"") -> bytes:
@@ -138,7 +144,7 @@ def _decode_extension(message_type: int, fields: tuple[Any, ...]) -> tuple[objec
     extension = fields[_COMMON_FIELD_COUNT:]
     if message_type == MessageType.DENIAL_EVENT:
         extension = (0, *extension)  # A denial has no execution_id.
-    elif message_type == MessageType.REPLACE_EVENT:
+    elif message_type in _ORDER_ID_TYPES:
         extension = (0, *_NO_DENIAL, *extension)
     elif message_type == MessageType.NAMED_EXECUTION_EVENT:
         execution_id, account, symbol, side = extension

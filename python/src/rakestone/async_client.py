@@ -40,9 +40,10 @@ class AsyncGatewayClient(BaseClient):
         strategy_id: int,
         options: ClientOptions | None = None,
         timeout_s: float = 10.0,
+        key_path: str | PathLike[str] | None = None,
     ) -> Self:
         """Return a client that has logged on to every group, or raise TimeoutError."""
-        client = cls(ClientConfiguration.read(configuration_path, strategy_id), options)
+        client = cls(ClientConfiguration.read(configuration_path, strategy_id, key_path), options)
         client._is_bounded = False
         try:
             await client._wait_until(client._has_started, timeout_s)

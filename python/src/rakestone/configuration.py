@@ -45,9 +45,13 @@ class ClientConfiguration:
     ca_path: Path | None = None
     """The PEM file of the trusted CAs. It is read only if an address uses TLS."""
 
+    def get_venue_names(self, group_id: int) -> dict[int, str]:
+        """Return the names of the group's venues, by venue ID."""
+        return {route.venue_id: name for name, route in self.routes.items() if route.group_id == group_id}
+
     @classmethod
-    def read(cls, path: str | PathLike[str], strategy_id: int) -> Self:
-        """Read cluster.toml and the strategy's key file."""
+    def read(cls, path: str | PathLike[str], strategy_id: int, key_path: str | PathLike[str] | None = None) -> Self:
+        """Read cluster.toml and `key_path`, by default the strategy's key in the key directory."""
         try:
             root = _Table("", tomllib.loads(Path(path).read_text(encoding="utf-8-sig")))
             accounts = root.find_table("strategies", "id", strategy_id).get_value("accounts", list)
@@ -63,7 +67,7 @@ class ClientConfiguration:
             tls = _parse_tls_mode(root.get_value("tls", str, "auto"))
         except (OSError, ValueError) as error:
             raise ConfigurationError(f"{path}: {error}") from error
-        key_path = key_directory / f"strategy-{strategy_id}.key"
+        key_path = key_path or key_directory / f"strategy-{strategy_id}.key"
         key = Key.read(key_path)
         if key.strategy_id != strategy_id:
             raise ConfigurationError(f"{key_path}: the key is for strategy {key.strategy_id}, expected {strategy_id}")

@@ -216,7 +216,7 @@ class Event(NamedTuple):
     side: Side | None = None
     venue_details: VenueDetails | None = None
     """None unless a FIX message caused the event."""
-    # Only with a cache.
+    # Only with a cache or an observer key.
     order: Order | None = None
     """The order after this event; None if there is none, or it has left the cache."""
     wall_clock_ns: int = 0
