@@ -59,6 +59,7 @@ See [order-cache.md](order-cache.md) and [risk-desk.md](risk-desk.md).
 
 - A feed of 3,000 prices, ten times a second, raised p99 from about 1.2 to 3 ms at 200,000 requests/s.
 - The cost of an order with tags or post-only is not measured.
+- A halt or limit notice has no time, and reaches only a client with a cache.
 - A drop copy's denials have no order, and its orders have no tags. Without a cache or an observer key, an event has neither its order nor its wall-clock time.
 
 ## Catching up after an outage
@@ -84,7 +85,7 @@ See [open-notional.md](open-notional.md), [strategy-limits.md](strategy-limits.m
 - In `per-venue`, an order that a client sends to another group after it has received `BUSTED` can be acked as if it had preceded the bust. The gateways alone
   [cannot prevent that](allocations.md#a-bust-in-another-group). A client that carried the overdraft could, for its own orders; that is not built.
 - With a limit on the open notional, a member group that has an unanswered overdraft and cannot reach the home group denies reducing orders too.
-- A strategy's shares are fixed too, and the breaker halts it only in the group whose share it exceeds.
+- A strategy's shares are fixed too, and the breaker halts it only in the group whose share it exceeds. A denial's cause calls the share the limit.
 - In `per-venue`, metrics, the live page and the firm's usage count unused position allocations as open notional. Near the firm's limit, those beyond the
   8,192 that one recall visits can deny an order that fits, and so can any of them for an account that does not span groups.
 - Setting the firm's open notional paused the engine for 59 ms with 990,000 positions, and enabling self-trade prevention for 239 ms with a million orders of one account, on a busy machine.

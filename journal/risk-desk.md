@@ -24,6 +24,9 @@ Valuing sells above the band's top would make revaluations rarer. It was not bui
 
 The price is that access is granted by strategy. [order-terms.md](order-terms.md#terms-in-acks) describes how its events get their orders.
 
+A denial's three stored words hold its amounts, and an ack's hold its terms. The order of a denial, or the tags of an ack, would therefore widen every event record on
+the order path, so only `audit export` has them. Observers with a trading key get no terms: version 2 refuses the logon flag that asks for them, and `events` must work during an upgrade.
+
 ## Latency
 
 `tools/risk-benchmarks` on an otherwise idle machine with 32 cores: 200,000 requests/s for 6 s, three alternating rounds. The feed moves all 3,000 symbols
