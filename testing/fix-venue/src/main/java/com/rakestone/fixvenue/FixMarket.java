@@ -22,8 +22,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -50,16 +48,13 @@ public final class FixMarket extends ApplicationAdapter {
     /** FIX has no epochs. */
     private static final long NO_EPOCH = 0;
 
-    private static final long MAX_LOCK_SPIN_NS = TimeUnit.MICROSECONDS.toNanos(100);
-
     /** Bounds how many requests of a session share one acquisition of the lock and one ledger write. */
-    private static final int MAX_BATCH_SIZE = 32;
+    private static final int MAX_BATCH_SIZE = 256;
 
-    private final Lock lock = new ReentrantLock();
     private final Map<SessionID, Integer> sessionIds = new HashMap<>();
     private final Map<Integer, ReportSender> senders = new TreeMap<>();
     private final Map<Integer, Throttle> throttles = new HashMap<>();
-    private final Map<Integer, Queue<FixRequest>> pendingRequests = new TreeMap<>();
+    private final Map<SessionID, Queue<FixRequest>> pendingRequests = new HashMap<>();
     private final OrderDirectory directory = new OrderDirectory();
     private final List<FixReport> uncommittedReports = new ArrayList<>();
     private final RequestParser parser;
@@ -90,7 +85,7 @@ public final class FixMarket extends ApplicationAdapter {
         options.sessions().forEach((sessionId, fixId) -> {
             sessionIds.put(fixId, sessionId);
             senders.put(sessionId, new ReportSender(() -> sessionLookup.apply(fixId), encoder));
-            pendingRequests.put(sessionId, new LinkedBlockingQueue<>());
+            pendingRequests.put(fixId, new LinkedBlockingQueue<>());
             throttles.put(sessionId, new Throttle(options.switches().maxRequestsPerSecond(), clock.nanoTime()));
         });
         // QuickFIX/J's store serves resends, so the state needs no history.
@@ -100,8 +95,8 @@ public final class FixMarket extends ApplicationAdapter {
         isRecovered = true;
     }
 
-    public void setSymbols(List<SymbolDefinition> symbols) {
-        runLocked(() -> market.setSymbols(symbols));
+    public synchronized void setSymbols(List<SymbolDefinition> symbols) {
+        market.setSymbols(symbols);
     }
 
     /** While {@code probe} is true for a session, its requests form a batch. {@link #advanceTime} processes what remains. */
@@ -116,6 +111,12 @@ public final class FixMarket extends ApplicationAdapter {
 
     /** Sends the background orders and the delayed reports that are due. QuickFIX/J's sessions must exist. */
     public void advanceTime() {
+        // A queued message that QuickFIX/J rejects reaches no callback, so it ends no batch.
+        for (SessionID fixId : sessionIds.keySet()) {
+            if (!hasQueuedMessages.test(fixId)) {
+                processBatch(fixId);
+            }
+        }
         applyChange(() -> {
             if (!isStopped) {
                 market.advanceTime(clock.nanoTime());
@@ -128,7 +129,9 @@ public final class FixMarket extends ApplicationAdapter {
 
     /** Sends every committed report. Afterwards only a request adds rows, and its reports are not delayed. */
     public void stopTrading() {
-        runLocked(() -> isStopped = true);
+        synchronized (this) {
+ isStopped = true;
+ }
         senders.values().forEach(sender -> sender.sendReports(Long.MAX_VALUE));
     }
 
@@ -144,6 +147,7 @@ public final class FixMarket extends ApplicationAdapter {
     @Override
     public void onLogout(SessionID fixId) {
         LOG.info("{} is disconnected", fixId);
+        processBatch(fixId);
         applyChange(() -> {
             if (!isStopped) {
                 market.onDisconnect(getSessionId(fixId));
@@ -152,34 +156,36 @@ public final class FixMarket extends ApplicationAdapter {
     }
 
     @Override
+    public void fromAdmin(Message message, SessionID fixId) {
+        processBatch(fixId);
+    }
+
+    @Override
     public void fromApp(Message message, SessionID fixId)
             throws FieldNotFound, IncorrectTagValue, UnsupportedMessageType {
-        FixRequest request = parser.parseRequest(message);
-        int sessionId = getSessionId(fixId);
-        Queue<FixRequest> requests = Objects.requireNonNull(pendingRequests.get(sessionId));
-        requests.add(request);
+        Queue<FixRequest> requests = getPendingRequests(fixId);
+        requests.add(parser.parseRequest(message));
         if (isStopped || requests.size() >= MAX_BATCH_SIZE || !hasQueuedMessages.test(fixId)) {
-            commitChange(() -> processRequests(sessionId, requests));
+            processBatch(fixId);
         }
     }
 
-    /** Commits {@code change} after every request that QuickFIX/J has delivered. */
-    private void applyChange(Runnable change) {
-        commitChange(() -> {
-            pendingRequests.forEach(this::processRequests);
-            change.run();
-        });
+    private void processBatch(SessionID fixId) {
+        Queue<FixRequest> requests = getPendingRequests(fixId);
+        if (!requests.isEmpty()) {
+            applyChange(() -> processRequests(getSessionId(fixId), requests));
+        }
     }
 
     /** Runs {@code change}, writes the ledger, and only then sends the reports. */
-    private void commitChange(Runnable change) {
+    private void applyChange(Runnable change) {
         Set<ReportSender> affectedSenders = new LinkedHashSet<>();
-        runLocked(() -> runUnlessFailed(() -> {
+        runLocked(() -> {
             state.setTimeNs(clock.nanoTime());
             change.run();
             ledger.commit();
             queueReports(affectedSenders);
-        }));
+        });
         long maxReportTimeNs = isStopped ? Long.MAX_VALUE : clock.nanoTime() - reportLatencyNs;
         affectedSenders.forEach(sender -> sender.sendReports(maxReportTimeNs));
     }
@@ -196,29 +202,8 @@ public final class FixMarket extends ApplicationAdapter {
         uncommittedReports.clear();
     }
 
-    private void runLocked(Runnable action) {
-        acquireLock();
-        try {
-            action.run();
-        } finally {
-            lock.unlock();
-        }
-    }
-
-    /** Spins first, because waking a thread can take longer than a batch holds the lock. */
-    private void acquireLock() {
-        long startTimeNs = System.nanoTime();
-        while (!lock.tryLock()) {
-            if (System.nanoTime() - startTimeNs > MAX_LOCK_SPIN_NS) {
-                lock.lock();
-                return;
-            }
-            Thread.onSpinWait();
-        }
-    }
-
     /** QuickFIX/J only logs an exception, so every later change repeats it instead of using half-updated state. */
-    private void runUnlessFailed(Runnable change) {
+    private synchronized void runLocked(Runnable change) {
         if (failure != null) {
             throw failure;
         }
@@ -275,6 +260,10 @@ public final class FixMarket extends ApplicationAdapter {
             uncommittedReports.add(
                     FixReport.create(row, currentRequest, orders, ledger.getNames(), directory.hasOrderArrived(row)));
         }
+    }
+
+    private Queue<FixRequest> getPendingRequests(SessionID fixId) {
+        return Objects.requireNonNull(pendingRequests.get(fixId));
     }
 
     private int getSessionId(SessionID fixId) {

@@ -57,10 +57,11 @@ public final class FixVenueProcess implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(FixVenueProcess.class);
     private static final String STORE_DIRECTORY_NAME = "fix-store";
     private static final int MEMORY_STORE_CAPACITY = 64 << 20;
+    private static final int TEMPORARY_STORE_CAPACITY = 4 << 20;
     private static final long BLOCK_TIMEOUT_MS = 2;
 
     /** A parsed message takes kilobytes of heap, which each collection copies, so a backlog stays in the socket. */
-    private static final int QUEUE_CAPACITY = 256;
+    private static final int QUEUE_CAPACITY = 512;
 
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
 
@@ -85,7 +86,7 @@ public final class FixVenueProcess implements AutoCloseable {
                 venue.address().toBindAddress(venue.bindHost()),
                 NodeTls.loadVenueCertificate(configuration, venue, LOG::warn),
                 venue.simulator().fixMemoryStore()
-                        ? FixVenueProcess::createMemoryStore
+                        ? id -> createMemoryStore(id, MEMORY_STORE_CAPACITY)
                         : new FileStoreFactory(storeSettings),
                 configuration.symbolsFile());
         LOG.info("Venue {} is listening for {} on {}", venueName, options.fix().getBeginString(), venue.address());
@@ -95,7 +96,7 @@ public final class FixVenueProcess implements AutoCloseable {
     /** Starts a venue on a free loopback port, with its messages in memory. */
     static FixVenueProcess startTemporary(FixVenueOptions options, Disk disk, Path symbolsFile) {
         InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-        return start(options, disk, address, Optional.empty(), FixVenueProcess::createMemoryStore, symbolsFile);
+        return start(options, disk, address, Optional.empty(), id -> createMemoryStore(id, TEMPORARY_STORE_CAPACITY), symbolsFile);
     }
 
     private static FixVenueProcess start(
@@ -228,9 +229,9 @@ public final class FixVenueProcess implements AutoCloseable {
         return filter;
     }
 
-    private static MessageStore createMemoryStore(SessionID sessionId) {
+    private static MessageStore createMemoryStore(SessionID sessionId, int capacityBytes) {
         try {
-            return new RecentMessageStore(MEMORY_STORE_CAPACITY);
+            return new RecentMessageStore(capacityBytes);
         } catch (IOException cause) {
             throw new UncheckedIOException("cannot create the store of " + sessionId, cause);
         }
