@@ -130,8 +130,8 @@ public final class FixMarket extends ApplicationAdapter {
     /** Sends every committed report. Afterwards only a request adds rows, and its reports are not delayed. */
     public void stopTrading() {
         synchronized (this) {
- isStopped = true;
- }
+            isStopped = true;
+        }
         senders.values().forEach(sender -> sender.sendReports(Long.MAX_VALUE));
     }
 

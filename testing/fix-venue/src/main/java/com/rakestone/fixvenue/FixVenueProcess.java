@@ -96,7 +96,13 @@ public final class FixVenueProcess implements AutoCloseable {
     /** Starts a venue on a free loopback port, with its messages in memory. */
     static FixVenueProcess startTemporary(FixVenueOptions options, Disk disk, Path symbolsFile) {
         InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-        return start(options, disk, address, Optional.empty(), id -> createMemoryStore(id, TEMPORARY_STORE_CAPACITY), symbolsFile);
+        return start(
+                options,
+                disk,
+                address,
+                Optional.empty(),
+                id -> createMemoryStore(id, TEMPORARY_STORE_CAPACITY),
+                symbolsFile);
     }
 
     private static FixVenueProcess start(
