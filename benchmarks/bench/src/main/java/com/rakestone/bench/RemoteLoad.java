@@ -41,7 +41,8 @@ public final class RemoteLoad {
             RunFiles files = new RunFiles(options, cleanup);
             files.describeInitialDelay().ifPresent(output);
             requireRoutes(files.getTrace(), configuration);
-            LoadRun load = cleanup.acquire(() -> files.startLoad(configurationFile, Runnable::run));
+            LoadRun load =
+                    cleanup.acquire(() -> files.startLoad(configurationFile, options.processes(), Runnable::run));
             load.awaitReady();
             startTime.ifPresent(load::awaitStartTime);
             long startTimeNs = load.startSending();
