@@ -17,7 +17,7 @@ final class ProxyConnection {
     /** Above the largest frame of any link, because {@link FrameFilter} forwards whole frames only. */
     private static final int BUFFER_CAPACITY = 1 << 20;
 
-    /** A read of this many bytes may have left a backlog, so no delay follows it. It is below a full TLS record. */
+    /** A read of this many bytes may have left a backlog, so no delay follows it. */
     private static final int LARGE_READ_LENGTH = 16_000;
 
     private final SocketChannel accepted;

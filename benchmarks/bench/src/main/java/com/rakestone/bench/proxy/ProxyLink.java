@@ -41,7 +41,8 @@ public final class ProxyLink implements AutoCloseable {
      * @param readInterval how long each direction collects bytes after a small write, which saves wakeups at both ends
      */
     public ProxyLink(InetSocketAddress destination, @Nullable Withholding withholding, Duration readInterval) {
-        this.readInterval = readInterval;
+        // A read from an SSLSocket returns one record, so an interval would limit the record rate.
+        this.readInterval = withholding != null && withholding.tls() != null ? Duration.ZERO : readInterval;
         this.destination = destination;
         this.withholding = withholding;
         try {
