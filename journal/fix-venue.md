@@ -12,7 +12,7 @@ because the package cache served none of its dictionary modules.
 
 | Question | Choice | Not chosen, and not built |
 |---|---|---|
-| Threads | One for each session. Matching and the ledger write hold one lock; decoding and encoding do not. | One trading thread behind a queue would batch ledger writes, but would encode every session's reports alone. |
+| Threads | One for each session. A batch of one session's requests is matched and written under one lock; decoding and encoding do not. | One trading thread behind a queue would batch ledger writes, but would encode every session's reports alone. |
 | Message store | QuickFIX/J's files by default. `bench` uses a ring of 64 MiB for each session, `fix_memory_store`. | Its memory store grows with the run. Its files would write every report to the disk that the journals sync. A store derived from the ledger would survive crashes exactly, but would replace the resend that we want to test. |
 | Unknown or finished order | A bitmap of every order ID, so that CxlRejReason 1 is exact | The book forgets finished orders. |
 
@@ -80,6 +80,56 @@ Takeovers at that rate, with `gateway.spin=off` and the third build. Promises 1 
 
 The acceptor has too little spare capacity to clear one fault's backlog before the next. The crash of 2,754 ms followed the start of the load, whose waits reached 3.9 s without a fault; the other four took
 80 to 115 ms until every session was open, and their longest waits, 550 to 828 ms, came while the gateway restarted on the same host. A restarted gateway needed up to 34 s to rejoin.
+
+### Spare capacity for takeovers
+
+A profile of the build above showed that the lock was a small part of the cost. The acceptors spent 30 of their 190 CPU seconds on one socket write for each
+report, and 32 more in G1. Most of their warm-up ran the gateway's code, which they never use. **A handover's 600 ms were the previous fault's backlog**: 3 s apart,
+handovers took 65 to 173 ms on that build. A freeze costs its whole duration, for which the venue holds the logon, up to 50 ms until the next logon attempt, and the recovery.
+
+| Build | Change | Its own effect |
+|---|---|---|
+| A | A MINA filter joins reports into one write. A session's queue holds 512 parsed messages instead of 10,000. G1 with a young generation of 256 MB. | Socket writes: 30 to 13 CPU seconds |
+| B | The serial collector. All 8 s of the warm-up exercise QuickFIX/J, with resends. | Alone at saturation, 0.8 s of pauses against G1's 8.9 s |
+| C | Each venue's sessions follow its rate (8, 4, 3 and 2 instead of 6 each), and accounts are balanced by their orders. The proxy reads a FIX link every 2 ms. The engine prefetches for FIX reports. | Not separated. Before, the longest wait was about 1 s in every second. Engine: 2.9 to 2.0 µs for each request. |
+| D | A session matches up to 32 requests for each acquisition of the lock, and sends its own reports | Alone, with six sessions: 220,000 to 320,000 requests/s |
+| E | Batches of 256 under a monitor, without the spin | Alone: 380,000 to 340,000. Chosen for hosts on which a wakeup takes milliseconds; that gain was not measured. |
+| F | The message rings are outside the heap. `bench` turns spinning off by itself. | Removes a pause of 423 ms at the start of the load |
+
+Every run with faults at 200,000 requests/s follows. Builds and simulations used up to 12 of the 32 vCPUs meanwhile. Gateways did not spin, except in run 7, and from run 3
+neither did the strategies. Runs 1, 2, 4 and 6 had a profiler. `WAIT` was the only violated check in all 148 million requests.
+
+| Run | Build | Faults; options | Seconds | Steal, ms/s: mean, highest | Takeovers | Longest wait, ms | Notes; waits in ms |
+|---|---|---|---|---|---|---|---|
+| 1 | Before | 3 handovers, 1 freeze | 20 | 412; 1,440 | 4 | **1,657** | At the start of the load |
+| 2 | A | The same | 20 | 2,580; 4,210 | 4 | **2,549** | Before the first fault |
+| 3 | B | `--chaos` | 60 | 1,397; 4,690 | 7 | **2,192** | Rejoins of 13 to 17 s |
+| 4 | C | `--chaos`; no affinity | 60 | 1,034; 3,930 | 16 | **1,823** | Stalls; otherwise 891 |
+| 5 | D | `--chaos`; watchdog, no affinity | 70 | 1,667; 5,710 | 10 | **1,562** | Stalls; otherwise 815. Rejoins of 4 to 9 s. |
+| 6 | D | 4 stalls of 880 ms; no affinity | 18 | 1,938; 3,750 | 4 | **1,511** | |
+| 7 | D | Freezes, partitions, handovers, isolations, 1 crash | 80 | 639; 3,190 | 46 | 850 | Median handover 271 |
+| 8 | D | The same | 50 | 1,219; 2,730 | 40 | 868 | Medians: handover 85, partition 394, freeze 585 |
+| 9 | D | Restarts and freezes; watchdog, spares | 100 | 1,045; 4,550 | 9 | **2,849** | A kill of all replicas, which is exempt; **1,188** at the freeze after it; **1,133** during a rejoin of 18 s |
+| 10 | E | `--chaos` | 90 | 1,870; 6,480 | 16 | **1,520** | Stalls; **1,083** during a rejoin; **1,035** at a freeze after an isolation |
+| 11 | F | As 7, with 5 restarts; no affinity | 90 | 1,107; 3,900 | 37 | **1,121** | A freeze after a partition. Acks waited up to 763. |
+| 12 | F | As 7, without the crash | 80 | 2,679; 10,580 | 47 | **1,784** | With about 90 runnable threads and little steal; acks waited up to 1,124. **1,312** at 6,600 ms/s of steal. |
+
+Three alternating pairs of `--duration 3 --set gateway.spin=off`, without faults, and one pair of `--duration 4 --set gateway.warm_up=off`:
+
+| Build | p99 to the venue, ms | Longest wait, ms | Steal, ms/s | Without the warm-up: p99, longest wait, steal |
+|---|---|---|---|---|
+| Before | 1,725; 2,897; 1,185 | 1,797; 3,183; 1,244 | 2,370; 387; 2,063 | 3,401; 3,891; 2,218 |
+| F | 19; 268; 17 | 78; 365; 43 | 687; 1,333; 157 | 1,992; 2,726; 7,448 |
+
+**`STALL_THEN_PAUSE` still breaks the limit.** Its proxy holds 60,000 requests and the old connection's close for up to 900 ms, so the watchdog cannot free the logon. The next
+logon then needs 280 to 480 ms to resend or cancel them, with the engine thread near 100%. Its profile is flat: no call site has over 4%.
+
+**Tried and not kept:**
+
+- An `EventHandlingStrategy` that runs a session on MINA's I/O thread took 15 instead of 23 µs for each request, because no parsed message crosses cores. It would replace QuickFIX/J's queue, whose behaviour at a disconnect is under test.
+- The JVM's default trap limits changed nothing.
+- No reserved CPUs: rejoins were mostly shorter, but the longest wait for an ack was 530 to 760 ms, against 230 to 380 in runs 3, 7, 8 and 10.
+- The read interval on a proxy that terminates TLS, where a read returns one record. At 4,000 requests/s, waits reached 1,783 and 17,593 ms (steal 1,848 and 204 ms/s). Without it they reached 843, and on the old build 835 (steal 151 and 106).
 
 ## reconcile
 

@@ -116,8 +116,8 @@ See [open-notional.md](open-notional.md), [strategy-limits.md](strategy-limits.m
 
 ## The FIX adapter
 
-- At 200,000 requests/s on one host, [takeovers broke the one-second limit](fix-venue.md#at-200000-requestss) with waits of up to 4 s, and a restarted gateway needed up to 34 s to rejoin.
-  The acceptors were near saturation. It was not run with the venues on their own machines.
+- At 200,000 requests/s, `STALL_THEN_PAUSE` of a primary [causes waits of 1.0 to 1.8 s](fix-venue.md#spare-capacity-for-takeovers). On a host that other work shared, so did some freezes and rejoins,
+  and a restarted gateway needed 4 to 18 s to rejoin. It was not run with the venues on their own machines.
 - No relay carries a FIX session. A path that accepts TCP connections and carries nothing keeps the session down without a handover.
 - A report with a value above 1,023 bytes, more than 256 fields, or a raw data field that contains the separator is a venue break.
 - A venue that needs over 3 s to answer during a recovery has its logon dropped and repeated.
