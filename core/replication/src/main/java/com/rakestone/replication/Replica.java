@@ -175,6 +175,11 @@ public final class Replica implements AutoCloseable {
         health.reachability.setImpaired(isImpaired);
     }
 
+    /** Sets the reason that a handover for an impairment logs. */
+    public void setImpairmentCause(String cause) {
+        health.setImpairmentCause(cause);
+    }
+
     /**
      * Reports the digest of the state after the entry at {@code index}. The replicas must report enough equal
      * indexes, and always the last applied one when no entry follows it. A primary accepts entries only once a peer has

@@ -27,6 +27,15 @@ public final class Handover {
     /** An impairment has a timeout of its own. This delay only lets the peers report one that has a common cause. */
     private static final long IMPAIRMENT_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    /** A standby with this mean lag has just replayed its journal in a cold JVM, or lacks CPU time. */
+    private static final long BUSY_MEAN_LAG_NS = TimeUnit.MILLISECONDS.toNanos(25);
+
+    /**
+     * How long an impairment must persist if the best standby is busy. A standby does no lookups, so it would show the
+     * same impairment only after the handover. A stalled thread still costs under one second. See journal/handovers.md.
+     */
+    private static final long BUSY_STANDBY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
     /** The time after a handover, or a failed attempt, in which no automatic handover starts. */
     public static final long HOLD_DOWN_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -42,6 +51,7 @@ public final class Handover {
     private final Deadline conditionDelay;
 
     private final Deadline impairmentDelay;
+    private final Deadline busyStandbyDelay;
 
     /** The backlog of a takeover slows the lookups of any new primary, so the longer delay applies until this expires. */
     private final Deadline takeoverBacklog;
@@ -64,9 +74,11 @@ public final class Handover {
         attemptDeadline = new Deadline(clock, options.failureTimeoutNs());
         conditionDelay = new Deadline(clock, CONDITION_DELAY_NS);
         impairmentDelay = new Deadline(clock, IMPAIRMENT_DELAY_NS);
+        busyStandbyDelay = new Deadline(clock, BUSY_STANDBY_DELAY_NS);
         takeoverBacklog = new Deadline(clock, HOLD_DOWN_NS);
         holdDown = new Deadline(clock, HOLD_DOWN_NS);
         conditionDelay.restart();
+        busyStandbyDelay.restart();
         takeoverBacklog.restart();
         if (takeover.detection().isHandover()) {
             holdDown.restart();
@@ -111,27 +123,42 @@ public final class Handover {
     private void startIfNeeded() {
         Peer standby = findBestStandby(Replica.NO_REPLICA);
         String reason = standby == null ? null : findReason(standby);
-        if (reason == null || !health.reachability.isImpaired() || !takeoverBacklog.isExpired()) {
+        boolean hasOwnImpairment = standby != null
+                && health.reachability.isImpaired()
+                && standby.reachability.isStrictlyMoreThan(health.reachability);
+        if (reason == null && !hasOwnImpairment) {
+            conditionDelay.restart();
+        }
+        if (!hasOwnImpairment) {
+            busyStandbyDelay.restart();
+        }
+        if (!hasOwnImpairment || !takeoverBacklog.isExpired()) {
             impairmentDelay.restart();
         }
-        if (standby == null || reason == null) {
-            conditionDelay.restart();
-        } else if (health.isShuttingDown()
-                || ((conditionDelay.isExpired() || impairmentDelay.isExpired()) && holdDown.isExpired())) {
+        if (standby == null) {
+            return;
+        }
+        boolean isDue = (conditionDelay.isExpired() || impairmentDelay.isExpired()) && holdDown.isExpired();
+        if (reason != null && (isDue || health.isShuttingDown())) {
             startAttempt(standby, reason);
+        } else if (isDue && (standby.heartbeat.meanLagNs() < BUSY_MEAN_LAG_NS || busyStandbyDelay.isExpired())) {
+            startAttempt(standby, health.getImpairmentCause());
         }
     }
 
+    /** Returns a reason other than an impairment to hand over to {@code standby}, or null. */
     private @Nullable String findReason(Peer standby) {
         if (standby.reachability.isStrictlyMoreThan(health.reachability)) {
-            if (health.reachability.isImpaired()) {
-                return "disk space is low, ID lookups are slow, or the event file or admin thread is stalled";
+            if (standby.reachability.getVenueCount() > health.reachability.getVenueCount()) {
+                return "the standby reaches more venues";
             }
-            return standby.reachability.getVenueCount() > health.reachability.getVenueCount()
-                    ? "the standby reaches more venues"
-                    : "the standby hears a strategy, and this replica hears none";
+            if (standby.reachability.areStrategiesConnected() && !health.reachability.areStrategiesConnected()) {
+                return "the standby hears a strategy, and this replica hears none";
+            }
         }
-        return log.lag.isLagging() ? "the state machine is lagging" : health.findProblem();
+        return log.lag.isLagging() && LagMeter.isSignificantlyLower(standby.heartbeat.lagNs(), log.lag.getLagNs())
+                ? "the state machine is lagging"
+                : health.findProblem();
     }
 
     private void startAttempt(Peer standby, String reason) {

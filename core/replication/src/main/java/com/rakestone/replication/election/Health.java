@@ -18,6 +18,7 @@ public final class Health {
     private final Journal journal;
     private final SnapshotDownload snapshotDownload;
     private final EntryDelay syncDelay = new EntryDelay();
+    private String impairmentCause = "the replica is impaired";
     private boolean isPipelineStalled;
     private boolean isDiskStalled;
     private boolean isShuttingDown;
@@ -50,6 +51,14 @@ public final class Health {
 
     boolean isPipelineStalled() {
         return isPipelineStalled;
+    }
+
+    public void setImpairmentCause(String cause) {
+        impairmentCause = cause;
+    }
+
+    String getImpairmentCause() {
+        return impairmentCause;
     }
 
     public boolean isHealthy() {

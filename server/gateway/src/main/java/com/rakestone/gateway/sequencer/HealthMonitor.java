@@ -9,6 +9,7 @@ import com.rakestone.transport.IntervalTimer;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.agrona.concurrent.NanoClock;
+import org.jspecify.annotations.Nullable;
 
 /** Tells the replica whether the other stages are running, and which venues and strategies they reach. */
 final class HealthMonitor {
@@ -64,11 +65,25 @@ final class HealthMonitor {
             historyStall.pollProgress(channels.history().progress, nowNs);
             adminIdleTickCount = channels.admin().progress.consumeProgress() ? 0 : adminIdleTickCount + 1;
             acceptorIdleTickCount = channels.admin().acceptorProgress.consumeProgress() ? 0 : acceptorIdleTickCount + 1;
-            replica.setImpaired(updateLookupHealth(nowNs)
-                    || historyStall.isStalled()
-                    || Math.max(adminIdleTickCount, acceptorIdleTickCount) > adminStallTickCount
-                    || storage.isDiskSpaceLow());
+            String impairmentCause = findImpairmentCause(updateLookupHealth(nowNs));
+            replica.setImpaired(impairmentCause != null);
+            if (impairmentCause != null) {
+                replica.setImpairmentCause(impairmentCause);
+            }
         }
+    }
+
+    private @Nullable String findImpairmentCause(boolean areLookupsSlow) {
+        if (storage.isDiskSpaceLow()) {
+            return "disk space is low";
+        } else if (adminIdleTickCount > adminStallTickCount) {
+            return "the admin thread is stalled";
+        } else if (acceptorIdleTickCount > adminStallTickCount) {
+            return "the acceptor thread is stalled";
+        } else if (historyStall.isStalled()) {
+            return "the event file thread is stalled";
+        }
+        return areLookupsSlow ? "ID lookups are slow" : null;
     }
 
     private boolean updateLookupHealth(long nowNs) {
