@@ -20,6 +20,7 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [Moving accounts between groups](account-moves.md)
 - [Orders that must not be sent any more](withheld-orders.md)
 - [Failover time](failover-time.md)
+- [Handovers in a busy group](handovers.md)
 - [Replication transport: TCP or Aeron UDP](replication-transport.md)
 - [Pacing writes on a saturated network](write-pacing.md)
 - [Two million requests a second in four groups](scale.md)
