@@ -21,3 +21,21 @@ The log record named four possible impairments, so that run's is unknown. It now
 | The longest failure timeout after a restart | Not built. In the one silence that was examined, the timeout had already adapted to 200 ms, and the primary answered the vote request 300 ms after that. |
 
 `BusyGroupHandoverTest` covers both rules in simulated time.
+
+## Every run
+
+`bench --rate 20000` with every process on four vCPUs of a shared machine, and `KILL_ALL` at 2 s for 1 s. About 100,000 requests were pending in the first run.
+The last four runs alternated, with `--set gateway.threads=pipelined`, beside another load test.
+
+| Build | Changes of primary after the restart's first election | Violations of the one-second limit |
+|---|---|---|
+| 8d141e1c, one order-path thread | One, for silence | 13,482 |
+| 8d141e1c | None | 0 |
+| With both rules | None | 0 |
+| 8d141e1c | None | 271 |
+| With both rules | One, for silence. Before the kill, a lagging primary handed over. | 9,734 |
+
+**No run reproduced the voluntary handovers after a restart, so none shows a gain.** The saturated group and the FIX runs were not repeated.
+
+**Wrong guess: the handovers are needed for the breach.** It occurs without any change of primary. In the first run, each gateway's C2 compiler used 53 to 60% of a CPU,
+and the primary's order path was 95% busy with 16% of one. Not tried: a lower priority for the compiler threads, and no warm-up on a standby until the backlog has cleared.

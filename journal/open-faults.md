@@ -13,7 +13,7 @@ Each was seen once. None lost or repeated an order.
 ## Found by the final promise check
 
 With no idle CPU time, orders waited up to 1,767 ms just after all three replicas had restarted, and the primary changed five times in 5 s.
-[promise-check.md](promise-check.md#the-failed-run) has the run. The last check on separate machines predates the latest FIX, logon and open-notional fixes.
+[promise-check.md](promise-check.md#the-failed-run) has the run. Handovers to a busy standby are now delayed, but on four vCPUs the limit is [also broken without them](handovers.md#every-run). The last check on separate machines predates the latest FIX, logon and open-notional fixes.
 
 ## Found on separate machines
 
@@ -29,7 +29,7 @@ With no idle CPU time, orders waited up to 1,767 ms just after all three replica
 
 See [tls.md](tls.md#latency-and-failover).
 
-- The longest wait after a primary's crash is about 19 ms longer with TLS: a median of 46 ms against 27. The cause is not established.
+- The longest wait after a primary's crash is about 19 ms longer with TLS: a median of 46 ms against 27. Most of that is the killed process's slower exit, whose cause is only partly known.
 - p99 at 200,000 requests/s was 1.15 times that of plaintext in three quiet rounds, whose own ratios were 0.82 to 1.43.
 - A FIX session makes its TLS handshake at the takeover, not in advance. Once, QuickFIX/J left a Logon over TLS unanswered after a crash, and the session was down for 3.2 s.
 - A command takes up to 0.5 s longer, so on a busy host `status` can exceed 2 s while a replica is frozen.

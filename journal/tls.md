@@ -74,7 +74,7 @@ to the venue, in µs. The waits are the longest of each fault, in ms. Each cell 
 | 4205 | 4; 5 | 435; 535 | 822; 929 | 14; 15 | 68, 69; 82, 70 | 24; 50 |
 
 In the three quiet rounds, the median p99 is 1,001 µs against 868: **1.15 times**, which is at the target and not clearly within it. Their own ratios are 0.82, 1.43 and 1.13.
-The median p50 is 1.18 times as high. Handovers and freezes are unchanged. **A crash costs about 19 ms more**, 46 against 27; the cause is not established.
+The median p50 is 1.18 times as high. Handovers and freezes are unchanged. **A crash costs about 19 ms more**, 46 against 27; see [below](#where-a-crashs-extra-time-goes).
 
 An earlier series without faults, 15 s for each run, says little because its host was saturated.
 
@@ -87,6 +87,34 @@ An earlier series without faults, 15 s for each run, says little because its hos
 | 4105 | 2,726; 1,592 | 1,462; 1,050 | 6,230; 5,014 |
 
 Plaintext was not timed against the commit before TLS. Its sockets are not wrapped, and a flush reads one more field.
+
+## Where a crash's extra time goes
+
+Most of it passes before a standby sees the connection close, so in the killed process's exit. Each value is one `bench --rate 50000` run with one `KILL`,
+on 20 vCPUs of a shared machine, in ms.
+
+| | Longest wait | Detection | Election, epoch start and reconciliation | The rest | Resident MiB in 4 KiB pages |
+|---|---|---|---|---|---|
+| Plaintext | 41, 40 | 26, 26 | 7, 7 | 8, 8 | 86 |
+| TLS | 56, 58, 47 | 32, 42, 32 | 8, 7, 7 | 15, 9, 8 | 98 |
+
+Sockets [close only after the memory is freed](failover-time.md#crash-detection-second-attempt). Of the 12 MiB, 9 are anonymous and 2 are the BoringSSL library, whose file is
+deleted. At 1 µs a page they explain about 3 ms; the remainder is not explained.
+
+| Wrong guess | A trace of the third TLS run showed |
+|---|---|
+| Handshakes at the takeover | None in the strategies, the venues or the one standby whose trace was read, until 280 ms after it |
+| Freeing the closed connections' engines on order-path threads | At most 0.6 ms for each thread |
+
+The class archive is 46 MiB of those pages, with and without TLS. `-XX:ArchiveRelocationMode=0` should leave them clean. It was not adopted, because four runs beside
+another load test were too noisy to show a gain. These are their detection times, which the failure timeout limits to about 60.
+
+| | Default | Without relocation |
+|---|---|---|
+| Plaintext | 42, 41, 54, 33 | 33, 59, 50, 47 |
+| TLS | 31, 42, 60, 60 | 28, 55, 32, 52 |
+
+Not tried: keeping the library's file (`-Dio.netty.native.deleteLibAfterLoading=false`), so that the exit frees no inode for it.
 
 ## Runs on the shared machine
 
