@@ -88,8 +88,10 @@ the fill had no strategy to go to. Such orders were also outside every limit and
 | OrderMassCancelRequest | Absent from FIX 4.2, and optional in 4.4 |
 | **Keep the fields of each order's cancel, and send it when the venue returns** | Chosen. It takes 60 bytes for each ID that an order may have at the venue. |
 
-The exposure is released once the venue has canceled each ID, or called it unknown or too late. A reopened day therefore works too. Any other answer, or none, repeats the cancel on the
-order's own day. On a later day it raises an alarm and releases the exposure, because a venue may refuse yesterday's IDs permanently.
+The exposure is released once the venue has canceled each ID, or called it unknown or too late. A reopened day therefore works too. Any other answer, or none, repeats the cancel.
+
+A venue may refuse yesterday's IDs permanently. On a later day, the first design therefore raised an alarm and released the exposure, which broke promise 3: the order could still fill.
+That is now a venue break, and only the venue's answer or `session resync` releases the order. The resync of another break does not count, because its operator may not know of the order.
 
 ### The daily reset
 
@@ -100,17 +102,19 @@ false break, was wrong: in the scenario test that order executes.
 Only a number that the venue has requested again can still be in an old socket after it is consumed. So the gateway starts no reset within 3 minutes of a
 connection whose slots were requested again; QuickFIX engines reject a message after 2. If the day's first order comes sooner, that day continues the old numbers, which the venue has just accepted.
 
-The reset also discarded any report that the venue made between the gateway's Logout and its next Logon. The reply has number 1 either way, so no alarm is possible.
+The reset also discarded any report that the venue made between the gateway's Logout and its next Logon. The reply has number 1 either way, so no number shows a loss.
 
 | Option | Verdict |
 |---|---|
 | Read until the venue's Logout | Shortens the interval, but leaves the reconnection in it |
 | **TestRequest, Heartbeat, then a Logon with ResetSeqNumFlag on the open connection** | Chosen. Every earlier report precedes the reply. A Logout, a Reject or 3 s without a reply falls back to a reset at the next logon. |
-| An alarm at each fallback | Daily at a venue that takes the flag only at a logon, and nearly always false |
+| **An alarm at each fallback** | Added later as `RECONCILIATION_NEEDED`. It is daily at a venue that takes the flag only at a logon, and nearly always false, but the loss was otherwise silent. |
+| A venue break at each fallback | Would stop such a venue's trading every morning |
 
 A gap before the reply cannot be requested again. It first discarded every later report silently; it is now a venue break, and those reports are booked.
 
 The default, `sequence_reset = "scheduled"`, sends the flag only for an operator's `session resync`, so it never had this interval.
+A scheduled reset of a detached session raises the alarm too, because its orders may have filled.
 
 ### Adding a venue, and the heap
 
@@ -118,6 +122,16 @@ The default, `sequence_reset = "scheduled"`, sends the flag only for an operator
 cannot decide that: its peers tell it only their versions.
 
 The session layer's tables count as 24 MiB, plus 1.3 MiB for each session. The default capacities with 16 sessions already needed 1,580 of 1,600 MiB, so the default heap is now 1,664 MiB.
+
+## Limits
+
+- A bust without an account and a symbol, or a correction, is a venue break if its fill is older than the last 131,072.
+- Once that table has evicted a row, an unknown fill or bust with PossResend is booked, and raises `RECONCILIATION_NEEDED`. An old one that the venue
+  repeats without a flag, against the documented requirement, is booked twice.
+- While a venue confirms nothing, only the last 16,384 slots keep a session message. Earlier ones become gap fills.
+- If a venue rejects a cancel as unknown and then accepts its order, against the documented requirement, that is a venue break, and an operator must cancel the order at the venue.
+- Where ExecIDs repeat within one session, day, side and symbol, a bust or correction takes the terms of the latest fill with that ID. If the venue
+  also repeats the earlier fill under a new MsgSeqNum, it is booked twice. Both break the documented requirement of unique ExecIDs.
 
 ## Cost to simulated sessions
 

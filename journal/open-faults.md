@@ -97,19 +97,11 @@ See [open-notional.md](open-notional.md), [strategy-limits.md](strategy-limits.m
 ## The FIX session layer
 
 - A restore cannot cancel the orders that only the venue knows, and recovers no day before the venue's last sequence reset.
-- With `sequence_reset = "logon"`, a venue that refuses the reset on the open connection, or a disconnect during it, causes a reset at the next logon. A bust or
-  correction that the venue makes in between is lost without an alarm. `reconcile` finds it.
 - A venue that resets its numbers on its own or insists on ResetSeqNumFlag, while it still reads a deposed primary's socket, can execute an order of the previous day that ended as unsent. Its check of SendingTime is the only protection.
 - With `sequence_reset = "logon"`, a deposed primary's delayed reset Logon that arrives after the day's first order is a break that needs `session resync`.
-- If a venue refuses or does not answer the cancel of a detached order of an earlier day, the order's exposure is released although it may still fill. An alarm names the order.
 - A spare session with open orders is held by a frozen primary, as its main session is.
-- A bust or correction without an account and a symbol is not booked if its fill is older than the last 131,072, and a fill repeated after that many is booked twice.
 - With a constant Account in `order_tags`, a restore does not book the fills of orders that the backup lacks. Their alarm names the order.
-- If a venue rejects a cancel as unknown and then accepts its order, against the documented requirement, that is a venue break, and an operator must cancel the order at the venue.
-- Where ExecIDs repeat within one session, day, side and symbol, a bust or correction takes the terms of the latest fill with that ID. If the venue
-  also repeats the earlier fill under a new MsgSeqNum, it is booked twice. Both break the documented requirement of unique ExecIDs.
 - If a venue rewrites the Account field, a restore books the fills of orders that the backup lacks under the venue's account name.
-- Slots from timers and ResendRequests have no bound while a venue confirms nothing.
 - Up to 32 KiB of encoded orders can leave after their deadline or a halt, behind a full socket.
 - The heap estimate omits 60 bytes for each order of a detached session, and for each request that a venue has confirmed but not answered.
 - A gap fill whose entry is lost at a takeover still waits for the report timeout if its cause was `possible_duplicates = "gap-fill"`, or a halt that has since ended.

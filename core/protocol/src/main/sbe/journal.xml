@@ -594,6 +594,7 @@
       <field name="price" id="15" type="int64"/>
       <field name="accountId" id="16" type="int32"/>
       <field name="symbolId" id="17" type="int32"/>
+      <field name="isPossibleResend" id="23" type="uint8"/>
     </group>
     <data name="venueOrderId" id="18" type="Text"/>
     <data name="venueExecutionId" id="19" type="Text"/>

@@ -22,6 +22,7 @@ import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.OutboundQueue.Phase;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.UnsupportedJournalException;
+import com.rakestone.engine.state.RecentExecutionTable;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.RequestRecord;
@@ -41,6 +42,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The session layer: numbers, gaps, timers, days and breaks. After a first logon, the next slot and number are 3. */
 class SequencedSessionTest {
@@ -385,6 +387,45 @@ class SequencedSessionTest {
         assertThat(fixture.getActiveAlarms()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void refusedOrInterruptedResetRaisesAnAlarmWhenItCompletes(boolean isRefused) {
+        startDailyReset();
+        if (isRefused) {
+            link.receive(LOGOUT, 0);
+        } else {
+            fixture.failOver();
+        }
+
+        link.nextInboundNumber = 1;
+        link.logOn();
+
+        assertThat(link.queue.getPhase()).isEqualTo(Phase.OPEN);
+        assertThat(fixture.getActiveAlarms()).containsExactly(Alarm.Kind.RECONCILIATION_NEEDED);
+        fixture.applyCommand(new Command.ClearBreaks());
+        assertThat(fixture.getActiveAlarms()).isEmpty();
+    }
+
+    @Test
+    void resetOnTheOpenConnectionRaisesNoAlarm() {
+        startDailyReset();
+        link.nextInboundNumber = 1;
+        link.receive(LOGON, 0);
+        assertThat(fixture.getActiveAlarms()).isEmpty();
+    }
+
+    @Test
+    void scheduledResetOfADetachedSessionRaisesAnAlarm() {
+        link.resetPolicy = SequenceResetPolicy.VENUE_SCHEDULE;
+        link.logOn();
+        fixture.submitOrder(buy(1, 10, 20));
+        detachSession();
+        link.connect();
+        link.nextInboundNumber = 1;
+        link.receive(LOGON, 0);
+        assertThat(fixture.getActiveAlarms()).contains(Alarm.Kind.RECONCILIATION_NEEDED);
+    }
+
     @Test
     void delayedResetBeforeTheFirstOrderNeedsNoOperator() {
         link.resetPolicy = SequenceResetPolicy.LOGON_FLAG;
@@ -522,7 +563,7 @@ class SequencedSessionTest {
     }
 
     @Test
-    void refusedCancelOfADetachedOrderIsRepeatedOnItsDayAndRaisesAnAlarmOnALaterOne() {
+    void refusedCancelOfADetachedOrderIsRepeatedAndKeepsItsExposureUntilAResync() {
         link.logOn();
         fixture.submitOrder(buy(1, 10, 20));
         detachSession();
@@ -535,9 +576,50 @@ class SequencedSessionTest {
 
         fixture.applyCommand(new Command.OpenDay(SECOND_DAY));
         refuseCancelAndAwaitTimeout();
-        assertThat(fixture.getExposure().workingNotional()).isZero();
+        assertThat(fixture.getExposure().workingNotional()).isEqualTo(200);
         assertThat(fixture.output.alarms)
                 .anyMatch(alarm -> alarm.detail().contains("could not cancel order 1 of strategy 1"));
+
+        fixture.applyCommand(new Command.ClearBreaks());
+        closeDay();
+        fixture.applyCommand(new Command.OpenDay(SECOND_DAY + 1));
+        link.takeMessages();
+        refuseCancelAndAwaitTimeout();
+        assertThat(fixture.engine.getTradingDay()).isEqualTo(SECOND_DAY + 1);
+        assertThat(link.takeMessages()).anyMatch(message -> message.endsWith("CANCEL 0 of 1"));
+        assertThat(fixture.getExposure().workingNotional()).isEqualTo(200);
+        assertThat(fixture.getActiveAlarms()).contains(Alarm.Kind.VENUE_BREAK);
+
+        fixture.applyCommand(new Command.ResyncSessions(1));
+        link.fireTimer(200);
+        link.fireTimer(200);
+        assertThat(fixture.getExposure().workingNotional()).isZero();
+        assertThat(fixture.getActiveAlarms()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void resyncOfAnotherBreakDoesNotReleaseADetachedOrder(boolean followsRefusal) {
+        link.logOn();
+        fixture.submitOrder(buy(1, 10, 20));
+        detachSession();
+        fixture.applyCommand(new Command.OpenDay(SECOND_DAY));
+        link.logOn();
+        if (followsRefusal) {
+            link.fireTimer(200);
+            refuseCancelAndAwaitTimeout();
+        }
+        link.receive(RESEND_REQUEST, 1);
+
+        fixture.applyCommand(new Command.ResyncSessions(1));
+        link.nextInboundNumber = 1;
+        link.logOn();
+        link.fireTimer(200);
+        refuseCancelAndAwaitTimeout();
+
+        assertThat(fixture.getExposure().workingNotional()).isEqualTo(200);
+        assertThat(fixture.engine.getSummary().alarms())
+                .anyMatch(alarm -> alarm.detail().endsWith("end them at the venue before 'session resync'"));
     }
 
     @Test
@@ -553,7 +635,7 @@ class SequencedSessionTest {
 
         refuseCancelAndAwaitTimeout();
 
-        assertThat(fixture.getExposure().workingNotional()).isZero();
+        assertThat(fixture.getExposure().workingNotional()).isEqualTo(400);
         assertThat(fixture.output.alarms)
                 .filteredOn(alarm -> alarm.detail().contains("could not cancel order"))
                 .hasSize(2);
@@ -564,6 +646,43 @@ class SequencedSessionTest {
         link.logOn();
         IntStream.range(0, 17_000).forEach(count -> link.receive(InboundType.TEST_REQUEST, 0));
         assertThat(link.takeMessages()).hasSize(16_384);
+    }
+
+    @Test
+    void venueThatConfirmsNothingKeepsItsOrdersAndOnlyTheLatestSessionMessages() {
+        link.logOn();
+        fixture.submitOrder(buy(1, 10, 20));
+        IntStream.range(0, 20_000).forEach(count -> link.receive(RESEND_REQUEST, 3));
+
+        List<String> messages = link.takeMessages();
+        assertThat(messages.stream()
+                        .filter(message -> message.endsWith("TEST_REQUEST"))
+                        .count())
+                .isEqualTo(16_384);
+        assertThat(messages).contains("3 NEW_ORDER 1 resent");
+        link.confirmSlots();
+        assertThat(link.queue.getConfirmedSlot()).isEqualTo(20_003);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"FILLED", "BUSTED"})
+    void possibleResendOfAnEvictedExecutionRaisesAnAlarm(InboundType type) {
+        tradeOneOrder();
+        receivePossibleResend(type, 1);
+        IntStream.rangeClosed(2, RecentExecutionTable.MAX_ROW_COUNT + 1)
+                .forEach(executionId -> link.receiveExecution(InboundType.FILLED, 1, executionId, 0, 1));
+        receivePossibleResend(type, 2);
+        assertThat(fixture.getActiveAlarms()).doesNotContain(Alarm.Kind.RECONCILIATION_NEEDED);
+
+        receivePossibleResend(type, 1);
+        assertThat(fixture.getActiveAlarms()).contains(Alarm.Kind.RECONCILIATION_NEEDED);
+    }
+
+    @Test
+    void bustOfAnUnknownFillWithoutItsTermsIsABreak() {
+        tradeOneOrder();
+        link.receive(InboundType.BUSTED, 1, message -> message.referencedExecutionId = 71);
+        assertThat(fixture.getActiveAlarms()).contains(Alarm.Kind.VENUE_BREAK);
     }
 
     @Test
@@ -712,6 +831,19 @@ class SequencedSessionTest {
             message.side = Side.BUY;
             message.unknownAccount = account;
             message.unknownSymbol = "NEW_SYMBOL";
+        });
+    }
+
+    private void receivePossibleResend(InboundType type, long executionId) {
+        link.receive(type, 1, message -> {
+            message.isPossibleResend = true;
+            message.executionId = executionId;
+            message.referencedExecutionId = executionId;
+            message.quantity = 1;
+            message.price = 20;
+            message.side = Side.BUY;
+            message.unknownAccount = "MAIN";
+            message.unknownSymbol = "XYZ";
         });
     }
 

@@ -23,6 +23,9 @@ public final class InboundMessage {
 
     public boolean isPossibleDuplicate;
 
+    /** The venue may have sent this execution before, under another number. */
+    public boolean isPossibleResend;
+
     /** The one value of a session message; see {@link InboundType}. */
     public long argument;
 
@@ -80,6 +83,7 @@ public final class InboundMessage {
         this.type = type;
         this.sequenceNumber = sequenceNumber;
         this.isPossibleDuplicate = isPossibleDuplicate;
+        isPossibleResend = false;
         argument = 0;
         tradingDay = 0;
         strategyId = 0;

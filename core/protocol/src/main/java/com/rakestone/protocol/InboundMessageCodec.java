@@ -82,7 +82,8 @@ public final class InboundMessageCodec {
                     .quantity(message.quantity)
                     .price(message.price)
                     .accountId(message.accountId)
-                    .symbolId(message.symbolId);
+                    .symbolId(message.symbolId)
+                    .isPossibleResend((short) (message.isPossibleResend ? 1 : 0));
         } else {
             encoder.termsCount(0);
         }
@@ -126,6 +127,7 @@ public final class InboundMessageCodec {
         message.price = terms.price();
         message.accountId = terms.accountId();
         message.symbolId = terms.symbolId();
+        message.isPossibleResend = terms.isPossibleResend() != 0;
     }
 
     private AsciiSequenceView wrapText(AsciiSequenceView view, DirectBuffer buffer) {

@@ -9,8 +9,8 @@ public record Alarm(Kind kind, String detail) {
     public static final String COLD_START_WAIT = "strategies wait for 'accept-journal' or an answer from ";
 
     /**
-     * A break ends after {@link Command.ResyncSessions}, the next three kinds with {@link Command.ClearBreaks}, and the
-     * others with their cause.
+     * A break ends after {@link Command.ResyncSessions}, the next three kinds and the last with
+     * {@link Command.ClearBreaks}, and the others with their cause.
      */
     public enum Kind {
         VENUE_BREAK,
@@ -20,7 +20,8 @@ public record Alarm(Kind kind, String detail) {
         OVER_LIMIT,
         SESSION_DOWN,
         LOW_DISK_SPACE,
-        HISTORY_IN_DOUBT
+        HISTORY_IN_DOUBT,
+        RECONCILIATION_NEEDED
     }
 
     /** A restore has no kind of its own, which earlier builds could not read. */

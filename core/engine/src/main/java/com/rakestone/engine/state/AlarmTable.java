@@ -18,7 +18,8 @@ public final class AlarmTable extends KeyedTable {
             Alarm.Kind.VENUE_BREAK,
             Alarm.Kind.MALFORMED_ENTRY,
             Alarm.Kind.PREVIOUS_DAY_EXECUTION,
-            Alarm.Kind.MOVED_ACCOUNT_EXECUTION);
+            Alarm.Kind.MOVED_ACCOUNT_EXECUTION,
+            Alarm.Kind.RECONCILIATION_NEEDED);
 
     AlarmTable() {
         super(LAYOUT, KINDS.size());

@@ -92,7 +92,17 @@ public final class Alarms {
     /** Emits an alarm for each execution, so that the log and {@code reconcile} list them all. */
     public void raiseUnbookedExecution(String execution) {
         raiseMalformedEntry(execution);
-        output.onAlarm(createEntryAlarm(Alarm.Kind.VENUE_BREAK, "not booked: " + execution));
+        emitBreakDetail("not booked: " + execution);
+    }
+
+    /** Emits one of the causes of a break, for the log. It does not stay active. */
+    public void emitBreakDetail(String detail) {
+        output.onAlarm(createEntryAlarm(Alarm.Kind.VENUE_BREAK, detail));
+    }
+
+    /** The positions may be wrong, and only the venue's own record can show whether they are. */
+    public void raiseReconciliationNeeded(int sessionId, String problem) {
+        raiseAlarm(Alarm.Kind.RECONCILIATION_NEEDED, state.sessions.describeSession(sessionId) + ": " + problem);
     }
 
     /** Emits an alarm for each execution, so that the log lists every correction. */

@@ -23,6 +23,9 @@ public final class DetachedOrderTable extends KeyedTable {
     /** The slot of the latest cancel; 0 if a cancel is due. */
     public static final Column SLOT = LAYOUT.addLong("slot");
 
+    /** A venue break has told the operator that the venue refused or ignored this order's cancel. */
+    public static final Column IS_REPORTED = LAYOUT.addFlag("is_reported");
+
     DetachedOrderTable() {
         super(LAYOUT, 0);
     }

@@ -60,6 +60,10 @@ public final class RecentExecutionTable extends KeyedTable {
         return row;
     }
 
+    public boolean hasEvictedRows() {
+        return group.isSet(GroupTable.LAST_EVICTED_EXECUTION);
+    }
+
     public boolean hasTerms(int row, VenueReport report) {
         return get(row, STRATEGY_ID) == report.strategyId
                 && get(row, QUANTITY) == report.quantity

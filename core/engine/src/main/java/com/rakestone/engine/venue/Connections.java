@@ -140,6 +140,7 @@ final class Connections {
     void raiseNumberingBreak(int sessionId, BreakCause cause, long number, String problem) {
         endConnection(sessionId);
         layers.setFlag(sessionId, HAS_NUMBERING_BREAK, true);
+        detachedOrders.clearReportedFlags(sessionId);
         services.alarms().endBreak(sessionId);
         services.alarms().raiseBreak(sessionId, cause, number, problem);
     }

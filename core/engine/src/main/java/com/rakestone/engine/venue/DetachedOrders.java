@@ -1,9 +1,9 @@
 package com.rakestone.engine.venue;
 
+import static com.rakestone.engine.state.DetachedOrderTable.IS_REPORTED;
 import static com.rakestone.engine.state.DetachedOrderTable.SLOT;
 import static com.rakestone.engine.state.DetachedOrderTable.TRADING_DAY;
 
-import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.DetachedOrderTable;
@@ -11,9 +11,11 @@ import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.OutboundSlotTable;
 import com.rakestone.engine.state.RequestTable;
 import com.rakestone.engine.state.SequencedSessionTable;
+import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OutboundMessage;
+import com.rakestone.protocol.sbe.BreakCause;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Reason;
 
@@ -93,29 +95,57 @@ final class DetachedOrders {
 
     /**
      * Repeats the refused or unanswered cancels up to {@code lastSlot}. A venue may refuse those of an earlier day
-     * permanently, so they raise an alarm instead.
+     * permanently, so they also raise a break, which lets the operator release them.
      */
     void expireCancels(int sessionId, long lastSlot) {
         int[] expiredRows = rows.streamSessionRows(sessionId)
                 .filter(row -> rows.isSet(row, SLOT) && rows.get(row, SLOT) <= lastSlot)
                 .toArray();
+        boolean hasNewRefusal = false;
         for (int row : expiredRows) {
-            if (rows.get(row, TRADING_DAY) == state.group.getTradingDay()) {
-                rows.set(row, SLOT, 0);
-            } else {
-                raiseAlarm(sessionId, row);
-                rows.deleteRow(row);
+            rows.set(row, SLOT, 0);
+            if (rows.get(row, TRADING_DAY) != state.group.getTradingDay() && !rows.isSet(row, IS_REPORTED)) {
+                reportOrder(sessionId, row);
+                hasNewRefusal = true;
             }
+        }
+        if (hasNewRefusal) {
+            raiseBreak(sessionId, lastSlot);
         }
     }
 
-    private void raiseAlarm(int sessionId, int row) {
+    /** With a resync, the operator states that the reported orders have ended at the venue. */
+    void deleteReportedOrders(int sessionId) {
+        int[] reportedRows = rows.streamSessionRows(sessionId)
+                .filter(row -> rows.isSet(row, IS_REPORTED))
+                .toArray();
+        for (int row : reportedRows) {
+            rows.deleteRow(row);
+        }
+    }
+
+    /** Another break has replaced the one that reported the orders, so its resync must not release them. */
+    void clearReportedFlags(int sessionId) {
+        rows.streamSessionRows(sessionId).forEach(row -> rows.setFlag(row, IS_REPORTED, false));
+    }
+
+    private void reportOrder(int sessionId, int row) {
+        rows.setFlag(row, IS_REPORTED, true);
         services.alarms()
-                .raiseAlarm(
-                        Alarm.Kind.MALFORMED_ENTRY,
-                        state.sessions.describeSession(sessionId) + " could not cancel order "
-                                + rows.getClientOrderId(row) + " of strategy " + rows.get(row, DetachedOrderTable.OWNER)
-                                + " from tradingDay " + rows.get(row, TRADING_DAY)
-                                + "; check the open orders at the venue");
+                .emitBreakDetail(state.sessions.describeSession(sessionId) + " could not cancel order "
+                        + rows.getClientOrderId(row) + " of strategy " + rows.get(row, DetachedOrderTable.OWNER)
+                        + " from tradingDay " + rows.get(row, TRADING_DAY));
+    }
+
+    /** Replaces an earlier break and withdraws its resync, which the operator requested without knowing of these orders. */
+    private void raiseBreak(int sessionId, long lastSlot) {
+        state.sessions.setFlag(sessionId, SessionTable.IS_RESYNC_REQUESTED, false);
+        services.alarms().endBreak(sessionId);
+        services.alarms()
+                .raiseBreak(
+                        sessionId,
+                        BreakCause.REPORTS_UNAVAILABLE,
+                        lastSlot,
+                        "the log lists detached orders that may be open; end them at the venue before 'session resync'");
     }
 }

@@ -60,7 +60,23 @@ final class InboundSequence {
         } else if (message.type == InboundType.LOGOUT && (awaitsLogon || layers.isLoggedOn(sessionId))) {
             applyLogout(sessionId, awaitsLogon);
         } else if (awaitsLogon ? message.type == InboundType.LOGON : layers.isLoggedOn(sessionId)) {
+            if (awaitsLogon && layers.isSet(sessionId, SequencedSessionTable.IS_RESET_PENDING)) {
+                reportResetBetweenConnections(sessionId);
+            }
             checkNumber(sessionId);
+        }
+    }
+
+    /**
+     * Such a reset discards what the venue has reported since the previous connection, and no number shows whether it
+     * had reported anything. A resync has the operator's consent to that.
+     */
+    private void reportResetBetweenConnections(int sessionId) {
+        if (layers.isSet(sessionId, SequencedSessionTable.LAST_REQUEST_DAY)
+                && !state.sessions.isSet(sessionId, SessionTable.IS_RESYNC_REQUESTED)) {
+            services.alarms()
+                    .raiseReconciliationNeeded(
+                            sessionId, "a sequence reset between two connections may have discarded reports");
         }
     }
 
@@ -237,6 +253,10 @@ final class InboundSequence {
                 && slots.isBetweenTradingDays(sessionId)) {
             connections.endConnection(sessionId);
             slots.restartNumbering(sessionId);
+            if (layers.hasResetPolicy(sessionId, SequenceResetPolicy.LOGON_FLAG)
+                    || state.sessions.isSet(sessionId, SessionTable.IS_DETACHED)) {
+                reportResetBetweenConnections(sessionId);
+            }
             // A deposed primary's reset has consumed number 1, so only another reset gives both sides the same numbers.
             layers.setFlag(
                     sessionId,

@@ -46,6 +46,7 @@ final class SequencedExecutions {
 
     private void applyFill() {
         int row = executions.findExecution(report);
+        checkPossibleResend(row);
         if (row == NO_ROW
                 || !executions.hasTerms(row, report)
                 || executions.get(row, RecentExecutionTable.CLIENT_ORDER_ID) != message.clientOrderId) {
@@ -56,6 +57,7 @@ final class SequencedExecutions {
     /** The trade cancel of an execution that is no longer recent is booked from its own fields. */
     private void applyBust() {
         int row = findReferencedExecution();
+        checkPossibleResend(row);
         if (executions.isSet(row, RecentExecutionTable.IS_BUSTED)) {
             return;
         }
@@ -93,6 +95,17 @@ final class SequencedExecutions {
         report.price = message.price;
         report.isCorrection = true;
         bookExecution(EventType.FILLED);
+    }
+
+    /** Once rows have been evicted, a missing {@code row} no longer proves that the execution is new. */
+    private void checkPossibleResend(int row) {
+        if (message.isPossibleResend && row == NO_ROW && executions.hasEvictedRows()) {
+            services.alarms()
+                    .raiseReconciliationNeeded(
+                            report.sessionId,
+                            message.type + " with executionId " + report.executionId
+                                    + " has PossResend, and may be booked twice");
+        }
     }
 
     /** Follows the corrections to the execution's latest version, whose ID it leaves in the report. */

@@ -91,6 +91,7 @@ public final class SessionResets {
     /** Numbers that contradict each other restart, with the operator's consent: the venue's unread reports are lost. */
     private void requestSessionResync(int sessionId) {
         sessions.setFlag(sessionId, IS_RESYNC_REQUESTED, true);
+        new DetachedOrders(services).deleteReportedOrders(sessionId);
         SequencedSessionTable layers = state.sequencedSessions;
         if (sessions.isSequenced(sessionId) && layers.isSet(sessionId, SequencedSessionTable.HAS_NUMBERING_BREAK)) {
             layers.setFlag(sessionId, SequencedSessionTable.HAS_NUMBERING_BREAK, false);

@@ -33,6 +33,9 @@ final class Slots {
     /** QuickFIX engines reject a message whose SendingTime is over 2 minutes old. */
     private static final long MAX_MESSAGE_AGE_NS = TimeUnit.MINUTES.toNanos(3);
 
+    /** Only this many of the latest slots keep a session message, which bounds the rows while a venue confirms nothing. */
+    private static final int SESSION_MESSAGE_WINDOW = 2 * MAX_UNCONFIRMED_COUNT;
+
     private final State state;
     private final EntryContext context;
     private final SequencedSessionTable layers;
@@ -52,7 +55,19 @@ final class Slots {
     /** Returns the slot's row. */
     int assignSlot(int sessionId, OutboundMessage.Type type, long argument) {
         layers.set(sessionId, SequencedSessionTable.LAST_SLOT_TIME_NS, context.journalTimeNs);
-        return rows.addSlot(sessionId, layers.add(sessionId, NEXT_SLOT, 1) - 1, type, argument, context.wallClockNs);
+        long slot = layers.add(sessionId, NEXT_SLOT, 1) - 1;
+        if (slot - SESSION_MESSAGE_WINDOW > layers.get(sessionId, CONFIRMED_SLOT)) {
+            removeSessionMessage(sessionId, slot - SESSION_MESSAGE_WINDOW);
+        }
+        return rows.addSlot(sessionId, slot, type, argument, context.wallClockNs);
+    }
+
+    /** The slot becomes a gap fill, as every session message does in a resend. */
+    private void removeSessionMessage(int sessionId, long slot) {
+        int row = rows.findRow(sessionId, slot);
+        if (!rows.isSet(row, OutboundSlotTable.REQUEST_NUMBER) && rows.getType(row) != OutboundMessage.Type.CANCEL) {
+            rows.removeSlot(sessionId, slot);
+        }
     }
 
     /** The TestReqID is the slot itself, so the Heartbeat tells how far the venue has read. */

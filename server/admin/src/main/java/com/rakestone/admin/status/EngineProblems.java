@@ -70,7 +70,8 @@ final class EngineProblems {
             case HISTORY_IN_DOUBT -> new Problem(CRITICAL, description, selectHistoryStep(alarm));
             case MOVED_ACCOUNT_EXECUTION ->
                 new Problem(CRITICAL, description, "correct the position, then " + clearCommand);
-            case MALFORMED_ENTRY -> new Problem(WARNING, description, "rakestone reconcile, then " + clearCommand);
+            case MALFORMED_ENTRY, RECONCILIATION_NEEDED ->
+                new Problem(WARNING, description, "rakestone reconcile, then " + clearCommand);
             case PREVIOUS_DAY_EXECUTION ->
                 new Problem(WARNING, description, "report it to settlement, then " + clearCommand);
         };

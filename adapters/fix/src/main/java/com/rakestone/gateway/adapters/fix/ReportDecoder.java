@@ -169,6 +169,7 @@ final class ReportDecoder {
     private InboundType decodeExecution(InboundType type, ReferenceSnapshot referenceData)
             throws InvalidFieldException {
         message.executionId = InboundMessage.toExecutionId(fields.getRequiredText(FIX42Tags.ExecID));
+        message.isPossibleResend = fields.hasFlag(FIX42Tags.PossResend);
         if (type != InboundType.FILLED) {
             message.referencedExecutionId = InboundMessage.toExecutionId(fields.getRequiredText(FIX42Tags.ExecRefID));
         }

@@ -64,6 +64,15 @@ class MessageDecoderTest {
         assertThat(message.reason).isEqualTo(reason);
     }
 
+    @Test
+    void executionKeepsItsPossResendFlag() {
+        String fields = "150=F|11=#1|17=A|32=1|31=1|";
+
+        assertThat(decodeMessage(createInbound("8", "97=Y|" + fields)).isPossibleResend)
+                .isTrue();
+        assertThat(decodeMessage(createInbound("8", fields)).isPossibleResend).isFalse();
+    }
+
     @ParameterizedTest
     @CsvSource(textBlock = """
             A, 98=0|108=1|,  LOGON,          0
