@@ -37,17 +37,6 @@ class BusyGroupHandoverTest extends GroupFixture {
         assertThat(group.runUntil(() -> !primary.replica.isPrimary())).isBetween(50, 70);
     }
 
-    /** When the handover delay ends, the standbys' lag is just below the limit of 500 ms. */
-    @Test
-    void standbyWithSimilarLagGetsNoHandover() {
-        primary.application.setStalled(true);
-        group.runWithLoad(225);
-        group.nodes.forEach(node -> node.application.setStalled(true));
-        group.runWithLoad(1000);
-
-        assertThat(getTakeoverCount()).isZero();
-    }
-
     private void lagAllReplicas() {
         group.nodes.forEach(node -> node.application.setStalled(true));
         group.runWithLoad(2000);

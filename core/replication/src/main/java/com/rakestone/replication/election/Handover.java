@@ -156,9 +156,7 @@ public final class Handover {
                 return "the standby hears a strategy, and this replica hears none";
             }
         }
-        return log.lag.isLagging() && LagMeter.isSignificantlyLower(standby.heartbeat.lagNs(), log.lag.getLagNs())
-                ? "the state machine is lagging"
-                : health.findProblem();
+        return log.lag.isLagging() ? "the state machine is lagging" : health.findProblem();
     }
 
     private void startAttempt(Peer standby, String reason) {
