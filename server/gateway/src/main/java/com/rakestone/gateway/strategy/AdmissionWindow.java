@@ -20,7 +20,10 @@ final class AdmissionWindow {
     /** Covers the network round trip and the client's delay between the answer to one run and the next run. */
     private static final int MAX_IDLE_TICK_COUNT = 2;
 
-    /** Denials delay every answer, so a logon that causes none gets one more request in flight for this many of them. */
+    /**
+     * Denials delay every answer, so a logon that causes none gets one more request in flight for this many of them. Only
+     * their excess over the stage's other requests counts, which bounds the extra requests of all logons together.
+     */
     private static final int DENIALS_PER_EXTRA_REQUEST = 16;
 
     private static final int TRADE = 0;
@@ -68,7 +71,8 @@ final class AdmissionWindow {
     }
 
     boolean hasCapacity(Request request) {
-        int extraCount = isDenying ? 0 : stage.inFlightDenialCount / DENIALS_PER_EXTRA_REQUEST;
+        int excessDenialCount = Math.max(0, stage.inFlightDenialCount - stage.inFlightTradeCount);
+        int extraCount = isDenying ? 0 : excessDenialCount / DENIALS_PER_EXTRA_REQUEST;
         return isDenial(request)
                 ? hasDenialCapacity()
                 : tradeCount < stage.inFlightLimit.getLimit(stage.inFlightTradeCount) + extraCount;
