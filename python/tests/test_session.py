@@ -45,7 +45,7 @@ class SessionTest(SessionTestCase):
         self.wait_for_round_trip(new_primary)
         self.assertEqual(self.client.resume_points[1].journal_generation, 8)
 
-    def test_send_window_of_an_overloaded_primary_is_ignored(self) -> None:
+    def test_order_beyond_the_send_window_is_not_shed(self) -> None:
         primary = self.connect_client()
         primary.send_frame(MessageType.SEND_WINDOW, (1).to_bytes(4, "little"))
         self.wait_for_round_trip(primary)
@@ -53,6 +53,19 @@ class SessionTest(SessionTestCase):
             submit_buy(self.client, client_order_id)
         self.wait_for_round_trip(primary)
         self.assertEqual(primary.request_ids, [5, 6])
+
+    def test_sixteen_pending_send_windows_refuse_orders_but_no_cancel(self) -> None:
+        primary = self.connect_client()
+        primary.send_frame(MessageType.SEND_WINDOW, _wire.SEND_WINDOW.pack(1))
+        self.wait_for_round_trip(primary)
+        for client_order_id in range(1, 17):
+            submit_buy(self.client, client_order_id)
+        with self.assertRaises(BackPressureError):
+            submit_buy(self.client, 17)
+        self.client.cancel_all(client_order_id=17)
+
+        self.wait_for_round_trip(self.promote_replica(1, epoch=4))
+        submit_buy(self.client, 18)
 
     def test_deposed_primary_is_ignored(self) -> None:
         old_primary = self.connect_client()

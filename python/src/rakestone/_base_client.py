@@ -293,11 +293,12 @@ class BaseClient:
             request_id = self._select_request_id(client_order_id)
             frame = encode_frame(message_type, layout.pack(request_id, *fields))
             pending_limit = self._options.max_pending_requests
-            if message_type in (MessageType.CANCEL_ORDER, MessageType.CANCEL_ALL):
+            is_cancel = message_type in (MessageType.CANCEL_ORDER, MessageType.CANCEL_ALL)
+            if is_cancel:
                 # The reserve keeps a flood of orders from blocking their cancels.
                 pending_limit += pending_limit // 8
             for session in sessions:
-                if len(session.pending) >= pending_limit:
+                if len(session.pending) >= pending_limit or (session.needs_back_pressure and not is_cancel):
                     raise BackPressureError(f"group {session.group_id} has {len(session.pending)} pending requests")
             for session in sessions:
                 session.pending.add_request(request_id, frame)

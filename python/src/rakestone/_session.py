@@ -18,6 +18,9 @@ from .errors import ClientTerminatedError, ProtocolError
 from .messages import Event, TerminationReason
 from .options import PREVIOUS_DAY, ClientOptions, ResumePoint
 
+# At least 200 ms of answers, which a client exceeds only if the gateway's denials do not keep up with it.
+_MAX_PENDING_WINDOW_COUNT = 16
+
 
 class GroupSession:
     def __init__(
@@ -53,6 +56,12 @@ class GroupSession:
         self._highest_epoch = 0
         self._logon_connection: ReplicaConnection | None = None
         self._is_logon_accepted = False
+        self._send_window = 0
+
+    @property
+    def needs_back_pressure(self) -> bool:
+        """Whether a further order would only delay the cancels behind it. This client does not shed."""
+        return self._is_logon_accepted and 0 < _MAX_PENDING_WINDOW_COUNT * self._send_window <= len(self.pending)
 
     @property
     def is_ready(self) -> bool:
@@ -164,6 +173,7 @@ class GroupSession:
         if not self._is_logon_accepted:
             if message_type == MessageType.LOGON_ACCEPTED and self.stream.accept_logon(self._epochs[connection], body):
                 self._is_logon_accepted = True
+                self._send_window = 0
                 self.pending.mark_all_unsent()
                 self._paths.handle_answer()
             elif message_type == MessageType.JOURNAL_GENERATION:
@@ -172,7 +182,9 @@ class GroupSession:
                 self.stream.observed.add_offset(body)
         elif cache and message_type in NOTICE_TYPES:
             self._undelivered_events += cache.risk_status.apply_notice(message_type, body)
-        elif message_type != MessageType.SEND_WINDOW:  # This client does not shed, so the gateway denies its excess.
+        elif message_type == MessageType.SEND_WINDOW:
+            (self._send_window,) = _wire.SEND_WINDOW.unpack(body)
+        else:
             self.stream.apply_image_frame(message_type, body)
 
     def _handle_logout(self, connection: ReplicaConnection, body: bytes) -> None:

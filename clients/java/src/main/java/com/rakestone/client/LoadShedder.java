@@ -22,6 +22,9 @@ final class LoadShedder {
     /** A run that ends below the highest ID needs a lookup in the gateway, so it is sent only after this delay. */
     private static final long MAX_RUN_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
+    /** At least 200 ms of answers, which a client exceeds only if the gateway's denials do not keep up with it. */
+    private static final int MAX_UNSHED_WINDOW_COUNT = 16;
+
     private static final long NO_ID = 0;
 
     private final PendingRequests requests;
@@ -63,6 +66,11 @@ final class LoadShedder {
 
     boolean hasRoomForOrder() {
         return sendWindow == 0 || requests.size() < sendWindow;
+    }
+
+    /** Returns whether a further request that cannot be shed would only delay the cancels behind it. */
+    boolean needsBackPressure() {
+        return sendWindow != 0 && requests.size() / MAX_UNSHED_WINDOW_COUNT >= sendWindow;
     }
 
     boolean isShedOrder(long clientOrderId) {
