@@ -13,7 +13,8 @@ import java.util.Optional;
  * add a component with a {@link Default}, and a row to docs/operating/configuration.md.
  *
  * @param failureTimeoutMs the silence after which a standby starts an election; 0 chooses it from the core count
- * @param maxOrderAgeMs a primary denies an older new order or replace; 0 for no limit
+ * @param maxOrderAgeMs a primary denies an older new order or replace; 0 for no limit. The default leaves 100 ms of
+ *     the one-second limit for the path from admission to the venue.
  * @param strategyThreads the number of strategy I/O threads; 0 chooses it from the core count
  * @param warmUp compiles the order path before the first order; automatically off with under two cores per gateway,
  *     where it competes with trading. Turn it on if the host is idle at start (journal/warm-up.md)
@@ -37,7 +38,7 @@ import java.util.Optional;
  */
 public record GatewaySettings(
         @Default("0") @Range(max = 60_000) int failureTimeoutMs,
-        @Default("1000") @Range(max = 3_600_000) int maxOrderAgeMs,
+        @Default("900") @Range(max = 3_600_000) int maxOrderAgeMs,
         @Default("'auto'") ThreadLayout threads,
         @Default("0") @Range(max = 64) int strategyThreads,
         @Default("'auto'") Toggle warmUp,

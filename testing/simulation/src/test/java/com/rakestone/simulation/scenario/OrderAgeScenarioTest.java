@@ -36,7 +36,7 @@ class OrderAgeScenarioTest extends ClusterScenario {
 
         assertThat(List.of(awaitOutcome(order), awaitOutcome(replace))).allSatisfy(denial -> {
             assertThat(denial.reason).isEqualTo(Reason.ORDER_TOO_OLD);
-            assertThat(denial.limitAmount).isEqualTo(1000);
+            assertThat(denial.limitAmount).isEqualTo(900);
             assertThat(denial.usedAmount).isBetween(1490L, 2100L);
         });
         assertArrivedOrders(restingOrder);
@@ -73,6 +73,17 @@ class OrderAgeScenarioTest extends ClusterScenario {
         healPartitionAfter(Duration.ofMillis(850));
 
         assertThat(awaitOutcome(order).type).isEqualTo(EventType.ACKED);
+    }
+
+    @Test
+    void orderThatASlowCommitWouldDelayBeyondOneSecondIsDenied() {
+        startUncheckedCluster();
+        cluster.setPartitioned(strategy, group.replicas(), true);
+        TraceRow order = sendOrder();
+
+        healPartitionAfter(Duration.ofMillis(920));
+
+        assertThat(awaitOutcome(order).reason).isEqualTo(Reason.ORDER_TOO_OLD);
     }
 
     @Test
