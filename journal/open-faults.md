@@ -46,9 +46,11 @@ See [retries.md](retries.md#slow-lookups) and [overload.md](overload.md).
 
 ## The start of an overload
 
-In the first 3 s, a flooding strategy's cancel of a working order waited 114 to 300 ms, and a quiet strategy 94 to 161 ms; the target is 100 ms. Later waits of up
-to 1,105 ms, with 230 denials of the quiet strategy in one run, are probably pauses of the load generator. A flood that cannot be shed, because
-its IDs are not consecutive or its client is Python's, can still fill the gateway's backlog memory, and its cancels then wait in the socket.
+In two of five floods on a shared host, a wait in the first 3 s exceeded the target of 100 ms: 170 ms for a cancel of a working order, and 178 ms for a quiet strategy.
+Neither cause is established. Later waits of up to 1,105 ms in earlier runs, with 230 denials of the quiet strategy in one, are probably pauses of the load generator.
+With a maximum age of 800 ms, the cancel in `OverloadScenarioTest` takes over 100 ms, 2 s into the flood. The cause is not established.
+A flood that cannot be shed had about 60% of the acks of one that can, on one order-path thread. Its cancels still wait in the socket if its client is of 0.2.0 or older.
+[overload.md](overload.md#what-is-queued-ahead-of-a-quiet-strategy) has these runs.
 With one order-path thread on 12 shared cores, three floods of 1,650,000 requests/s had 248,000, 157,000 and 690,000 acked a second. In the second, a generator
 fell 20 s behind. Lack of CPU is the likely cause; a client also sheds at most its limit of pending requests in each round trip.
 [overload.md](overload.md#every-run) has the runs.
@@ -75,7 +77,8 @@ See [order-cache.md](order-cache.md) and [risk-desk.md](risk-desk.md).
 With random IDs, 15% old retries and 900,000 working orders, two runs of three had waits of 2.1 s. [retries.md](retries.md#handovers-in-a-saturated-group) has those runs.
 
 With 1,500,000 requests/s offered for 5 s and a profiler attached, six runs of six ended with `FAILED`. Their longest latency to the venue was 1,006 to 1,028 ms,
-and their violations were not kept. [engine-thread-cost.md](engine-thread-cost.md) has the runs.
+and their violations were not kept. [engine-thread-cost.md](engine-thread-cost.md) has the runs. The maximum age now leaves 100 ms for the path to the venue,
+but those runs were not repeated. A longer stall after admission, or a late denial, still breaks the limit.
 
 ## Optional limits
 

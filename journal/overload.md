@@ -255,3 +255,52 @@ But an earlier cancel-all had caused 257 venue reports, which had strict priorit
 a real one 65,536, so a real gateway needs a burst of reports of that size, such as a long replay.
 
 While only the reserved part of the window is free, requests now get one entry for every three reports. A request causes at least one report, so a flood cannot keep the reserve full that way.
+
+# What is queued ahead of a quiet strategy
+
+## Causes
+
+A temporary trace printed each strategy stage's requests in flight at every tick.
+
+**The extra requests had no common bound.** A logon without denials got one more request in flight for every 16 denials of its stage. At the start of a flood the
+busiest logons fill the window of 16,384 denials, while the others have a backlog but no denial yet, so each got 1,024 more. In `single`, the requests that may trade
+rose from 7,700 to 58,000 at a limit of 128, and stayed above 33,000 for the next 0.9 s. Only the excess of the denials over those requests now counts.
+
+**A client that cannot shed ignored its window.** Sixty of them can queue 7.9 million requests, and the backlog holds under a million. Both clients now refuse
+new orders and replaces at 16 windows, which is at least 200 ms of answers. No other factor was tried. A strategy that queues its cancels behind its refused orders gains nothing.
+
+**The maximum age equalled the one-second limit.** It ends at admission, so orders reached the venue after up to 1,108 ms. The default is now 900 ms.
+
+| Other option | Assessment |
+|---|---|
+| A maximum age of 800 ms | Built first. It denies an order after a partition of 850 ms, which `OrderAgeScenarioTest` forbids. `OverloadScenarioTest`'s cancel also took over 100 ms in that build, for a reason that was not established. |
+| No extra requests | Not built. 128 in flight at a round trip of 30 ms are 4,300 requests/s, less than the quiet strategy sends. |
+| A backlog for every client's pending requests | Not built: about 900 MB. |
+| A fingerprint for each shed ID, so that its reuse gets `ID_CONFLICT` | Not built. It needs a stored value for each ID, which is the cost that shedding removes. |
+
+**Wrong guess: the first denials deoptimize the order path.** The JVM options compile every branch. The warm-up has no overload, so that code does start cold,
+but the requests in flight explain the waits. Its cost was not measured apart.
+
+## Every run
+
+Floods of 4 s from 60 strategies with Zipf rates, after 4 s of light load, with the gateway's default warm-up. The quiet strategy has its own process. Builds shared the host, at a load
+average of 17 to 28. Each row is one run; pairs are the first 3 s, and the last. The new builds have all three changes, with the stated maximum age. Back-pressure affects
+only the rows with gaps. The other two were not measured apart.
+
+| Layout, thousands/s | IDs | Build | Steal, ms/s | Acked | Quiet strategy's longest wait, ms | Cancel to its venue, ms | Latest order at its venue, ms |
+|---|---|---|---|---|---|---|---|
+| `single`, 1,800 | Consecutive | Before | 2,822 | 544 | 191; 49 | 273; 59 | 1,108 |
+| | | Before | 792 | 615 | 122; 45 | 161; 53 | 1,039 |
+| | | 800 ms | 282 | 595 | 61; 81 | 80; 64 | 717 |
+| | | 900 ms | 427 | 687 | 54; 58 | 84; 48 | 566 |
+| | With gaps | Before | 95 | 481 | 102; 73 | 4,212; 3,096 | 1,103 |
+| | | 800 ms | 195 | 396 | 178; 50 | 74; 27 | 758 |
+| `pipelined`, 3,600 | Consecutive | Before | 1,477 | 2,355 | 34; 22 | 65; 49 | 1,014 |
+| | | 800 ms | 3,545 | 1,909 | 90; 29 | 170; 39 | 409 |
+| | With gaps | Before | 607 | 1,658 | 119; 117 | 151; 148 | 1,023 |
+| | | 800 ms | 2,570 | 1,534 | 73; 58 | 89; 80 | 825 |
+
+No run had a takeover, a wrong answer or a denial of the quiet strategy. In `single` with gaps, the flood's own denials came up to 5.7 s after their intended time before, and 4.9 s after.
+
+`bench --rate 1500000 --duration 5` passed before the changes, without a profiler, with a longest wait of 288 ms. At 2,400,000/s for 4 s, the old build failed with a denial's
+wait of 1,168 ms, and the final one passed with 557 ms. The old build's run had eight times the steal, so that pair proves little.

@@ -433,7 +433,8 @@ public final class GatewayClient implements AutoCloseable {
         if (isClosed) {
             return SendResult.CLOSED;
         }
-        boolean isFull = session.isFull(isCancel) || (hasIdGap && !isCancel && session.getShedder().needsBackPressure());
+        boolean isFull = session.isFull(isCancel)
+                || (hasIdGap && !isCancel && session.getShedder().needsBackPressure());
         return isFull ? SendResult.BACK_PRESSURED : SendResult.QUEUED;
     }
 
