@@ -99,6 +99,7 @@ See [open-notional.md](open-notional.md), [strategy-limits.md](strategy-limits.m
 
 ## The FIX session layer
 
+- `simulate --venue-protocol fix --seed 865` ended with `NO_PROGRESS` on a build shortly before commit a2e39150: the cluster did not settle within 15 s. The cause is not established.
 - A restore cannot cancel the orders that only the venue knows, and recovers no day before the venue's last sequence reset.
 - A venue that resets its numbers on its own or insists on ResetSeqNumFlag, while it still reads a deposed primary's socket, can execute an order of the previous day that ended as unsent. Its check of SendingTime is the only protection.
 - With `sequence_reset = "logon"`, a deposed primary's delayed reset Logon that arrives after the day's first order is a break that needs `session resync`.
