@@ -99,10 +99,10 @@ See [open-notional.md](open-notional.md), [strategy-limits.md](strategy-limits.m
 
 ## The FIX session layer
 
-- `simulate --venue-protocol fix --seed 865` ended with `NO_PROGRESS` on a build shortly before commit a2e39150: the cluster did not settle within 15 s. The cause is not established.
 - A restore cannot cancel the orders that only the venue knows, and recovers no day before the venue's last sequence reset.
 - A venue that resets its numbers on its own or insists on ResetSeqNumFlag, while it still reads a deposed primary's socket, can execute an order of the previous day that ended as unsent. Its check of SendingTime is the only protection.
 - With `sequence_reset = "logon"`, a deposed primary's delayed reset Logon that arrives after the day's first order is a break that needs `session resync`.
+  On commit 3ad98d2a, `simulate --venue-protocol fix --seed 865` reaches this break, and fails with `NO_PROGRESS` because its operator does not resync.
 - A spare session with open orders is held by a frozen primary, as its main session is.
 - With a constant Account in `order_tags`, a restore does not book the fills of orders that the backup lacks. Their alarm names the order.
 - If a venue rewrites the Account field, a restore books the fills of orders that the backup lacks under the venue's account name.
