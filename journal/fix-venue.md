@@ -131,6 +131,32 @@ logon then needs 280 to 480 ms to resend or cancel them, with the engine thread 
 - No reserved CPUs: rejoins were mostly shorter, but the longest wait for an ack was 530 to 760 ms, against 230 to 380 in runs 3, 7, 8 and 10.
 - The read interval on a proxy that terminates TLS, where a read returns one record. At 4,000 requests/s, waits reached 1,783 and 17,593 ms (steal 1,848 and 204 ms/s). Without it they reached 843, and on the old build 835 (steal 151 and 106).
 
+### The final runs
+
+Commit 0425711c ran `bench --venue-protocol fix --rate 200000 --chaos` on an otherwise idle machine. No run was repeated. Of 514 faults, 352 caused a takeover;
+the target is 500. `WAIT` was the only violated check in 115 million requests.
+
+| Seed | Faults | Seconds | Steal, ms/s: mean; highest | Takeovers | Over one second | Median and longest wait, ms, with faults of standbys |
+|---|---|---|---|---|---|---|
+| 501 | Without restarts | 370 | 1,744; 6,350 | 281 | **2** | Freeze 522, 841; partition 343, **1,765**; handover 71, **2,051**; cut from a venue 358, 899; from the strategies 279, 390 |
+| 502 | Crashes, SIGTERM, wiped and old disks | 120 | 2,045; 6,270 | 12 | 0 | At most 214 |
+| 503 | As 501 | 60 | 534; 1,830 | 47 | **1** | Freeze 445, 875; partition 361, **2,332**; handover 58, 142 |
+| 504 | `STALL_THEN_PAUSE` | 25 | 7,791; 10,200 | 12 | **12** | 1,302, **2,087** |
+
+In 501, both waits are one episode, in which the shared disk took 50 to 93 ms for a synced write. The new primary then began a handover because its event file
+thread was stalled. That timed out, and its election disconnected every session again. The run denied 29,577 orders as too old.
+
+In 503, all 17 sessions had logged on 0.2 s after the fault's detection, and the last opened 2.04 s later. Only 2,795 requests were late, and the logs show no slow write.
+Two seconds are two retry intervals: a ResendRequest is repeated only after a whole interval without progress. So the venue's resend probably ended before the gap did.
+No message log was kept, so that is unconfirmed. Not built: a TestRequest after each ResendRequest, whose Heartbeat would reveal the remaining gap in one round trip.
+
+On a machine that ran nothing else, three alternating pairs of `--duration 3 --set gateway.spin=off` without faults measured all the changes together:
+
+| Build | p50 to the venue, ms | p99, ms | Steal, ms/s |
+|---|---|---|---|
+| 8d141e1c | 19; 12; 14 | 1,961; 687; 681 | 817; 30; 120 |
+| 0425711c | 3.8; 3.4; 4.3 | 32; 44; 30 | 73; 27; 363 |
+
 ## reconcile
 
 The ledger comparison merges by request number and report sequence, in constant memory. A FIX venue's records have neither. So executions

@@ -59,7 +59,7 @@ fell 20 s behind. Lack of CPU is the likely cause; a client also sheds at most i
 
 See [order-cache.md](order-cache.md) and [risk-desk.md](risk-desk.md).
 
-- A feed of 3,000 prices, ten times a second, raised p99 from about 1.2 to 3 ms at 200,000 requests/s.
+- An update of 3,000 prices is staged twice if a band rises, so a feed completes only about four a second. Its last step pauses the engine for about 0.6 ms.
 - The cost of an order with tags or post-only is not measured.
 - A halt or limit notice has no time, and reaches only a client with a cache.
 - A drop copy's denials have no order, and its orders have no tags. Without a cache or an observer key, an event has neither its order nor its wall-clock time.
@@ -93,8 +93,7 @@ See [open-notional.md](open-notional.md), [strategy-limits.md](strategy-limits.m
   8,192 that one recall visits can deny an order that fits, and so can any of them for an account that does not span groups.
 - Setting the firm's open notional paused the engine for 59 ms with 990,000 positions, and enabling self-trade prevention for 239 ms with a million orders of one account, on a busy machine.
 - An update of 30,000 prices still has a step of about 20 ms on that machine, probably the one that stores them.
-- Self-trade prevention doubles the engine's cost per entry.
-- With every optional limit enabled just before a load of 200,000 requests/s, p99 was 15 to 71 ms in five runs of six. The [likely cause](risk-desk.md#latency) was addressed, but not measured again.
+- Self-trade prevention adds about a third to the engine's cost per entry. With every optional limit and a feed, [p99 was 1.0 to 2.4 ms](risk-desk.md#after-the-warm-up), against 0.9 to 2.2.
 - The simulator only raises a band or an exchange rate, and then restores it. The checker keeps the lower values, so only the engine's tests show that the higher ones are applied.
 
 ## The FIX session layer
@@ -112,8 +111,8 @@ See [open-notional.md](open-notional.md), [strategy-limits.md](strategy-limits.m
 
 ## The FIX adapter
 
-- At 200,000 requests/s, `STALL_THEN_PAUSE` of a primary [causes waits of 1.0 to 1.8 s](fix-venue.md#spare-capacity-for-takeovers). On a host that other work shared, so did some freezes and rejoins,
-  and a restarted gateway needed 4 to 18 s to rejoin. It was not run with the venues on their own machines.
+- At 200,000 requests/s on one host, [15 of 352 takeovers broke the one-second limit](fix-venue.md#the-final-runs), and a restarted gateway needed up to 14 s to rejoin.
+  Twelve had 60,000 orders in doubt, and two met a slow disk. In one, **a session's recovery stalled for 2 s**, probably until its ResendRequest was repeated.
 - No relay carries a FIX session. A path that accepts TCP connections and carries nothing keeps the session down without a handover.
 - A report with a value above 1,023 bytes, more than 256 fields, or a raw data field that contains the separator is a venue break.
 - A venue that needs over 3 s to answer during a recovery has its logon dropped and repeated.

@@ -89,4 +89,4 @@ not disabled likewise. `RiskPropertyTest` compares the amount with a naive model
 | | All three limits of a strategy | 366, 307, 340 |
 | | `prevent_self_trades` | 707, 691, 631 |
 
-Self-trade prevention doubles the cost. The likely cause is that its rows are not prefetched.
+Self-trade prevention doubled the cost in these runs, before its rows were [prefetched](risk-desk.md#after-the-warm-up).
