@@ -147,8 +147,10 @@ In 501, both waits are one episode, in which the shared disk took 50 to 93 ms fo
 thread was stalled. That timed out, and its election disconnected every session again. The run denied 29,577 orders as too old.
 
 In 503, all 17 sessions had logged on 0.2 s after the fault's detection, and the last opened 2.04 s later. Only 2,795 requests were late, and the logs show no slow write.
-Two seconds are two retry intervals: a ResendRequest is repeated only after a whole interval without progress. So the venue's resend probably ended before the gap did.
-No message log was kept, so that is unconfirmed. Not built: a TestRequest after each ResendRequest, whose Heartbeat would reveal the remaining gap in one round trip.
+Two seconds are two retry intervals: a ResendRequest is repeated only after a whole interval without progress. So a resend probably began, and left the gap open.
+QuickFIX/J 2.3.1 can reorder a resend: its `send` holds no lock during the write, and MINA 2.1.4 encodes into one queue for each connection, which any sending thread drains.
+The gateway ignores every message after a skipped number. It now repeats its request at once if a resend has made progress and then skips one.
+`SequencedSessionTest` has that order of messages. No message log was kept, so it is unconfirmed that this run had it.
 
 On a machine that ran nothing else, three alternating pairs of `--duration 3 --set gateway.spin=off` without faults measured all the changes together:
 

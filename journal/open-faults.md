@@ -112,7 +112,7 @@ See [open-notional.md](open-notional.md), [strategy-limits.md](strategy-limits.m
 ## The FIX adapter
 
 - At 200,000 requests/s on one host, [15 of 352 takeovers broke the one-second limit](fix-venue.md#the-final-runs), and a restarted gateway needed up to 14 s to rejoin.
-  Twelve had 60,000 orders in doubt, and two met a slow disk. In one, **a session's recovery stalled for 2 s**, probably until its ResendRequest was repeated.
+  Twelve had 60,000 orders in doubt, and two met a slow disk. In one, **a session's recovery stalled for 2 s**, probably after a reordered resend. That case is fixed, but the cause is unconfirmed.
 - No relay carries a FIX session. A path that accepts TCP connections and carries nothing keeps the session down without a handover.
 - A report with a value above 1,023 bytes, more than 256 fields, or a raw data field that contains the separator is a venue break.
 - A venue that needs over 3 s to answer during a recovery has its logon dropped and repeated.

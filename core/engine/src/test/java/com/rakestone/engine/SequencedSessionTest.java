@@ -111,6 +111,25 @@ class SequencedSessionTest {
     }
 
     @Test
+    void reorderedResendIsRequestedAgainWithoutATimer() {
+        link.logOn();
+        link.connect();
+        link.nextInboundNumber = 9;
+        link.receive(LOGON, 0);
+        assertThat(link.takeMessages()).containsExactly("3 LOGON", "4 RESEND_REQUEST 3");
+
+        for (int number : new int[] {3, 5, 4, 6, 7, 8, 9}) {
+            link.receiveResent(number, GAP_FILL, number + 1);
+        }
+        assertThat(link.takeMessages()).containsExactly("5 RESEND_REQUEST 4", "6 RESEND_REQUEST 5");
+
+        link.receiveResent(4, GAP_FILL, 10);
+        link.receiveResent(5, GAP_FILL, 10);
+        link.confirmSlots();
+        assertThat(link.queue.getPhase()).isEqualTo(Phase.OPEN);
+    }
+
+    @Test
     void gapsInBothDirectionsCloseAndAStalledRequestIsRepeated() {
         link.logOn();
         fixture.submitOrder(buy(1, 10, 20));

@@ -95,6 +95,12 @@ final class Connections {
         startRetryInterval(sessionId);
     }
 
+    /** Returns whether a number has been consumed since the latest {@link #startRetryInterval}. */
+    boolean hasInboundProgress(int sessionId) {
+        return layers.get(sessionId, NEXT_INBOUND_NUMBER)
+                != layers.get(sessionId, SequencedSessionTable.RETRY_INBOUND_NUMBER);
+    }
+
     void startRetryInterval(int sessionId) {
         layers.set(sessionId, SequencedSessionTable.RETRY_TIME_NS, context.journalTimeNs);
         layers.set(sessionId, SequencedSessionTable.RETRY_INBOUND_NUMBER, layers.get(sessionId, NEXT_INBOUND_NUMBER));

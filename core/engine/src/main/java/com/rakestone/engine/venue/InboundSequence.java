@@ -134,6 +134,9 @@ final class InboundSequence {
             if (!layers.isSet(sessionId, GAP_END_NUMBER)) {
                 layers.set(sessionId, GAP_END_NUMBER, message.sequenceNumber);
                 connections.requestResend(sessionId);
+            } else if (message.isPossibleDuplicate && connections.hasInboundProgress(sessionId)) {
+                // The resend has skipped a number, so the rest of it is ignored. See journal/fix-venue.md.
+                connections.requestResend(sessionId);
             }
             return;
         }

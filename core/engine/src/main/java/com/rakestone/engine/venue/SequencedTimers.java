@@ -81,9 +81,7 @@ final class SequencedTimers {
 
     private void sendSessionMessages(int sessionId) {
         if (hasElapsed(sessionId, SequencedSessionTable.RETRY_TIME_NS, RETRY_INTERVAL_MS)) {
-            if (layers.isSet(sessionId, GAP_END_NUMBER)
-                    && layers.get(sessionId, SequencedSessionTable.NEXT_INBOUND_NUMBER)
-                            == layers.get(sessionId, SequencedSessionTable.RETRY_INBOUND_NUMBER)) {
+            if (layers.isSet(sessionId, GAP_END_NUMBER) && !connections.hasInboundProgress(sessionId)) {
                 connections.requestResend(sessionId);
             }
             if (layers.getPhase(sessionId) == Phase.RECOVERING
