@@ -427,3 +427,77 @@ These changed with the reset on an open FIX connection, the cancels of detached 
 | `VenueNode` | As strict: it catches only the injected crash, in one more read. |
 | `SharedLimitPropertyTest`, `RandomGroupTrading` | As strict: the old cases have the same random draws and conditions. |
 | `HistoryModel` | Stricter: it also compares venue details, and draws no further random number. |
+
+## The check after the last fixes of 0.3.0
+
+Seven runs of `tools/promise-check` ran one at a time on 18 vCPUs, and none was repeated. Steal and idle time are those vCPUs', from a run's start to the end of its checks.
+Run 9407 used 0c81cc03, which changes FIX resends, and the others 0425711c.
+
+| Seed | Run | Faults | Recorded answers; all arrivals | Longest wait (ms) | Steal, %: mean; highest second | Mean idle CPU, % | Result |
+|---|---|---|---|---|---|---|---|
+| 9301 | `shared`, pipelined, `--load-rate 20000` | 11 | 164,518; 478,858 | 95 | 8.0; 27.2 | 57.5 | Passed |
+| 9402 | `per-venue`, TLS | 11 | 200,210; 309,586 | 326 | 12.7; 31.4 | 46.4 | Passed |
+| 9403 | `shared`, TLS, FIX with spares | 9 | 167,476; 298,234 | 93 | 2.1; 16.2 | 56.1 | Passed |
+| 9404 | `per-account` | 11 | 169,392; 287,905 | 235 | 5.2; 19.2 | 56.5 | Passed |
+| 9405 | `per-venue`, FIX | 9 | 179,995; 291,751 | 212 | 5.0; 19.5 | 49.0 | Passed |
+| 9406 | Network namespaces, `shared`, `--rate 50000` | 8 | 218,371; 2,897,594 | 137; the load's 274 | 5.1; 20.9 | 53.3 | Passed |
+| 9407 | Network namespaces, `shared`, FIX, `--rate 20000` | 8 | 226,523; 1,158,713 | 235; the load's 698 | 11.1; 37.5 | 45.8 | Passed |
+
+Every run reached 100% of the notional and position limits, and detected its 13 inserted defects. The waits omit the exempt periods: 5.5 to 7.6 s for a group's kill,
+and 6 s for a FIX session after a freeze or a broken path.
+
+Run 9301 has the options of [the failed run](#the-failed-run), but **does not show that the failure is fixed**. Its CPUs were 57.5% idle instead of 4.6%,
+and the group's kill left about 37,000 requests pending instead of 87,350.
+
+The last two runs used `tools/multi-host-namespaces` with `--promise-check --duration 130 --fault-interval 12 --last-fault-time 96`, and gateways that did not spin.
+The script plans two load hosts and `--promise-check` permits one, so they also had `--load-hosts 192.0.2.5`. The unused sixth host then prints an error.
+
+| The load's longest wait (ms) | 9406 | 9407 |
+|---|---|---|
+| Before the first fault | 21 | 698 |
+| `PARTITION`; `ISOLATE_FROM_STRATEGIES` | 95; 216 | 249; 288 |
+| `ISOLATE_FROM_VENUE` | 134 | 3,342, exempt |
+| `PACKET_LOSS`; `KILL` | 117; 78 | 528; 72 |
+| `ISOLATE_EACH_FROM_VENUE`; `RELAY_THEN_PAUSE`; `RELAY_THEN_PARTITION` | 144; 275; 224 | |
+| `WIPE_DISK`; `TERMINATE`; `PAUSE` | | 60; 58; 3,080, exempt |
+
+### Findings outside the checks
+
+None loses an order or exceeds a limit. All were open on 0c81cc03.
+
+| Finding | Evidence |
+|---|---|
+| `config apply` can give a group a share of 0 of a strategy's limit, which `limits set` refuses. `StrategyLimitTransfers.setShares` has no such check. | A strategy with `--max-orders-per-second 1` gained a second group. The command succeeded without a warning, and the first group then denied its orders with a limit of 0. |
+| The guarantees say that a waiting FIX session's new orders are denied after one second. On a path that drops packets, that second starts only after the adapter's timeout of 3 s. | In 9407, `ISOLATE_FROM_VENUE` caused no `SESSION_DOWN` denial, and requests waited up to 3,342 ms. |
+| A Java client with decreasing IDs neither sheds nor gets the new back-pressure, because only a higher ID sets `hasIdGap`. | By reading |
+| In the test venue, `FixMarket.advanceTime` can take a request that `fromApp` has just queued. `fromApp` then returns before the ledger write, so a crash can leave a file store with the number of an unrecorded request. | By reading. It would fail a correct gateway. |
+
+### Promises that these runs do not cover
+
+| Promise | Gap |
+|---|---|
+| 1. Two replicas have synced an acked order. | A client cannot observe that, and a kill keeps unsynced writes. No run had a power loss. |
+| 3. Risk limits | Only an account's gross notional, position and rate limits. No open notional, and no limit of a strategy or the firm. |
+| 5. One second | On loopback, the load's waits are not checked, and the load ends after 50 s. In 9402 and 9403, it had no wait from the group's kill. |
+| Any combination of faults | One fault at a time, beside the operator's commands. No one-way partition, clock jump, venue crash, or slow, full, old or corrupted disk. |
+| FIX sessions | No watchdog. Nothing requires a `SESSION_DOWN` denial, or that a spare takes new orders, within the exemption. |
+| The README's rates and latencies | The load was at most 28,000 requests/s. |
+
+### Fault tests changed since 8d141e1c
+
+The verdicts are by reading.
+
+| Test | Verdict |
+|---|---|
+| `SeedRun`, `HistoryCheck` (4b7994cc) | Stricter: only the flooding strategy is exempt while its backlog drains, and `LATE_EVENT` applies to it afterwards. |
+| `ScopeLimitChanges` (db9d7b06) | Stricter: a group is held to its share. The expected shares come from the product's `LimitShares`, but their sum is checked separately. A group that gains the strategy is held only to the whole limit, as before. |
+| The proxy's read interval (b8dd9ace, 4ec11f5f) | As strict: it only delays bytes, the delay counts as a wait, and a partition still holds every read. `ProxyLinkTest` no longer covers an interval of 0, which every other link uses. |
+| The FIX venue's batches and joined reports | As strict: an arrival's time is taken when it is matched, the ledger is written before a report, and the byte stream is unchanged. Only the memory store batches, so these seven runs did not. |
+| The FIX venue's queue of 512 | The same checks, but **narrower**: at a disconnect, QuickFIX/J holds at most 512 of the old primary's messages instead of 10,000. |
+| `bench` with FIX, as a whole | The same limits, but an **easier workload**: a faster venue, fewer wakeups, balanced sessions and no spinning. Its shorter waits are not the gateway's gain alone. |
+| `OrderAgeScenarioTest` | As strict: the expected limit follows the default, 850 ms must still trade, and 920 ms must be denied. The new case has a partition, not the slow commit in its name. |
+| `SequencedSessionTest`, two refused cancels (a2e39150) | Stricter: the exposure must stay reserved, in one case until a resync, and the alarms' assertions remain. |
+| `WaitCheck`, with a maximum age of 900 ms | Almost as strict: an order denied as too old waits until the group's next acked order arrives. That order may be for a faster venue. In the second after an exemption, such a denial is exempt, now from 900 ms. |
+| `tools/promise-check`, with that age | **Weaker by up to 100 ms.** A denial ends its wait, and `check_refusals` measures only to the last denial. An order that was acked at 950 ms and arrived at 1,050 ms failed; it is now denied at 950 ms, and passes. `MAX_ORDER_AGE_NS` is also still one second. |
+
+The last gap hid nothing here. In all seven records, every `ORDER_TOO_OLD` outcome overlaps a group's kill, and `check_late_orders` also passes with 900 ms.
