@@ -15,6 +15,14 @@ Each was seen once. None lost or repeated an order.
 With no idle CPU time, orders waited up to 1,767 ms just after all three replicas had restarted, and the primary changed five times in 5 s.
 [promise-check.md](promise-check.md#the-failed-run) has the run. Handovers to a busy standby are now delayed, but on four vCPUs the limit is [also broken without them](handovers.md#every-run). The last check on separate machines predates the latest FIX, logon and open-notional fixes.
 
+These came from the last check's review:
+
+- `config apply` can give a group a share of 0 of a strategy's limit without a warning, as with a rate of 1 and two groups. That group then denies the strategy's orders.
+- A Java client with decreasing IDs neither sheds nor applies the send window's back-pressure.
+- In the test venue, `FixMarket.advanceTime` can take a request that `fromApp` has just queued, so a crash can leave a file store with the number of an unrecorded request.
+- On a broken path to a FIX venue, orders waited 3,342 ms without a `SESSION_DOWN` denial, because the adapter's timeout is 3 s.
+- `tools/multi-host-namespaces --promise-check` needs `--load-hosts 192.0.2.5`.
+
 ## Found on separate machines
 
 [packet-loss.md](packet-loss.md#every-run) has the runs.

@@ -501,3 +501,4 @@ The verdicts are by reading.
 | `tools/promise-check`, with that age | **Weaker by up to 100 ms.** A denial ends its wait, and `check_refusals` measures only to the last denial. An order that was acked at 950 ms and arrived at 1,050 ms failed; it is now denied at 950 ms, and passes. `MAX_ORDER_AGE_NS` is also still one second. |
 
 The last gap hid nothing here. In all seven records, every `ORDER_TOO_OLD` outcome overlaps a group's kill, and `check_late_orders` also passes with 900 ms.
+The checker now has that age, and a wait that ends in such a denial is a violation.

@@ -17,7 +17,7 @@ INBOUND_COLUMNS = ("type", "session", "epoch", "strategy", "client_order_id")
 EXECUTION_SIGNS = {"FILLED": 1, "BUSTED": -1}
 REFUSAL_REASONS = ("SESSION_DOWN", "ORDER_TOO_OLD", "ALLOCATION_UNAVAILABLE", "CAPACITY", "VENUE_BREAK")
 SHED_REASONS = (Reason.ORDER_TOO_OLD, Reason.UNKNOWN_ORDER)
-MAX_ORDER_AGE_NS = SECOND_NS
+MAX_ORDER_AGE_NS = SECOND_NS * 9 // 10
 SEND_DEADLINE_NS = 3 * SECOND_NS
 EXPECTED_TERMINATIONS = ("WRONG_TRADING_DAY", "KEY_REVOKED", "REFUSED")
 
@@ -230,9 +230,10 @@ def list_waits(history: History) -> Iterator[tuple[int, Request]]:
 
 
 def check_waits(history: History) -> Iterator[str]:
-    """Promise 5: no request waits for more than one second."""
+    """Promise 5: no request waits for more than one second, or until it is denied for its age."""
     for wait_ns, request in list_waits(history):
-        if wait_ns > SECOND_NS:
+        is_expired = request.answer and request.answer.reason is Reason.ORDER_TOO_OLD
+        if wait_ns > (MAX_ORDER_AGE_NS if is_expired else SECOND_NS):
             yield f"a wait of {wait_ns // 10**6} ms for {request}"
 
 
