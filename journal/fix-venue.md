@@ -133,8 +133,8 @@ logon then needs 280 to 480 ms to resend or cancel them, with the engine thread 
 
 ### The final runs
 
-Commit 0425711c ran `bench --venue-protocol fix --rate 200000 --chaos` on an otherwise idle machine. No run was repeated. Of 514 faults, 352 caused a takeover;
-the target is 500. `WAIT` was the only violated check in 115 million requests.
+Commit 0425711c, and for the last run 0c81cc03, ran `bench --venue-protocol fix --rate 200000 --chaos` on an otherwise idle machine. No run was repeated. Of 748 faults, 502 caused a takeover.
+`WAIT` was the only violated check in 158 million requests.
 
 | Seed | Faults | Seconds | Steal, ms/s: mean; highest | Takeovers | Over one second | Median and longest wait, ms, with faults of standbys |
 |---|---|---|---|---|---|---|
@@ -142,6 +142,7 @@ the target is 500. `WAIT` was the only violated check in 115 million requests.
 | 502 | Crashes, SIGTERM, wiped and old disks | 120 | 2,045; 6,270 | 12 | 0 | At most 214 |
 | 503 | As 501 | 60 | 534; 1,830 | 47 | **1** | Freeze 445, 875; partition 361, **2,332**; handover 58, 142 |
 | 504 | `STALL_THEN_PAUSE` | 25 | 7,791; 10,200 | 12 | **12** | 1,302, **2,087** |
+| 505 | As 501 | 215 | 2,659; 11,520 | 150 | **1** | Freeze 492, **1,000.1** for one request; partition 348, 508; handover 82, 417 |
 
 In 501, both waits are one episode, in which the shared disk took 50 to 93 ms for a synced write. The new primary then began a handover because its event file
 thread was stalled. That timed out, and its election disconnected every session again. The run denied 29,577 orders as too old.

@@ -49,6 +49,7 @@ See [tls.md](tls.md#latency-and-failover).
 See [retries.md](retries.md#slow-lookups) and [overload.md](overload.md).
 
 - While the lookup of a replace's ID waits for the disk, so do the strategy's replaces of older orders, without a limit.
+- By reading, a sent cancel of a shed order can overtake its run in the gateway's backlog, which knows only the run's last ID. If the strategy then crashes before the run is journaled, its next instance can resend that order.
 - A shed ID has no fingerprint. An order that reuses it with other fields gets the denial, not `ID_CONFLICT`.
 - For a client of 0.2.0, a sudden and constant network delay counts as age for only 0.1 s, because it looks like a suspension.
 
@@ -119,7 +120,7 @@ See [open-notional.md](open-notional.md), [strategy-limits.md](strategy-limits.m
 
 ## The FIX adapter
 
-- At 200,000 requests/s on one host, [15 of 352 takeovers broke the one-second limit](fix-venue.md#the-final-runs), and a restarted gateway needed up to 14 s to rejoin.
+- At 200,000 requests/s on one host, [16 of 502 takeovers broke the one-second limit](fix-venue.md#the-final-runs), and a restarted gateway needed up to 14 s to rejoin.
   Twelve had 60,000 orders in doubt, and two met a slow disk. In one, **a session's recovery stalled for 2 s**, probably after a reordered resend. That case is fixed, but the cause is unconfirmed.
 - No relay carries a FIX session. A path that accepts TCP connections and carries nothing keeps the session down without a handover.
 - A report with a value above 1,023 bytes, more than 256 fields, or a raw data field that contains the separator is a venue break.

@@ -304,3 +304,9 @@ No run had a takeover, a wrong answer or a denial of the quiet strategy. In `sin
 
 `bench --rate 1500000 --duration 5` passed before the changes, without a profiler, with a longest wait of 288 ms. At 2,400,000/s for 4 s, the old build failed with a denial's
 wait of 1,168 ms, and the final one passed with 557 ms. The old build's run had eight times the steal, so that pair proves little.
+
+## An amendment ahead of its shed order
+
+`simulate --seed 12000017430` failed with `OVERTAKEN_ORDER` on 0c81cc03. The overload ended while seven shed orders were in a run that was not queued yet. A replace of one of them
+was sent and denied with `UNKNOWN_ORDER`. The run never arrived, the next logon sent the seven as new orders, and that order was acked. With a cancel, an order would have survived it.
+The client now queues the open run before any amendment of a shed order that it sends.

@@ -457,7 +457,15 @@ public final class GatewayClient implements AutoCloseable {
     }
 
     private boolean tryShedAmendment(GroupSession session, long clientOrderId, long origClientOrderId) {
-        return session.getShedder().isShedOrder(origClientOrderId) && tryShedRequest(session, clientOrderId, false);
+        LoadShedder shedder = session.getShedder();
+        if (shedder.isShedOrder(origClientOrderId)) {
+            if (shedder.hasSendWindow() && tryShedRequest(session, clientOrderId, false)) {
+                return true;
+            }
+            // If only the amendment were journaled, the next instance could resend the order, and it would trade.
+            shedder.queueOpenRun();
+        }
+        return false;
     }
 
     /** A shed run denies every unused ID in its range, so only consecutive IDs are shed. */

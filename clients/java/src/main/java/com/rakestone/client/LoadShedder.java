@@ -73,9 +73,12 @@ final class LoadShedder {
         return sendWindow != 0 && requests.size() / MAX_UNSHED_WINDOW_COUNT >= sendWindow;
     }
 
+    boolean hasSendWindow() {
+        return sendWindow != 0;
+    }
+
     boolean isShedOrder(long clientOrderId) {
-        return sendWindow != 0
-                && clientOrderId <= lastShedId
+        return clientOrderId <= lastShedId
                 && clientOrderId > Math.max(0, lastShedId - TRACKED_ID_COUNT)
                 && shedOrders.get(toBitIndex(clientOrderId));
     }

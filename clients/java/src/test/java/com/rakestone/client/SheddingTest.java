@@ -21,6 +21,7 @@ class SheddingTest {
     private Runnable onFirstDenial = () -> {};
     private GatewayClient client;
     private FakeReplica primary;
+    private NewOrder order;
 
     @BeforeEach
     void shedOrders() {
@@ -35,7 +36,7 @@ class SheddingTest {
         primary.connection.claimMessage(new ImageEndEncoder());
         primary.connection.claimMessage(new SendWindowEncoder()).requestCount(1);
         fixture.exchangeFrames();
-        NewOrder order = new NewOrder()
+        order = new NewOrder()
                 .setVenue("ALPHA")
                 .setAccount("FUND")
                 .setSymbol("ABC")
@@ -65,6 +66,19 @@ class SheddingTest {
         fixture.exchangeFrames();
 
         assertAnswers(type);
+    }
+
+    @Test
+    void amendmentAfterTheOverloadFollowsTheRunOfItsOrder() {
+        client.submitOrder(order.setClientOrderId(46));
+        primary.connection.claimMessage(new SendWindowEncoder()).requestCount(0);
+        fixture.exchangeFrames();
+        assertThat(primary.takeRequests()).isEmpty();
+
+        client.cancelOrder("ALPHA", 47, 46);
+        fixture.exchangeFrames();
+
+        assertThat(primary.takeRequests()).hasSize(2).startsWith("SHED_RUN 46");
     }
 
     @Test
