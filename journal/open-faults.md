@@ -49,7 +49,7 @@ See [tls.md](tls.md#latency-and-failover).
 See [retries.md](retries.md#slow-lookups) and [overload.md](overload.md).
 
 - While the lookup of a replace's ID waits for the disk, so do the strategy's replaces of older orders, without a limit.
-- By reading, a sent cancel of a shed order can overtake its run in the gateway's backlog, which knows only the run's last ID. If the strategy then crashes before the run is journaled, its next instance can resend that order.
+- By reading, a shed order's cancel with a non-consecutive ID can overtake its run in the gateway's backlog, which knows only the run's last ID. If the strategy then crashes before the run is journaled, its next instance can resend that order.
 - A shed ID has no fingerprint. An order that reuses it with other fields gets the denial, not `ID_CONFLICT`.
 - For a client of 0.2.0, a sudden and constant network delay counts as age for only 0.1 s, because it looks like a suspension.
 

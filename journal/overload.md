@@ -310,3 +310,6 @@ wait of 1,168 ms, and the final one passed with 557 ms. The old build's run had 
 `simulate --seed 12000017430` failed with `OVERTAKEN_ORDER` on 0c81cc03. The overload ended while seven shed orders were in a run that was not queued yet. A replace of one of them
 was sent and denied with `UNKNOWN_ORDER`. The run never arrived, the next logon sent the seven as new orders, and that order was acked. With a cancel, an order would have survived it.
 The client now queues the open run before any amendment of a shed order that it sends.
+
+That was not enough for seed 13000036281. The gateway's backlog knows only a run's last ID, so a cancel can overtake the run there.
+The client therefore sheds such an amendment until its order is answered, even after the overload. These were the two failures in 100,000 fresh seeds.

@@ -459,7 +459,7 @@ public final class GatewayClient implements AutoCloseable {
     private boolean tryShedAmendment(GroupSession session, long clientOrderId, long origClientOrderId) {
         LoadShedder shedder = session.getShedder();
         if (shedder.isShedOrder(origClientOrderId)) {
-            if (shedder.hasSendWindow() && tryShedRequest(session, clientOrderId, false)) {
+            if (shedder.shedsAmendmentsOf(origClientOrderId) && tryShedRequest(session, clientOrderId, false)) {
                 return true;
             }
             // If only the amendment were journaled, the next instance could resend the order, and it would trade.

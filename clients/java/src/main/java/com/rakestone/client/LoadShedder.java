@@ -44,6 +44,7 @@ final class LoadShedder {
     private int sendWindow;
     private long firstShedId;
     private long lastShedId;
+    private long lastAnsweredRunId;
 
     /** The end of the run that is not queued yet, with the sign of {@link #unconfirmedIds}. */
     private long openRunId = NO_ID;
@@ -73,8 +74,9 @@ final class LoadShedder {
         return sendWindow != 0 && requests.size() / MAX_UNSHED_WINDOW_COUNT >= sendWindow;
     }
 
-    boolean hasSendWindow() {
-        return sendWindow != 0;
+    /** A sent cancel could overtake an unanswered run in the gateway's backlog, even after the overload. */
+    boolean shedsAmendmentsOf(long shedOrderId) {
+        return sendWindow != 0 || shedOrderId > lastAnsweredRunId;
     }
 
     boolean isShedOrder(long clientOrderId) {
@@ -126,6 +128,7 @@ final class LoadShedder {
         hasRunAnswer = !unansweredRunIds.isEmpty() && unansweredRunIds.remove(answer.clientOrderId);
         if (hasRunAnswer) {
             runAnswer.copyFrom(answer);
+            lastAnsweredRunId = Math.max(lastAnsweredRunId, answer.clientOrderId);
         }
         return hasRunAnswer;
     }

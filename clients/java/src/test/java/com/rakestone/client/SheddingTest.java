@@ -69,13 +69,25 @@ class SheddingTest {
     }
 
     @Test
-    void amendmentAfterTheOverloadFollowsTheRunOfItsOrder() {
+    void cancelAfterTheOverloadIsShedWhileItsOrderIsUnanswered() {
+        primary.connection.claimMessage(new SendWindowEncoder()).requestCount(0);
+        fixture.exchangeFrames();
+
+        client.cancelOrder("ALPHA", 46, 44);
+        primary.sendEvent(3, EventType.DENIED, 45);
+        fixture.advanceTime(2, Duration.ofMillis(20));
+
+        assertThat(primary.takeRequests()).containsExactly("SHED_RUN 46");
+    }
+
+    @Test
+    void amendmentThatCannotBeShedFollowsTheRunOfItsOrder() {
         client.submitOrder(order.setClientOrderId(46));
         primary.connection.claimMessage(new SendWindowEncoder()).requestCount(0);
         fixture.exchangeFrames();
         assertThat(primary.takeRequests()).isEmpty();
 
-        client.cancelOrder("ALPHA", 47, 46);
+        client.cancelOrder("ALPHA", 50, 46);
         fixture.exchangeFrames();
 
         assertThat(primary.takeRequests()).hasSize(2).startsWith("SHED_RUN 46");
