@@ -2,6 +2,7 @@ package com.rakestone.client;
 
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.sbe.Role;
+import com.rakestone.protocol.sbe.Side;
 import com.rakestone.transport.ClusterSecret;
 import com.rakestone.transport.Credential;
 import com.rakestone.transport.Poller;
@@ -143,5 +144,15 @@ final class ClientFixture implements ClientListener {
     @Override
     public void onTerminated(ClientTerminatedException termination) {
         terminations.add(termination);
+    }
+
+    static NewOrder createOrder() {
+        return new NewOrder()
+                .setVenue("ALPHA")
+                .setAccount("FUND")
+                .setSymbol("ABC")
+                .setSide(Side.BUY)
+                .setQuantity(1)
+                .setPrice(1);
     }
 }

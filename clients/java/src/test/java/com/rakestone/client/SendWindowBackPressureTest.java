@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.protocol.sbe.ImageEndEncoder;
 import com.rakestone.protocol.sbe.SendWindowEncoder;
-import com.rakestone.protocol.sbe.Side;
 import org.junit.jupiter.api.Test;
 
 class SendWindowBackPressureTest {
@@ -16,13 +15,7 @@ class SendWindowBackPressureTest {
         primary.connection.claimMessage(new ImageEndEncoder());
         primary.connection.claimMessage(new SendWindowEncoder()).requestCount(1);
         fixture.exchangeFrames();
-        NewOrder order = new NewOrder()
-                .setVenue("ALPHA")
-                .setAccount("FUND")
-                .setSymbol("ABC")
-                .setSide(Side.BUY)
-                .setQuantity(1)
-                .setPrice(1);
+        NewOrder order = ClientFixture.createOrder();
         for (long id = 100; id < 132; id += 2) {
             assertThat(client.submitOrder(order.setClientOrderId(id))).isEqualTo(SendResult.QUEUED);
         }

@@ -7,7 +7,6 @@ import com.rakestone.protocol.OrderState;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.ImageEndEncoder;
 import com.rakestone.protocol.sbe.SendWindowEncoder;
-import com.rakestone.protocol.sbe.Side;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,13 +35,7 @@ class SheddingTest {
         primary.connection.claimMessage(new ImageEndEncoder());
         primary.connection.claimMessage(new SendWindowEncoder()).requestCount(1);
         fixture.exchangeFrames();
-        order = new NewOrder()
-                .setVenue("ALPHA")
-                .setAccount("FUND")
-                .setSymbol("ABC")
-                .setSide(Side.BUY)
-                .setQuantity(1)
-                .setPrice(1);
+        order = ClientFixture.createOrder();
         for (long id = 41; id <= 45; id++) {
             client.submitOrder(order.setClientOrderId(id));
         }
