@@ -144,6 +144,9 @@ Commit 0425711c, and for the last run 0c81cc03, ran `bench --venue-protocol fix 
 | 504 | `STALL_THEN_PAUSE` | 25 | 7,791; 10,200 | 12 | **12** | 1,302, **2,087** |
 | 505 | As 501 | 215 | 2,659; 11,520 | 150 | **1** | Freeze 492, **1,000.1** for one request; partition 348, 508; handover 82, 417 |
 
+These runs had the proxy's read interval of 2 ms (b8dd9ace, 4ec11f5f), and `bench` turned spinning off by itself (3f3986d2). Both eased the fault test instead of
+fixing the gateway, so they are reverted. The takeovers were not measured again, and their waits may now be longer.
+
 In 501, both waits are one episode, in which the shared disk took 50 to 93 ms for a synced write. The new primary then began a handover because its event file
 thread was stalled. That timed out, and its election disconnected every session again. The run denied 29,577 orders as too old.
 

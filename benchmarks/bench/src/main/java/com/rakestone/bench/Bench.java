@@ -12,7 +12,6 @@ import com.rakestone.bench.fault.Outages;
 import com.rakestone.bench.load.Counter;
 import com.rakestone.bench.load.GeneratorStatistics;
 import com.rakestone.bench.load.LoadRun;
-import com.rakestone.bench.load.ProcessOptions;
 import com.rakestone.bench.load.StrategyAffinity;
 import com.rakestone.bench.report.ClusterObservations;
 import com.rakestone.bench.report.ResourceMonitor;
@@ -56,10 +55,6 @@ public final class Bench {
     private final Cleanup cleanup;
     private final Consumer<String> output;
     private final RunFiles files;
-
-    /** QuickFIX/J then needs the CPUs that the gateways and strategies would spin on. See journal/fix-venue.md. */
-    private final boolean hasBusyFixVenues;
-
     private final Optional<NodeAffinity> nodeAffinity;
     private final BenchCluster cluster;
     private final FaultSchedule schedule;
@@ -80,9 +75,6 @@ public final class Bench {
                         files.getTrace().countSeconds()));
         boolean isRateHigh = files.getTrace().countRequests()
                 >= MIN_PINNED_RATE * files.getTrace().countSeconds();
-        hasBusyFixVenues = isRateHigh && options.cluster().venueProtocol().isFix();
-        ClusterOptions clusterOptions =
-                hasBusyFixVenues ? options.cluster().withDefault("gateway.spin=off") : options.cluster();
         nodeAffinity = options.nodeAffinity().resolve(isRateHigh)
                         && options.cluster().layout() == Layout.SHARED
                 ? NodeAffinity.planCpus(
@@ -92,8 +84,8 @@ public final class Bench {
                                 : ClusterOptions.selectVenues(files.getTrace()).size())
                 : Optional.empty();
         cluster = createCluster(nodeAffinity
-                .map(affinity -> clusterOptions.withDefault(affinity.formatGatewaySetting()))
-                .orElse(clusterOptions));
+                .map(affinity -> options.cluster().withDefault(affinity.formatGatewaySetting()))
+                .orElse(options.cluster()));
         cluster.getGateways().stream()
                 .map(GatewayNode::getNode)
                 .forEach(node -> node.addJvmOptions(files.getTraceDirectory()
@@ -227,16 +219,12 @@ public final class Bench {
     }
 
     private LoadRun startLoad() {
-        ProcessOptions processes = options.run().processes();
         boolean isOversubscribed =
-                processes.isOversubscribed(Runtime.getRuntime().availableProcessors());
+                options.run().processes().isOversubscribed(Runtime.getRuntime().availableProcessors());
         Executor launcher = options.strategyAffinity().resolve(isOversubscribed)
                 ? new StrategyAffinity(findJournalCpu())
                 : Runnable::run;
-        return files.startLoad(
-                cluster.getConfigurationFile(),
-                hasBusyFixVenues ? processes.withoutDefaultSpin() : processes,
-                launcher);
+        return files.startLoad(cluster.getConfigurationFile(), launcher);
     }
 
     /**

@@ -41,8 +41,7 @@ public final class RemoteLoad {
             RunFiles files = new RunFiles(options, cleanup);
             files.describeInitialDelay().ifPresent(output);
             requireRoutes(files.getTrace(), configuration);
-            LoadRun load =
-                    cleanup.acquire(() -> files.startLoad(configurationFile, options.processes(), Runnable::run));
+            LoadRun load = cleanup.acquire(() -> files.startLoad(configurationFile, Runnable::run));
             load.awaitReady();
             startTime.ifPresent(load::awaitStartTime);
             long startTimeNs = load.startSending();

@@ -3,7 +3,6 @@ package com.rakestone.bench;
 import com.rakestone.bench.activity.ActivityPeriod;
 import com.rakestone.bench.load.GeneratorStatistics;
 import com.rakestone.bench.load.LoadRun;
-import com.rakestone.bench.load.ProcessOptions;
 import com.rakestone.bench.report.Analysis;
 import com.rakestone.bench.report.ClusterObservations;
 import com.rakestone.bench.report.RunReport;
@@ -100,13 +99,13 @@ final class RunFiles {
     }
 
     /** Starts the strategy processes. It deletes an earlier report first, which could be taken for this run's. */
-    LoadRun startLoad(Path configurationFile, ProcessOptions processes, Executor launcher) {
+    LoadRun startLoad(Path configurationFile, Executor launcher) {
         options.outputDirectory().ifPresent(directory -> {
             FileTrees.createDirectories(directory);
             FileTrees.delete(directory.resolve(RunReport.JSON_FILE_NAME));
             FileTrees.delete(directory.resolve(RunReport.HTML_FILE_NAME));
         });
-        return new LoadRun(spool, trace, configurationFile, processes, launcher);
+        return new LoadRun(spool, trace, configurationFile, options.processes(), launcher);
     }
 
     /** Returns the history, with {@code clockOffsetNs} added to the times of its events. */

@@ -18,7 +18,6 @@ import com.rakestone.protocol.sbe.VenueReplaceOrderEncoder;
 import com.rakestone.transport.tls.TrustedAuthorities;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,9 +31,6 @@ import org.jspecify.annotations.Nullable;
  * such a link gets its own configuration file, in which the destination's address is the proxy's.
  */
 final class FaultNetwork implements AutoCloseable {
-    /** FIX needs many connections, and each write wakes a proxy thread and two of QuickFIX/J. See journal/fix-venue.md. */
-    private static final Duration FIX_READ_INTERVAL = Duration.ofMillis(2);
-
     private final List<PeerLink> peerLinks = new ArrayList<>();
     private final List<VenueLink> venueLinks = new ArrayList<>();
     private final Map<GatewayNode, ProxyLink> strategyLinks = new HashMap<>();
@@ -92,7 +88,7 @@ final class FaultNetwork implements AutoCloseable {
                         .getGroup(gateway.getGroupId())
                         .getReplica(gateway.getReplicaId())
                         .strategyAddress();
-                ProxyLink proxy = openProxy(address, null, Duration.ZERO);
+                ProxyLink proxy = openProxy(address, null);
                 proxies.put(address, proxy);
                 strategyLinks.put(gateway, proxy);
             }
@@ -113,7 +109,7 @@ final class FaultNetwork implements AutoCloseable {
                         .getGroup(peer.getGroupId())
                         .getReplica(peer.getReplicaId())
                         .replicationAddress();
-                ProxyLink proxy = openProxy(address, null, Duration.ZERO);
+                ProxyLink proxy = openProxy(address, null);
                 proxies.put(address, proxy);
                 peerLinks.add(new PeerLink(gateway, peer, proxy));
             }
@@ -128,10 +124,7 @@ final class FaultNetwork implements AutoCloseable {
         for (VenueConfiguration venue : configuration.venues()) {
             if (faults.stream().anyMatch(fault -> affectsVenueLink(fault, gateway, venue.name()))) {
                 boolean hasStall = faults.stream().anyMatch(fault -> isStall(fault, gateway));
-                ProxyLink proxy = openProxy(
-                        venue.address(),
-                        hasStall ? createWithholding(configuration, venue) : null,
-                        venue.isFix() ? FIX_READ_INTERVAL : Duration.ZERO);
+                ProxyLink proxy = openProxy(venue.address(), hasStall ? createWithholding(configuration, venue) : null);
                 proxies.put(venue.address(), proxy);
                 venueLinks.add(new VenueLink(gateway, venue.name(), proxy));
             }
@@ -165,8 +158,8 @@ final class FaultNetwork implements AutoCloseable {
                 .orElse(null);
     }
 
-    private static ProxyLink openProxy(Address destination, @Nullable Withholding withholding, Duration readInterval) {
-        return new ProxyLink(new InetSocketAddress(destination.host(), destination.port()), withholding, readInterval);
+    private static ProxyLink openProxy(Address destination, @Nullable Withholding withholding) {
+        return new ProxyLink(new InetSocketAddress(destination.host(), destination.port()), withholding);
     }
 
     private static boolean affectsPeerLink(Fault fault, GatewayNode source, GatewayNode destination) {

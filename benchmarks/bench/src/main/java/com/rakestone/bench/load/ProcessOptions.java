@@ -32,13 +32,6 @@ public record ProcessOptions(
         Ranges.requireInRange("--strategy-threads", threadsPerProcess, 0, MAX_THREADS_PER_PROCESS);
     }
 
-    /** Returns a copy whose threads spin only if that was requested explicitly. */
-    public ProcessOptions withoutDefaultSpin() {
-        return spin == GatewaySettings.Toggle.AUTO
-                ? new ProcessOptions(processCount, threadsPerProcess, GatewaySettings.Toggle.OFF, jvmOptions)
-                : this;
-    }
-
     /** Returns whether there are more processes than the cores that a local cluster leaves for spinning threads. */
     public boolean isOversubscribed(int coreCount) {
         return coreCount >= MIN_CORES_TO_SPIN && processCount > coreCount / CORES_PER_THREAD;

@@ -7,8 +7,6 @@ import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
-import java.time.Duration;
-import java.util.concurrent.locks.LockSupport;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 
@@ -17,16 +15,11 @@ final class ProxyConnection {
     /** Above the largest frame of any link, because {@link FrameFilter} forwards whole frames only. */
     private static final int BUFFER_CAPACITY = 1 << 20;
 
-    /** A read of this many bytes may have left a backlog, so no delay follows it. */
-    private static final int LARGE_READ_LENGTH = 16_000;
-
     private final SocketChannel accepted;
     private final SocketChannel outbound;
     private final Gate trafficGate;
-    private final long readIntervalNs;
 
-    ProxyConnection(SocketChannel accepted, SocketChannel outbound, Gate trafficGate, Duration readInterval) {
-        readIntervalNs = readInterval.toNanos();
+    ProxyConnection(SocketChannel accepted, SocketChannel outbound, Gate trafficGate) {
         this.accepted = accepted;
         this.outbound = outbound;
         this.trafficGate = trafficGate;
@@ -66,12 +59,8 @@ final class ProxyConnection {
         try {
             while (source.input().read(buffer) >= 0) {
                 trafficGate.awaitOpen();
-                boolean isSmallRead = buffer.position() < LARGE_READ_LENGTH;
                 sink.write(buffer.flip());
                 buffer.compact();
-                if (isSmallRead) {
-                    LockSupport.parkNanos(readIntervalNs);
-                }
             }
         } catch (IOException reset) {
             // A reset ends this direction as a close does.

@@ -7,7 +7,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
-import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.agrona.CloseHelper;
@@ -31,18 +30,12 @@ public final class ProxyLink implements AutoCloseable {
     private final ServerSocketChannel listener;
     private final InetSocketAddress address;
     private final @Nullable Withholding withholding;
-    private final Duration readInterval;
     private final Set<ProxyConnection> connections = ConcurrentHashMap.newKeySet();
     private final Gate trafficGate = new Gate();
     private final Gate frameGate = new Gate();
 
-    /**
-     * @param withholding null if the link forwards bytes of any protocol
-     * @param readInterval how long each direction collects bytes after a small write, which saves wakeups at both ends
-     */
-    public ProxyLink(InetSocketAddress destination, @Nullable Withholding withholding, Duration readInterval) {
-        // A read from an SSLSocket returns one record, so an interval would limit the record rate.
-        this.readInterval = withholding != null && withholding.tls() != null ? Duration.ZERO : readInterval;
+    /** Without {@code withholding}, the link forwards bytes of any protocol. */
+    public ProxyLink(InetSocketAddress destination, @Nullable Withholding withholding) {
         this.destination = destination;
         this.withholding = withholding;
         try {
@@ -101,7 +94,7 @@ public final class ProxyLink implements AutoCloseable {
     private void serveConnection(SocketChannel accepted) {
         try (accepted;
                 SocketChannel outbound = SocketChannel.open()) {
-            ProxyConnection connection = new ProxyConnection(accepted, outbound, trafficGate, readInterval);
+            ProxyConnection connection = new ProxyConnection(accepted, outbound, trafficGate);
             connections.add(connection);
             try {
                 connection.relayUntilClosed(destination, withholding, frameGate);

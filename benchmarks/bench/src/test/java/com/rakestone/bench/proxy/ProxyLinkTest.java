@@ -10,7 +10,6 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import org.agrona.CloseHelper;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -31,8 +30,7 @@ class ProxyLinkTest {
         listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
         link = new ProxyLink(
                 (InetSocketAddress) listener.getLocalSocketAddress(),
-                new ProxyLink.Withholding(Framing.ofFrameTypes(type -> type == REQUEST[3]), null),
-                Duration.ofMillis(1));
+                new ProxyLink.Withholding(Framing.ofFrameTypes(type -> type == REQUEST[3]), null));
         gateway = connectGateway();
         venue = listener.accept();
     }
