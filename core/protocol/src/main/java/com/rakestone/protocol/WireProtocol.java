@@ -12,7 +12,7 @@ public enum WireProtocol {
     VENUE(2, 3),
     REPLICATION(2, 3),
     GROUP(2, 2),
-    ADMIN(1, 3);
+    ADMIN(1, 4);
 
     private final int minVersion;
     private final int maxVersion;
