@@ -30,6 +30,9 @@ final class JournalRecorder {
         for (int groupId = 1; groupId <= 2; groupId++) {
             writeFile(directory.resolve("per-venue-" + groupId + ".txt.gz"), groups.getGroup(groupId), SNAPSHOT_COUNT);
         }
+        for (int seed = 1; seed <= 6; seed++) {
+            writeFile(directory.resolve("fix-" + seed + ".txt.gz"), new RandomFixSession(seed).runScenario(), 3);
+        }
         writeFile(directory.resolve("many-orders.txt.gz"), runManyOrders(), 1);
         writeFile(directory.resolve("many-symbols.txt.gz"), ManySymbols.runScenario(), 2);
     }
@@ -51,9 +54,9 @@ final class JournalRecorder {
         EngineFixture fixture = new EngineFixture();
         RandomInputs inputs = new RandomInputs(
                 fixture, EngineFixture.createTopology(Capacities.DEFAULTS), new SplittableRandom(seed));
-        for (int step = 1; step < 3500; step++) {
+        for (int step = 1; step < 5000; step++) {
             inputs.runStep();
-            if (step % 500 == 0) {
+            if (step % 900 == 0) {
                 inputs.rollDay();
             }
         }
@@ -88,7 +91,7 @@ final class JournalRecorder {
     }
 
     private static void writeFile(Path path, EngineFixture fixture, int snapshotCount) throws IOException {
-        Transcript transcript = new Transcript();
+        Transcript transcript = new Transcript(path.getFileName().toString());
         Engine engine = new Engine(Capacities.MINIMAL, new MemoryHistory(), transcript);
         List<String> snapshots = new ArrayList<>();
         int entryCount = fixture.journal.size();

@@ -10,18 +10,22 @@ import com.rakestone.engine.api.Topology;
 import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.OpeningPosition;
+import com.rakestone.protocol.reference.ScopeLimitType;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.reference.SymbolLimits;
+import com.rakestone.protocol.reference.Valuation;
 import com.rakestone.protocol.sbe.DiskSpaceEntryEncoder;
+import com.rakestone.protocol.sbe.RestoreEntryEncoder;
 import com.rakestone.protocol.sbe.Role;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
 /** Seeded inputs of one group: an operator's commands in any state, between the steps of strategies and venues. */
 final class RandomInputs {
-    private static final long[] MAX_LIMITS = {90_000, 700, 700, 90, 400, 10_000};
+    private static final long[] MAX_LIMITS = {90_000, 700, 700, 90, 400, 10_000, 60_000, 2, 2};
 
     private final EngineFixture fixture;
     private final Topology topology;
@@ -98,7 +102,14 @@ final class RandomInputs {
     }
 
     private void runOperatorStep() {
-        switch (random.nextInt(31)) {
+        switch (random.nextInt(38)) {
+            case 31, 32 -> runWithScopeLimit();
+            case 33 -> sendCommand(new Command.SetReferencePrices(Map.of(drawSymbol(), random.nextLong(18, 23))));
+            case 34, 35 -> sendCommand(new Command.SetExchangeRate("EUR", drawExchangeRate()));
+            case 36 ->
+                sendCommand(new Command.ApplySymbols(List.of(new SymbolDefinition(drawSymbol(), 20, 1, 1, 5000)
+                        .withValuation(new Valuation(Valuation.IDENTITY.multiplier(), "EUR", drawExchangeRate())))));
+            case 37 -> restoreLateJournal();
             case 26, 27 -> sendCommand(drawMove());
             case 28 -> sendCommand(drawKeys());
             case 0, 1, 2, 3, 4, 21, 22 -> {
@@ -127,6 +138,7 @@ final class RandomInputs {
         if (!summary.alarms().isEmpty()) {
             sendCommand(new Command.ClearBreaks());
             sendCommand(new Command.AcceptJournal());
+            sendCommand(new Command.ConfirmRestore());
             resynchronizeSessions();
         }
         if (fixture.engine.isDiskLow()) {
@@ -168,10 +180,29 @@ final class RandomInputs {
     }
 
     private Command drawLimit() {
-        LimitType type = LimitType.ALL.get(random.nextInt(random.nextBoolean() ? 3 : 6));
-        long value = random.nextLong(MAX_LIMITS[type.getIndex()] >> random.nextInt(4));
+        LimitType type = LimitType.ALL.get(random.nextInt(random.nextBoolean() ? 3 : MAX_LIMITS.length));
+        long value = random.nextLong(Math.max(1, MAX_LIMITS[type.getIndex()] >> random.nextInt(4)));
         String symbol = type.isPerSymbol() ? pickValue("*", "ABC") : "*";
         return new Command.SetLimits(LimitValues.of("MAIN", symbol, other -> other == type ? value : LimitValues.UNSET));
+    }
+
+    /** Few orders are admitted after a restore, so the early days have none. */
+    private void restoreLateJournal() {
+        if (fixture.engine.getTradingDay() > EngineFixture.FIRST_DAY + 2) {
+            fixture.applyEntry(new RestoreEntryEncoder().wrap(fixture.body, 0));
+        }
+    }
+
+    private void runWithScopeLimit() {
+        HaltTarget target = pickValue(HaltTarget.FIRM, HaltTarget.ofStrategy(1));
+        ScopeLimitType type = pickValue(ScopeLimitType.values());
+        sendCommand(new Command.SetScopeLimits(target, Map.of(type, random.nextLong(1, 4L << random.nextInt(12)))));
+        random.ints(10).forEach(unused -> strategies.runStep());
+        sendCommand(new Command.SetScopeLimits(target, Map.of(type, LimitType.NONE)));
+    }
+
+    private long drawExchangeRate() {
+        return Valuation.IDENTITY.exchangeRate() * random.nextInt(8, 14) / 10;
     }
 
     private Command drawLimitsFile() {

@@ -163,7 +163,7 @@ final class RandomVenues {
         switch (request.type()) {
             case VenueNewOrderDecoder.TEMPLATE_ID -> order = new LiveOrder(sessionId, terms, terms, 0);
             case VenueReplaceOrderDecoder.TEMPLATE_ID ->
-                isConfirmed &= order != null && terms.quantity() > order.filledQuantity();
+                isConfirmed &= order != null && terms != null && terms.quantity() > order.filledQuantity();
             case VenueCancelOrderDecoder.TEMPLATE_ID -> {
                 return isConfirmed && liveOrders.remove(request.orderId()) != null;
             }

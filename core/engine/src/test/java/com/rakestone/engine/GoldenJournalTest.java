@@ -31,8 +31,8 @@ class GoldenJournalTest {
     private record Step(JournalEntry entry, List<String> expectedLines) {}
 
     private record Replay(Engine engine, MemoryHistory history, Transcript transcript) {
-        static Replay create(MemoryHistory history) {
-            Transcript transcript = new Transcript();
+        static Replay create(String name, MemoryHistory history) {
+            Transcript transcript = new Transcript(name);
             return new Replay(new Engine(Capacities.MINIMAL, history, transcript), history, transcript);
         }
 
@@ -60,13 +60,13 @@ class GoldenJournalTest {
     @MethodSource("listFileNames")
     void replayFromStartAndFromEachSnapshotGivesRecordedOutputsAndState(String name) throws IOException {
         readFile(name);
-        Replay fromStart = Replay.create(new MemoryHistory());
+        Replay fromStart = Replay.create(name, new MemoryHistory());
         List<Replay> replays = new ArrayList<>(List.of(fromStart));
         for (Step step : steps) {
             replays.forEach(replay -> replay.applyStep(step));
             byte[] snapshot = snapshotsByIndex.get(step.entry().index());
             if (snapshot != null) {
-                replays.add(loadEqualState(snapshot, fromStart));
+                replays.add(loadEqualState(name, snapshot, fromStart));
             }
         }
 
@@ -80,14 +80,21 @@ class GoldenJournalTest {
     }
 
     static Stream<String> listFileNames() {
-        return Stream.of("v1/", "v2/")
-                .flatMap(version -> Stream.of(
-                                "shared-1", "shared-2", "per-venue-1", "per-venue-2", "many-orders", "many-symbols")
-                        .map(version::concat));
+        return Stream.concat(
+                Stream.of("v1/", "v2/", "v3/")
+                        .flatMap(version -> Stream.of(
+                                        "shared-1",
+                                        "shared-2",
+                                        "per-venue-1",
+                                        "per-venue-2",
+                                        "many-orders",
+                                        "many-symbols")
+                                .map(version::concat)),
+                IntStream.rangeClosed(1, 6).mapToObj(seed -> "v3/fix-" + seed));
     }
 
-    private static Replay loadEqualState(byte[] snapshot, Replay fromStart) throws IOException {
-        Replay restored = Replay.create(fromStart.history().copy());
+    private static Replay loadEqualState(String name, byte[] snapshot, Replay fromStart) throws IOException {
+        Replay restored = Replay.create(name, fromStart.history().copy());
         restored.engine().loadSnapshot(new ByteArrayInputStream(snapshot));
         restored.transcript().drainLines(restored.engine());
         assertThat(SnapshotValues.listDifferences(snapshot, Snapshots.takeSnapshot(fromStart.engine())))

@@ -2,8 +2,10 @@ package com.rakestone.engine;
 
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.AllocationOutbox;
+import com.rakestone.engine.api.OutboundQueue;
 import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.sbe.AllocationEntryEncoder;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
@@ -23,6 +25,14 @@ final class Transcript extends RecordingOutput {
     private final List<String> lines = new ArrayList<>();
     private final long[] lastRequestNumbers = new long[MAX_ID + 1];
     private final long[] lastMessageNumbers = new long[MAX_ID + 1];
+    private final long[] nextSlots = new long[MAX_ID + 1];
+    private final String[] lastConnectionLines = new String[MAX_ID + 1];
+    private final boolean hasFixSessions;
+
+    /** In a file whose name contains "fix", every session that receives a report is a sequenced one. */
+    Transcript(String fileName) {
+        hasFixSessions = fileName.contains("fix");
+    }
 
     @Override
     public void onEvent(int strategyId, Event event) {
@@ -61,6 +71,9 @@ final class Transcript extends RecordingOutput {
             lines.add("result" + describeFields("", lastResult));
         }
         engine.getSummary().sessions().forEach(session -> addVenueRequests(engine, session.sessionId()));
+        engine.getSummary().sessions().stream()
+                .filter(session -> hasFixSessions && session.lastReportSequence() > 0)
+                .forEach(session -> addSlots(engine, session.sessionId()));
         IntStream.rangeClosed(1, MAX_ID)
                 .filter(engine.getAllocationOutbox()::isPeer)
                 .forEach(groupId -> addMessages(engine.getAllocationOutbox(), groupId));
@@ -79,6 +92,32 @@ final class Transcript extends RecordingOutput {
             addBytes("request " + sessionId, frame, frame.length);
         }
         lastRequestNumbers[sessionId] = queue.getLastRequestNumber();
+    }
+
+    private void addSlots(Engine engine, int sessionId) {
+        OutboundQueue queue = engine.getOutboundQueue(sessionId);
+        String connectionLine = Stream.of(
+                        "connection",
+                        sessionId,
+                        queue.getPhase(),
+                        queue.mayConnect(),
+                        queue.getNumberingDay(),
+                        queue.getConfirmedSlot(),
+                        queue.getResendBeginSlot(),
+                        queue.getResendEndSlot())
+                .map(String::valueOf)
+                .collect(Collectors.joining(","));
+        if (!connectionLine.equals(lastConnectionLines[sessionId])) {
+            lines.add(connectionLine);
+            lastConnectionLines[sessionId] = connectionLine;
+        }
+        OutboundMessage message = new OutboundMessage();
+        long firstSlot = Math.max(nextSlots[sessionId], queue.getConfirmedSlot() + 1);
+        for (long slot = firstSlot; slot < queue.getNextSlot(); slot++) {
+            queue.copySlot(slot, false, message);
+            lines.add("slot," + sessionId + "," + slot + "," + message.getType() + "," + message.getArgument());
+        }
+        nextSlots[sessionId] = queue.getNextSlot();
     }
 
     private void addMessages(AllocationOutbox outbox, int groupId) {

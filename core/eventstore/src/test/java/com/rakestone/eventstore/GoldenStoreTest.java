@@ -30,7 +30,7 @@ class GoldenStoreTest {
     private final CachedNanoClock clock = new CachedNanoClock();
 
     @ParameterizedTest
-    @ValueSource(strings = {"v1", "v2"})
+    @ValueSource(strings = {"v1", "v2", "v3"})
     void storeOfReleaseIsReadExtendedAndMerged(String version) throws IOException {
         List<Event> events = generateEvents();
         try (EventStore store = openStore(version)) {
@@ -48,9 +48,10 @@ class GoldenStoreTest {
         }
     }
 
-    @Test
-    void storeOfVersion2KeepsRetainedDayAndEventHash() throws IOException {
-        try (EventStore store = openStore("v2")) {
+    @ParameterizedTest
+    @ValueSource(strings = {"v2", "v3"})
+    void storeOfReleaseKeepsRetainedDayAndEventHash(String version) throws IOException {
+        try (EventStore store = openStore(version)) {
             assertThat(formatEvents(readEvents(store, DAY - 1)))
                     .isEqualTo(formatEvents(generateEvents().subList(0, RETAINED_EVENT_COUNT)));
             assertThat(store.getEventHash()).isEqualTo(RECORDED_EVENT_HASH);

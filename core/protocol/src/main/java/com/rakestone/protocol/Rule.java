@@ -136,21 +136,21 @@ public enum Rule {
     /** The state machine runs the session layer of a venue that numbers its messages, as FIX does. */
     SEQUENCED_SESSIONS(Versions.V3),
 
-    // Version 4: order reports and cancels.
+// Version 4: order reports and cancels.
 
-    // Version 4: executions.
+// Version 4: executions.
 
-    // Version 4: FIX sessions.
+// Version 4: FIX sessions.
 
-    // Version 4: commands, limits and allocations.
+// Version 4: commands, limits and allocations.
 
-    // Version 4: trading days and restores.
+// Version 4: trading days and restores.
 
-    // Version 4: storage, memory and keys.
+// Version 4: storage, memory and keys.
 
-    // Version 4: strategies' requests and events.
+// Version 4: strategies' requests and events.
 
-    ;
+;
 
     private final int version;
 
