@@ -126,6 +126,19 @@
       <validValue name="FILLED">21</validValue>
       <validValue name="BUSTED">22</validValue>
       <validValue name="CORRECTED">23</validValue>
+      <validValue name="STATUS" description="From version 4. Answers no request, and only states the order's state">24</validValue>
+    </enum>
+    <!-- The OrdStatus of a sequenced session's report. -->
+    <enum name="VenueOrderStatus" encodingType="uint8">
+      <validValue name="ABSENT">0</validValue>
+      <validValue name="PENDING_NEW">1</validValue>
+      <validValue name="WORKING" description="New, Partially filled, Replaced, Stopped, Suspended or Accepted for bidding">2</validValue>
+      <validValue name="PENDING_CANCEL">3</validValue>
+      <validValue name="PENDING_REPLACE">4</validValue>
+      <validValue name="FILLED">5</validValue>
+      <validValue name="CANCELED">6</validValue>
+      <validValue name="EXPIRED" description="Expired, Done for day or Calculated">7</validValue>
+      <validValue name="REJECTED">8</validValue>
     </enum>
   </types>
 
@@ -601,5 +614,23 @@
     <data name="text" id="20" type="Text"/>
     <data name="unknownAccount" id="21" type="Text"/>
     <data name="unknownSymbol" id="22" type="Text"/>
+  </sbe:message>
+
+  <!-- From version 4. The order's state in a report, followed by the body of an InboundMessageEntry. -->
+  <sbe:message name="InboundReportEntry" id="200">
+    <field name="requestClientOrderId" id="1" type="int64"/>
+    <field name="originalClientOrderId" id="2" type="int64"/>
+    <field name="orderQuantity" id="3" type="int64"/>
+    <field name="orderPrice" id="4" type="int64"/>
+    <field name="cumulativeQuantity" id="5" type="int64"/>
+    <field name="leavesQuantity" id="6" type="int64"/>
+    <field name="averagePrice" id="7" type="int64"/>
+    <field name="requestTradingDay" id="8" type="int32" description="0 if the ClOrdID is absent or foreign"/>
+    <field name="originalTradingDay" id="9" type="int32" description="0 if the OrigClOrdID is absent or foreign"/>
+    <field name="rejectCode" id="10" type="int32"/>
+    <field name="requestStrategyId" id="11" type="uint16"/>
+    <field name="originalStrategyId" id="12" type="uint16"/>
+    <field name="orderStatus" id="13" type="VenueOrderStatus"/>
+    <field name="isPossibleResend" id="14" type="uint8"/>
   </sbe:message>
 </sbe:messageSchema>

@@ -21,6 +21,7 @@ import com.rakestone.protocol.sbe.ExecutionReportEntryDecoder;
 import com.rakestone.protocol.sbe.ExpiredOrderEntryDecoder;
 import com.rakestone.protocol.sbe.ExpiredReplaceEntryDecoder;
 import com.rakestone.protocol.sbe.InboundMessageEntryDecoder;
+import com.rakestone.protocol.sbe.InboundReportEntryDecoder;
 import com.rakestone.protocol.sbe.LogonEntryDecoder;
 import com.rakestone.protocol.sbe.NewOrderEntryDecoder;
 import com.rakestone.protocol.sbe.OrderReportEntryDecoder;
@@ -119,6 +120,7 @@ final class EntryDecoders {
                         new OrderReportEntryDecoder(),
                         new ReportRunEntryDecoder(),
                         new InboundMessageEntryDecoder(),
+                        new InboundReportEntryDecoder(),
                         new TickEntryDecoder(),
                         new ColdStartEntryDecoder(),
                         new RestoreEntryDecoder(),
@@ -173,8 +175,8 @@ final class EntryDecoders {
     }
 
     private boolean isValidBody(int type, DirectBuffer buffer, int offset, int length) {
-        if (type == InboundMessageEntryDecoder.TEMPLATE_ID) {
-            return InboundMessageCodec.isValidBody(buffer, offset, length);
+        if (InboundMessageCodec.isMessageEntry(type)) {
+            return InboundMessageCodec.isValidBody(type, buffer, offset, length);
         }
         return CommandFrames.isCommand(type)
                 ? isValidCommand(type, buffer, offset, length)

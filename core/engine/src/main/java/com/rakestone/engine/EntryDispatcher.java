@@ -40,6 +40,7 @@ import com.rakestone.protocol.sbe.ExecutionReportEntryDecoder;
 import com.rakestone.protocol.sbe.ExpiredOrderEntryDecoder;
 import com.rakestone.protocol.sbe.ExpiredReplaceEntryDecoder;
 import com.rakestone.protocol.sbe.InboundMessageEntryDecoder;
+import com.rakestone.protocol.sbe.InboundReportEntryDecoder;
 import com.rakestone.protocol.sbe.LogonEntryDecoder;
 import com.rakestone.protocol.sbe.NewOrderEntryDecoder;
 import com.rakestone.protocol.sbe.OrderReportEntryDecoder;
@@ -302,8 +303,9 @@ final class EntryDispatcher implements RequestProcessor {
                 restore.finishIfReplayed();
             }
             case OrderWithheldEntryDecoder.TEMPLATE_ID -> applyOrderWithheld(decoders.orderWithheld);
-            case SessionControlEntryDecoder.TEMPLATE_ID, InboundMessageEntryDecoder.TEMPLATE_ID ->
-                applySequencedEntry(buffer, frameOffset);
+            case SessionControlEntryDecoder.TEMPLATE_ID,
+                    InboundMessageEntryDecoder.TEMPLATE_ID,
+                    InboundReportEntryDecoder.TEMPLATE_ID -> applySequencedEntry(buffer, frameOffset);
             case TickEntryDecoder.TEMPLATE_ID -> {
                 commands.continueCommands();
                 continueBulkCancels();
@@ -339,12 +341,14 @@ final class EntryDispatcher implements RequestProcessor {
     }
 
     private void applySequencedEntry(DirectBuffer buffer, int frameOffset) {
-        if (!group.isActive(Rule.SEQUENCED_SESSIONS)) {
+        int type = Frame.getType(buffer, frameOffset);
+        if (!group.isActive(
+                type == InboundReportEntryDecoder.TEMPLATE_ID ? Rule.ORDER_STATE_ENTRIES : Rule.SEQUENCED_SESSIONS)) {
             handleUnknownEntry(EntryDecoders.describeHeader(buffer, frameOffset));
-        } else if (Frame.getType(buffer, frameOffset) == SessionControlEntryDecoder.TEMPLATE_ID) {
+        } else if (type == SessionControlEntryDecoder.TEMPLATE_ID) {
             sequencedSessions.applyControl(decoders.sessionControl);
         } else {
-            sequencedSessions.applyMessage(buffer, frameOffset + Frame.HEADER_LENGTH);
+            sequencedSessions.applyMessage(type, buffer, frameOffset + Frame.HEADER_LENGTH);
         }
     }
 

@@ -2,6 +2,8 @@ package com.rakestone.engine;
 
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.ReportRunReader;
+import com.rakestone.protocol.sbe.InboundMessageEntryDecoder;
+import com.rakestone.protocol.sbe.InboundReportEntryDecoder;
 import com.rakestone.protocol.sbe.ReportRunEntryDecoder;
 import java.util.regex.Pattern;
 import org.agrona.DirectBuffer;
@@ -32,6 +34,7 @@ public final class EntryFormatter {
             return "EpochStarted";
         }
         String text = PREFIX.matcher(decoder.toString()).replaceFirst("$1 ")
+                + (type == InboundReportEntryDecoder.TEMPLATE_ID ? formatMessageFields(buffer, frameOffset) : "")
                 + CommandFrames.decodeKey(buffer, frameOffset)
                         .map(key -> "|key=" + key)
                         .orElse("")
@@ -39,5 +42,12 @@ public final class EntryFormatter {
                         ? "|reports=" + ReportRunReader.describeReports(buffer, frameOffset)
                         : "");
         return CONTROL_CHARACTER.matcher(text).replaceAll("?").strip();
+    }
+
+    private static String formatMessageFields(DirectBuffer buffer, int frameOffset) {
+        int offset = frameOffset + Frame.HEADER_LENGTH + InboundReportEntryDecoder.BLOCK_LENGTH;
+        InboundMessageEntryDecoder decoder =
+                new InboundMessageEntryDecoder().wrap(buffer, offset, InboundMessageEntryDecoder.BLOCK_LENGTH, 0);
+        return PREFIX.matcher(decoder.toString()).replaceFirst("|");
     }
 }

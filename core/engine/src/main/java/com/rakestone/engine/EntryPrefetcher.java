@@ -15,6 +15,7 @@ import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.engine.table.LookupBatch;
 import com.rakestone.engine.table.RowBatch;
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.InboundMessageCodec;
 import com.rakestone.protocol.ReportRunReader;
 import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.CancelEntryDecoder;
@@ -201,9 +202,9 @@ public final class EntryPrefetcher {
                     getUnsignedShort(bytes, offset + ExecutionReportEntryDecoder.strategyIdEncodingOffset()),
                     getLong(bytes, offset + ExecutionReportEntryDecoder.orderIdEncodingOffset()),
                     false);
-        } else if (type == InboundMessageEntryDecoder.TEMPLATE_ID
-                && length >= InboundMessageEntryDecoder.BLOCK_LENGTH) {
-            addInboundMessage(bytes, offset);
+        } else if (InboundMessageCodec.isMessageEntry(type)
+                && length >= InboundMessageCodec.getPrefixLength(type) + InboundMessageEntryDecoder.BLOCK_LENGTH) {
+            addInboundMessage(bytes, offset + InboundMessageCodec.getPrefixLength(type));
         }
     }
 

@@ -8,7 +8,6 @@ import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.InboundMessageCodec;
 import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.RequestRecord;
-import com.rakestone.protocol.sbe.InboundMessageEntryEncoder;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.OrderWithheldEntryEncoder;
 import com.rakestone.protocol.sbe.Reason;
@@ -125,7 +124,7 @@ final class SequencedLink {
     List<Event> applyMessage(InboundMessage message) {
         int bodyLength = InboundMessageCodec.computeBodyLength(message);
         UnsafeBuffer frame = new UnsafeBuffer(new byte[Frame.HEADER_LENGTH + bodyLength]);
-        int bodyOffset = Frame.putHeader(frame, 0, InboundMessageEntryEncoder.TEMPLATE_ID, bodyLength);
+        int bodyOffset = Frame.putHeader(frame, 0, InboundMessageCodec.getEntryType(message), bodyLength);
         new InboundMessageCodec().encodeBody(sessionId, message, frame, bodyOffset);
         return fixture.applyFrame(frame.byteArray());
     }

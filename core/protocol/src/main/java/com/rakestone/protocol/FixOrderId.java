@@ -69,6 +69,25 @@ public final class FixOrderId {
         return true;
     }
 
+    /** A {@code tradingDay} of 0 stands for no ID. */
+    public void setId(int tradingDay, int strategyId, long clientOrderId) {
+        this.tradingDay = tradingDay;
+        this.strategyId = strategyId;
+        this.clientOrderId = clientOrderId;
+    }
+
+    public boolean isPresent() {
+        return tradingDay != 0;
+    }
+
+    public boolean isStrategyId() {
+        return isPresent() && strategyId != GATEWAY_STRATEGY_ID;
+    }
+
+    public boolean isGatewayCancelId() {
+        return isPresent() && strategyId == GATEWAY_STRATEGY_ID;
+    }
+
     public int getTradingDay() {
         return tradingDay;
     }

@@ -3,11 +3,15 @@ package com.rakestone.protocol;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.Side;
+import com.rakestone.protocol.sbe.VenueOrderStatus;
 
 /** A message from the venue of a sequenced session, in no wire encoding. One instance is reused. */
 public final class InboundMessage {
     /** An account or a symbol that the message omits, or that the journal lacks. */
     public static final int UNKNOWN_ID = -1;
+
+    /** A quantity, price or code of the order's state that the report omits, or that is not valid. */
+    public static final int ABSENT = -1;
 
     private static final int MAX_DECIMAL_LENGTH = 18;
     private static final long FNV_OFFSET_BASIS = 0xCBF29CE484222325L;
@@ -23,7 +27,7 @@ public final class InboundMessage {
 
     public boolean isPossibleDuplicate;
 
-    /** The venue may have sent this execution before, under another number. */
+    /** The venue may have sent this report before, under another number. */
     public boolean isPossibleResend;
 
     /** The one value of a session message; see {@link InboundType}. */
@@ -32,7 +36,10 @@ public final class InboundMessage {
     public int tradingDay;
     public int strategyId;
 
-    /** The ID of the answered replace, or else any ID of the order's chain. */
+    /**
+     * The ID of the answered replace, or else any ID of the order's chain. With {@link #hasOrderState}, it is that of
+     * a gateway's cancel if the report has no ID of a strategy.
+     */
     public long clientOrderId;
 
     public Reason reason = Reason.NONE;
@@ -63,6 +70,25 @@ public final class InboundMessage {
 
     /** As {@link #unknownAccount}, for {@link #symbolId}. It is the gateway's name of the venue's symbol. */
     public CharSequence unknownSymbol = "";
+
+    /** Whether the message is a report with the following fields. Otherwise they are all absent. */
+    public boolean hasOrderState;
+
+    /** The ClOrdID. An ID that this gateway cannot have made counts as absent. */
+    public final FixOrderId requestId = new FixOrderId();
+
+    /** The OrigClOrdID. */
+    public final FixOrderId originalId = new FixOrderId();
+
+    public VenueOrderStatus orderStatus = VenueOrderStatus.ABSENT;
+    public long orderQuantity = ABSENT;
+    public long orderPrice = ABSENT;
+    public long cumulativeQuantity = ABSENT;
+    public long leavesQuantity = ABSENT;
+    public long averagePrice = ABSENT;
+
+    /** The CxlRejReason of a cancel reject, or the OrdRejReason of an execution report. */
+    public int rejectCode = ABSENT;
 
     /** Returns the value of a positive decimal ID without leading zeros, and a 62-bit hash of any other. */
     public static long toExecutionId(CharSequence text) {
@@ -102,12 +128,23 @@ public final class InboundMessage {
         text = "";
         unknownAccount = "";
         unknownSymbol = "";
+        hasOrderState = false;
+        requestId.setId(0, 0, 0);
+        originalId.setId(0, 0, 0);
+        orderStatus = VenueOrderStatus.ABSENT;
+        orderQuantity = ABSENT;
+        orderPrice = ABSENT;
+        cumulativeQuantity = ABSENT;
+        leavesQuantity = ABSENT;
+        averagePrice = ABSENT;
+        rejectCode = ABSENT;
         return this;
     }
 
     /** Returns whether the message names an order. */
     public boolean isReport() {
-        return type.value() >= InboundType.PENDING.value() && type.value() <= InboundType.CORRECTED.value();
+        return (type.value() >= InboundType.PENDING.value() && type.value() <= InboundType.CORRECTED.value())
+                || (type == InboundType.STATUS && hasOrderState);
     }
 
     public boolean isExecution() {

@@ -5,12 +5,14 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import com.rakestone.protocol.sbe.InboundMessageEntryDecoder;
 import com.rakestone.protocol.sbe.InboundMessageEntryDecoder.TermsDecoder;
 import com.rakestone.protocol.sbe.InboundMessageEntryEncoder;
+import com.rakestone.protocol.sbe.InboundReportEntryDecoder;
+import com.rakestone.protocol.sbe.InboundReportEntryEncoder;
 import com.rakestone.protocol.sbe.InboundType;
 import org.agrona.AsciiSequenceView;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 
-/** Converts between an {@link InboundMessage} and the body of an InboundMessageEntry, without allocating. */
+/** Converts between an {@link InboundMessage} and the body of an InboundMessageEntry or InboundReportEntry, without allocating. */
 public final class InboundMessageCodec {
     /** Longer texts are truncated, so that the entry fits the shortest batch that a journal may be configured with. */
     public static final int MAX_ID_LENGTH = 64;
@@ -23,14 +25,31 @@ public final class InboundMessageCodec {
 
     private final InboundMessageEntryEncoder encoder = new InboundMessageEntryEncoder();
     private final InboundMessageEntryDecoder decoder = new InboundMessageEntryDecoder();
+    private final InboundReportEntryEncoder stateEncoder = new InboundReportEntryEncoder();
+    private final InboundReportEntryDecoder stateDecoder = new InboundReportEntryDecoder();
     private final AsciiSequenceView venueOrderId = new AsciiSequenceView();
     private final AsciiSequenceView venueExecutionId = new AsciiSequenceView();
     private final AsciiSequenceView text = new AsciiSequenceView();
     private final AsciiSequenceView unknownAccount = new AsciiSequenceView();
     private final AsciiSequenceView unknownSymbol = new AsciiSequenceView();
 
+    public static int getEntryType(InboundMessage message) {
+        return message.hasOrderState ? InboundReportEntryEncoder.TEMPLATE_ID : InboundMessageEntryEncoder.TEMPLATE_ID;
+    }
+
+    public static boolean isMessageEntry(int entryType) {
+        return entryType == InboundMessageEntryDecoder.TEMPLATE_ID
+                || entryType == InboundReportEntryDecoder.TEMPLATE_ID;
+    }
+
+    /** Returns the length of what precedes the fields of an InboundMessageEntry in a body of {@code entryType}. */
+    public static int getPrefixLength(int entryType) {
+        return entryType == InboundReportEntryDecoder.TEMPLATE_ID ? InboundReportEntryDecoder.BLOCK_LENGTH : 0;
+    }
+
     public static int computeBodyLength(InboundMessage message) {
-        return TERMS_OFFSET
+        return getPrefixLength(getEntryType(message))
+                + TERMS_OFFSET
                 + (hasTerms(message) ? TermsDecoder.sbeBlockLength() : 0)
                 + TEXT_COUNT * Short.BYTES
                 + Math.min(MAX_ID_LENGTH, message.venueOrderId.length())
@@ -41,7 +60,9 @@ public final class InboundMessageCodec {
     }
 
     /** Returns whether the variable-length fields of a body end exactly at {@code length}. */
-    public static boolean isValidBody(DirectBuffer buffer, int offset, int length) {
+    public static boolean isValidBody(int entryType, DirectBuffer buffer, int bodyOffset, int bodyLength) {
+        int offset = bodyOffset + getPrefixLength(entryType);
+        int length = bodyLength - getPrefixLength(entryType);
         if (length < TERMS_OFFSET) {
             return false;
         }
@@ -63,7 +84,10 @@ public final class InboundMessageCodec {
     /** Writes {@link #computeBodyLength} bytes. A sequence number out of range becomes 0, which is always too low. */
     public void encodeBody(int sessionId, InboundMessage message, MutableDirectBuffer buffer, int offset) {
         boolean isInRange = message.sequenceNumber > 0 && message.sequenceNumber <= MAX_SEQUENCE_NUMBER;
-        encoder.wrap(buffer, offset)
+        if (message.hasOrderState) {
+            encodeOrderState(message, buffer, offset);
+        }
+        encoder.wrap(buffer, offset + getPrefixLength(getEntryType(message)))
                 .argument(message.isReport() ? message.clientOrderId : message.argument)
                 .transactTimeNs(message.transactTimeNs)
                 .sequenceNumber(isInRange ? message.sequenceNumber : 0)
@@ -95,9 +119,12 @@ public final class InboundMessageCodec {
     }
 
     /** Decodes a valid body, and returns its session ID. The texts of {@code message} are views of {@code buffer}. */
-    public int decodeBody(DirectBuffer buffer, int offset, InboundMessage message) {
-        decoder.wrap(buffer, offset, InboundMessageEntryDecoder.BLOCK_LENGTH, 0);
+    public int decodeBody(int entryType, DirectBuffer buffer, int offset, InboundMessage message) {
+        decoder.wrap(buffer, offset + getPrefixLength(entryType), InboundMessageEntryDecoder.BLOCK_LENGTH, 0);
         message.reset(decoder.type(), decoder.sequenceNumber(), decoder.isPossibleDuplicate() != 0);
+        if (entryType == InboundReportEntryDecoder.TEMPLATE_ID) {
+            decodeOrderState(buffer, offset, message);
+        }
         if (message.isReport()) {
             message.clientOrderId = decoder.argument();
         } else {
@@ -118,6 +145,40 @@ public final class InboundMessageCodec {
         message.unknownAccount = wrapText(unknownAccount, buffer);
         message.unknownSymbol = wrapText(unknownSymbol, buffer);
         return decoder.sessionId();
+    }
+
+    private void encodeOrderState(InboundMessage message, MutableDirectBuffer buffer, int offset) {
+        stateEncoder
+                .wrap(buffer, offset)
+                .requestClientOrderId(message.requestId.getClientOrderId())
+                .originalClientOrderId(message.originalId.getClientOrderId())
+                .orderQuantity(message.orderQuantity)
+                .orderPrice(message.orderPrice)
+                .cumulativeQuantity(message.cumulativeQuantity)
+                .leavesQuantity(message.leavesQuantity)
+                .averagePrice(message.averagePrice)
+                .requestTradingDay(message.requestId.getTradingDay())
+                .originalTradingDay(message.originalId.getTradingDay())
+                .rejectCode(message.rejectCode)
+                .requestStrategyId(message.requestId.getStrategyId())
+                .originalStrategyId(message.originalId.getStrategyId())
+                .orderStatus(message.orderStatus)
+                .isPossibleResend((short) (message.isPossibleResend ? 1 : 0));
+    }
+
+    private void decodeOrderState(DirectBuffer buffer, int offset, InboundMessage message) {
+        InboundReportEntryDecoder entry = stateDecoder.wrap(buffer, offset, InboundReportEntryDecoder.BLOCK_LENGTH, 0);
+        message.hasOrderState = true;
+        message.requestId.setId(entry.requestTradingDay(), entry.requestStrategyId(), entry.requestClientOrderId());
+        message.originalId.setId(entry.originalTradingDay(), entry.originalStrategyId(), entry.originalClientOrderId());
+        message.orderStatus = entry.orderStatus();
+        message.orderQuantity = Math.max(InboundMessage.ABSENT, entry.orderQuantity());
+        message.orderPrice = Math.max(InboundMessage.ABSENT, entry.orderPrice());
+        message.cumulativeQuantity = Math.max(InboundMessage.ABSENT, entry.cumulativeQuantity());
+        message.leavesQuantity = Math.max(InboundMessage.ABSENT, entry.leavesQuantity());
+        message.averagePrice = Math.max(InboundMessage.ABSENT, entry.averagePrice());
+        message.rejectCode = Math.max(InboundMessage.ABSENT, entry.rejectCode());
+        message.isPossibleResend = entry.isPossibleResend() != 0;
     }
 
     private static void decodeTerms(TermsDecoder terms, InboundMessage message) {

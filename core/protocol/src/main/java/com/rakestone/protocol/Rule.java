@@ -136,7 +136,9 @@ public enum Rule {
     /** The state machine runs the session layer of a venue that numbers its messages, as FIX does. */
     SEQUENCED_SESSIONS(Versions.V3),
 
-// Version 4: order reports and cancels.
+    // Version 4: order reports and cancels.
+    /** A sequenced session's report is journaled with both of its IDs, and with the order's state at the venue. */
+    ORDER_STATE_ENTRIES(Versions.V4),
 
 // Version 4: executions.
 

@@ -19,7 +19,6 @@ import com.rakestone.protocol.Prices;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.sbe.CancelEntryEncoder;
-import com.rakestone.protocol.sbe.InboundMessageEntryEncoder;
 import com.rakestone.protocol.sbe.LogonEntryEncoder;
 import com.rakestone.protocol.sbe.NewOrderEntryEncoder;
 import com.rakestone.protocol.sbe.ReplaceEntryEncoder;
@@ -166,7 +165,7 @@ final class JournalScript {
                         1,
                         message,
                         frame,
-                        Frame.putHeader(frame, 0, InboundMessageEntryEncoder.TEMPLATE_ID, bodyLength));
+                        Frame.putHeader(frame, 0, InboundMessageCodec.getEntryType(message), bodyLength));
         entries.add(new Entry(epoch, frame));
     }
 

@@ -67,8 +67,8 @@ public final class SequencedSessions {
     }
 
     /** The entry's body must be valid. */
-    public void applyMessage(DirectBuffer buffer, int bodyOffset) {
-        int sessionId = codec.decodeBody(buffer, bodyOffset, message);
+    public void applyMessage(int entryType, DirectBuffer buffer, int bodyOffset) {
+        int sessionId = codec.decodeBody(entryType, buffer, bodyOffset, message);
         if (sessionHandler.checkConnectionEntry(sessionId) && sessions.isSequenced(sessionId)) {
             inbound.applyMessage(sessionId);
             events.discardVenueDetails();

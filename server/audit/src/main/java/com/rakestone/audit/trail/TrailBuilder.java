@@ -9,9 +9,11 @@ import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.CommandResult;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.InboundMessageCodec;
 import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.ExecutionReportEntryDecoder;
 import com.rakestone.protocol.sbe.InboundMessageEntryDecoder;
+import com.rakestone.protocol.sbe.InboundReportEntryDecoder;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.OrderReportEntryDecoder;
 import com.rakestone.protocol.sbe.ReportRunEntryDecoder;
@@ -113,12 +115,14 @@ final class TrailBuilder implements ReplayListener {
 
     /** A FIX session's timers and keep-alive messages are omitted, and its reports are recorded by their events. */
     private boolean isRoutineSessionEntry(DirectBuffer buffer, int frameOffset) {
-        return switch (Frame.getType(buffer, frameOffset)) {
+        int type = Frame.getType(buffer, frameOffset);
+        return switch (type) {
             case SessionControlEntryDecoder.TEMPLATE_ID ->
                 Replay.decodeEntry(controlEntry, buffer, frameOffset).type() == SessionControlType.TIMER;
-            case InboundMessageEntryDecoder.TEMPLATE_ID ->
-                !RECORDED_MESSAGE_TYPES.contains(
-                        Replay.decodeEntry(messageEntry, buffer, frameOffset).type());
+            case InboundMessageEntryDecoder.TEMPLATE_ID, InboundReportEntryDecoder.TEMPLATE_ID ->
+                !RECORDED_MESSAGE_TYPES.contains(Replay.decodeEntry(
+                                messageEntry, buffer, frameOffset + InboundMessageCodec.getPrefixLength(type))
+                        .type());
             default -> false;
         };
     }

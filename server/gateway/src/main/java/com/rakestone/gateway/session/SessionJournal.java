@@ -7,7 +7,6 @@ import com.rakestone.protocol.InboundMessageCodec;
 import com.rakestone.protocol.ReportRunWriter;
 import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.ExecutionReportEntryEncoder;
-import com.rakestone.protocol.sbe.InboundMessageEntryEncoder;
 import com.rakestone.protocol.sbe.OrderWithheldEntryEncoder;
 import com.rakestone.protocol.sbe.ReportRunEntryEncoder;
 import java.util.function.LongSupplier;
@@ -151,7 +150,7 @@ public final class SessionJournal {
 
     void appendMessage(InboundMessage message) {
         int offset = entries.claimFrame(
-                InboundMessageEntryEncoder.TEMPLATE_ID, InboundMessageCodec.computeBodyLength(message));
+                InboundMessageCodec.getEntryType(message), InboundMessageCodec.computeBodyLength(message));
         messageCodec.encodeBody(sessionId, message, entries.getBuffer(), offset);
     }
 

@@ -95,7 +95,7 @@ final class MessageDecoder {
     private InboundType decodeFields(char messageType, ReferenceSnapshot referenceData) throws InvalidFieldException {
         return switch (messageType) {
             case FIX42MsgTypes.ExecutionReport -> reportDecoder.decodeExecutionReport(referenceData);
-            case FIX42MsgTypes.OrderCancelReject -> reportDecoder.decodeCancelReject();
+            case FIX42MsgTypes.OrderCancelReject -> reportDecoder.decodeCancelReject(referenceData);
             case FIX42MsgTypes.Logon -> InboundType.LOGON;
             case FIX42MsgTypes.Logout -> setArgument(InboundType.LOGOUT, findExpectedNumber());
             case FIX42MsgTypes.Heartbeat ->

@@ -9,9 +9,11 @@ import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.Names;
 import com.rakestone.protocol.Prices;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.Side;
+import com.rakestone.protocol.sbe.VenueOrderStatus;
 
 /** Decodes the messages that name an order, in the codes of both FIX 4.2 and 4.4. Each method returns the type. */
 final class ReportDecoder {
@@ -65,6 +67,7 @@ final class ReportDecoder {
 
     InboundType decodeExecutionReport(ReferenceSnapshot referenceData) throws InvalidFieldException {
         decodeVenueDetails();
+        decodeOrderState(referenceData, FIX42Tags.OrdRejReason);
         return switch (getExecutionType()) {
             case NEW -> decodeId(InboundType.ACCEPTED, FIX42Tags.ClOrdID);
             case PENDING_NEW -> decodeId(InboundType.PENDING, FIX42Tags.ClOrdID);
@@ -76,13 +79,14 @@ final class ReportDecoder {
             case PARTIAL_FILL, FILL, TRADE -> decodeExecution(InboundType.FILLED, referenceData);
             case TRADE_CANCEL -> decodeExecution(InboundType.BUSTED, referenceData);
             case TRADE_CORRECT -> decodeExecution(InboundType.CORRECTED, referenceData);
-            case PENDING_CANCEL, PENDING_REPLACE, ORDER_STATUS, STOPPED, SUSPENDED, CALCULATED -> InboundType.IGNORED;
+            case PENDING_CANCEL, PENDING_REPLACE, ORDER_STATUS, STOPPED, SUSPENDED, CALCULATED -> decodeStatus();
             default -> throw fields.createError(FIX42Tags.ExecType, "an ExecType of FIX 4.2 or 4.4");
         };
     }
 
-    InboundType decodeCancelReject() throws InvalidFieldException {
+    InboundType decodeCancelReject(ReferenceSnapshot referenceData) throws InvalidFieldException {
         decodeVenueDetails();
+        decodeOrderState(referenceData, FIX42Tags.CxlRejReason);
         long reasonCode = fields.findCount(FIX42Tags.CxlRejReason);
         if (reasonCode == UNKNOWN_ORDER) {
             message.reason = Reason.UNKNOWN_ORDER;
@@ -118,6 +122,51 @@ final class ReportDecoder {
         message.transactTimeNs = timestampParser.parseTimeNs(fields.findValue(FIX42Tags.TransactTime));
     }
 
+    private void decodeOrderState(ReferenceSnapshot referenceData, int rejectCodeTag) {
+        message.hasOrderState = referenceData.activeVersion() >= Rule.ORDER_STATE_ENTRIES.getVersion();
+        if (!message.hasOrderState) {
+            return;
+        }
+        message.requestId.tryParse(fields.getText(FIX42Tags.ClOrdID));
+        message.originalId.tryParse(fields.getText(FIX42Tags.OrigClOrdID));
+        message.orderStatus = getOrderStatus();
+        message.orderQuantity = findCount(FIX42Tags.OrderQty);
+        message.orderPrice = findPrice(FIX42Tags.Price);
+        message.cumulativeQuantity = findCount(FIX42Tags.CumQty);
+        message.leavesQuantity = findCount(FIX42Tags.LeavesQty);
+        message.averagePrice = findPrice(FIX42Tags.AvgPx);
+        message.rejectCode = (int) Math.min(Integer.MAX_VALUE, findCount(rejectCodeTag));
+        message.isPossibleResend = fields.hasFlag(FIX42Tags.PossResend);
+    }
+
+    /** OrdStatus has the codes of ExecType, but D is "Accepted for bidding". */
+    private VenueOrderStatus getOrderStatus() {
+        return switch (fields.getCode(FIX42Tags.OrdStatus)) {
+            case PENDING_NEW -> VenueOrderStatus.PENDING_NEW;
+            case NEW, PARTIAL_FILL, REPLACED, STOPPED, SUSPENDED, RESTATED -> VenueOrderStatus.WORKING;
+            case PENDING_CANCEL -> VenueOrderStatus.PENDING_CANCEL;
+            case PENDING_REPLACE -> VenueOrderStatus.PENDING_REPLACE;
+            case FILL -> VenueOrderStatus.FILLED;
+            case CANCELED -> VenueOrderStatus.CANCELED;
+            case EXPIRED, DONE_FOR_DAY, CALCULATED -> VenueOrderStatus.EXPIRED;
+            case REJECTED -> VenueOrderStatus.REJECTED;
+            default -> VenueOrderStatus.ABSENT;
+        };
+    }
+
+    private long findCount(int tag) {
+        return Math.max(InboundMessage.ABSENT, fields.findCount(tag));
+    }
+
+    private long findPrice(int tag) {
+        return Math.max(InboundMessage.ABSENT, Decimals.parseScaled(fields.getText(tag), Prices.DECIMAL_PLACES));
+    }
+
+    private InboundType decodeStatus() throws InvalidFieldException {
+        message.hasOrderState &= message.requestId.isStrategyId() || message.originalId.isStrategyId();
+        return message.hasOrderState ? decodeId(InboundType.STATUS, selectOriginalTag()) : InboundType.IGNORED;
+    }
+
     private char getExecutionType() {
         return switch (fields.getCode(FIX42Tags.ExecTransType)) {
             case '1' -> TRADE_CANCEL;
@@ -140,8 +189,11 @@ final class ReportDecoder {
 
     private InboundType decodeCancel(Reason reason) throws InvalidFieldException {
         message.reason = reason;
-        return decodeId(
-                InboundType.CANCELED, hasStrategyId(FIX42Tags.OrigClOrdID) ? FIX42Tags.OrigClOrdID : FIX42Tags.ClOrdID);
+        return decodeId(InboundType.CANCELED, selectOriginalTag());
+    }
+
+    private int selectOriginalTag() {
+        return hasStrategyId(FIX42Tags.OrigClOrdID) ? FIX42Tags.OrigClOrdID : FIX42Tags.ClOrdID;
     }
 
     /** Returns {@link Reason#NONE} for the answer to a cancel request. */
@@ -222,13 +274,21 @@ final class ReportDecoder {
     }
 
     private InboundType decodeId(InboundType type, int tag) throws InvalidFieldException {
-        if (!hasStrategyId(tag)) {
+        FixOrderId selectedId = hasStrategyId(tag) ? id : selectRemainingId();
+        if (!selectedId.isPresent()) {
             throw fields.createError(tag, "the ID of an order of this gateway");
         }
-        message.tradingDay = id.getTradingDay();
-        message.strategyId = id.getStrategyId();
-        message.clientOrderId = id.getClientOrderId();
+        message.tradingDay = selectedId.getTradingDay();
+        message.strategyId = selectedId.getStrategyId();
+        message.clientOrderId = selectedId.getClientOrderId();
         return type;
+    }
+
+    /** The state machine can also find an order by the ID of its cancel. */
+    private FixOrderId selectRemainingId() {
+        return message.originalId.isStrategyId() && message.requestId.isGatewayCancelId()
+                ? message.originalId
+                : message.requestId;
     }
 
     private boolean hasStrategyId(int tag) {

@@ -1,0 +1,103 @@
+package com.rakestone.gateway.adapters.fix;
+
+import static com.rakestone.gateway.adapters.fix.CodecFixture.REFERENCE_DATA;
+import static com.rakestone.gateway.adapters.fix.CodecFixture.TRADING_DAY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rakestone.engine.api.ReferenceSnapshot;
+import com.rakestone.protocol.FixOrderId;
+import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.InboundMessageCodec;
+import com.rakestone.protocol.Versions;
+import com.rakestone.protocol.sbe.InboundMessageEntryDecoder;
+import com.rakestone.protocol.sbe.InboundType;
+import com.rakestone.protocol.sbe.VenueOrderStatus;
+import java.util.List;
+import java.util.Objects;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+
+/** The order's state in a report, as the state machine reads it from the journal. */
+class OrderStateDecodingTest {
+    private static final String GATEWAY_CANCEL_ID = FixOrderId.format(TRADING_DAY, FixOrderId.GATEWAY_STRATEGY_ID, 77);
+    private static final String BUST = "150=H|11=" + GATEWAY_CANCEL_ID + "|17=B|19=A|";
+    private static final ReferenceSnapshot VERSION_3_DATA = new ReferenceSnapshot(
+            TRADING_DAY,
+            REFERENCE_DATA.accounts(),
+            REFERENCE_DATA.symbols(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            0,
+            false,
+            Versions.V3);
+
+    private final MessageDecoder decoder = new MessageDecoder(CodecFixture.createProfile(), new TestRequestIds());
+
+    @Test
+    void reportKeepsBothIdsAndTheOrderState() {
+        InboundMessage message = journalMessage(
+                "8", "97=Y|150=5|39=1|11=#2|41=#1|38=100|44=9.5|14=40|151=60|6=9.25|103=3|", REFERENCE_DATA);
+
+        assertThat(message.requestId.getClientOrderId()).isEqualTo(2);
+        assertThat(message.originalId.getClientOrderId()).isEqualTo(1);
+        assertThat(message.orderStatus).isEqualTo(VenueOrderStatus.WORKING);
+        assertThat(listNumbers(message)).containsExactly(100L, 95_000L, 40L, 60L, 92_500L, 3L);
+        assertThat(message.isPossibleResend).isTrue();
+    }
+
+    @Test
+    void omittedOrInvalidFieldsAreAbsent() {
+        InboundMessage message = journalMessage("9", "11=#2|41=NONE|434=1|14=1.5|6=x|", REFERENCE_DATA);
+
+        assertThat(message.type).isEqualTo(InboundType.CANCEL_REJECTED);
+        assertThat(message.originalId.isPresent()).isFalse();
+        assertThat(message.orderStatus).isEqualTo(VenueOrderStatus.ABSENT);
+        assertThat(listNumbers(message)).containsOnly((long) InboundMessage.ABSENT);
+    }
+
+    @Test
+    void executionMayNameOnlyTheGatewaysCancel() {
+        InboundMessage message = journalMessage("8", BUST, REFERENCE_DATA);
+
+        assertThat(message.type).isEqualTo(InboundType.BUSTED);
+        assertThat(message.requestId.isGatewayCancelId()).isTrue();
+        assertThat(message.clientOrderId).isEqualTo(77);
+    }
+
+    @Test
+    void version3GetsOnlyItsOwnEntryAndTypes() {
+        assertThat(InboundMessageCodec.getEntryType(journalMessage("8", "150=0|39=0|11=#1|", VERSION_3_DATA)))
+                .isEqualTo(InboundMessageEntryDecoder.TEMPLATE_ID);
+        assertThat(journalMessage("8", "150=6|11=#2|41=#1|", VERSION_3_DATA).type)
+                .isEqualTo(InboundType.IGNORED);
+        assertThat(journalMessage("8", "150=2|20=3|11=#1|17=0|32=1|31=1|", VERSION_3_DATA).type)
+                .isEqualTo(InboundType.IGNORED);
+        assertThat(journalMessage("8", BUST, VERSION_3_DATA).type).isEqualTo(InboundType.UNEXPECTED);
+    }
+
+    private static List<Long> listNumbers(InboundMessage message) {
+        return List.of(
+                message.orderQuantity,
+                message.orderPrice,
+                message.cumulativeQuantity,
+                message.leavesQuantity,
+                message.averagePrice,
+                (long) message.rejectCode);
+    }
+
+    private InboundMessage journalMessage(String messageType, String fields, ReferenceSnapshot referenceData) {
+        InboundMessage message = Objects.requireNonNull(decoder.decodeMessage(
+                CodecFixture.toBuffer(CodecFixture.createInbound(messageType, fields)), referenceData));
+        int entryType = InboundMessageCodec.getEntryType(message);
+        UnsafeBuffer body = new UnsafeBuffer(new byte[InboundMessageCodec.computeBodyLength(message)]);
+        InboundMessageCodec codec = new InboundMessageCodec();
+        codec.encodeBody(1, message, body, 0);
+        assertThat(InboundMessageCodec.isValidBody(entryType, body, 0, body.capacity()))
+                .isTrue();
+        InboundMessage result = new InboundMessage();
+        codec.decodeBody(entryType, body, 0, result);
+        return result;
+    }
+}
