@@ -140,19 +140,20 @@ public enum Rule {
     /** A sequenced session's report is journaled with both of its IDs, and with the order's state at the venue. */
     ORDER_STATE_ENTRIES(Versions.V4),
 
-// Version 4: executions.
+    // Version 4: FIX sessions.
 
-// Version 4: FIX sessions.
+    // Version 4: commands, limits and allocations.
 
-// Version 4: commands, limits and allocations.
+    // Version 4: trading days and restores.
 
-// Version 4: trading days and restores.
+    // Version 4: storage, memory and keys.
 
-// Version 4: storage, memory and keys.
+    // Version 4: strategies' requests and events.
 
-// Version 4: strategies' requests and events.
-
-;
+    // Version 4: executions.
+    /** A FIX execution is booked to the order behind any of its ClOrdIDs, after a search of the history if necessary. */
+    EXECUTIONS_BY_ORDER(Versions.V4),
+    ;
 
     private final int version;
 
