@@ -75,4 +75,8 @@
     <field name="hash" id="2" type="int64"/>
     <field name="lastSectorChecksum" id="3" type="int32"/>
   </sbe:message>
+  <sbe:message name="SnapshotManifestOwner" id="240" description="Follows the digests. Builds before 0.4.0 omit it, and ignore it.">
+    <field name="clusterId" id="1" type="int64"/>
+    <field name="groupId" id="2" type="int32"/>
+  </sbe:message>
 </sbe:messageSchema>

@@ -51,7 +51,7 @@ public final class Storage implements AutoCloseable {
         metadata = MetadataStore.open(disk, identity, context.wakeups());
         resources.push(metadata);
         JournalScan scan = JournalScan.read(disk, identity);
-        snapshots = SnapshotStore.open(context, options);
+        snapshots = SnapshotStore.open(context, identity, options, position -> isOwnPosition(scan, position));
         resources.push(snapshots);
         String damage = scan.findDamage(snapshots.getLatestIndex());
         if (damage != null) {
@@ -63,7 +63,16 @@ public final class Storage implements AutoCloseable {
         writerAgent = new CompositeAgent(metadata.getWriterAgent(), journalStore.getWriterAgent());
     }
 
-    /** Creates the data of a replica of a new group. Refuses a directory that already holds any. */
+    /** Returns whether the files that name this group account for a snapshot at {@code position} that names none. */
+private boolean isOwnPosition(JournalScan scan, LogPosition position) {
+    if (scan.findDamage(position.index()) != null) {
+        return hasData(disk);
+    }
+    boolean isRestored = scan.isEmpty() && !metadata.get().rebuilding();
+    return isRestored || scan.containsPosition(position);
+}
+
+/** Creates the data of a replica of a new group. Refuses a directory that already holds any. */
     public static void format(Disk disk, ReplicaIdentity identity, StorageOptions options) {
         createData(disk, identity, options, ReplicaMetadata.FORMATTED, () -> {});
     }

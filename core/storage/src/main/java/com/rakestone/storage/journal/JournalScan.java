@@ -1,5 +1,6 @@
 package com.rakestone.storage.journal;
 
+import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.ReplicaIdentity;
 import com.rakestone.storage.StorageOptions;
 import com.rakestone.storage.disk.Disk;
@@ -59,7 +60,17 @@ public final class JournalScan {
         return end.damage();
     }
 
-    private boolean isLastSegmentLost() {
+    /** Returns whether the journal has never had an entry. It must be undamaged. */
+public boolean isEmpty() {
+    return getEnd().lastIndex() == 0;
+}
+
+/** The journal must be undamaged, and start at or before {@code position}. */
+public boolean containsPosition(LogPosition position) {
+    return position.index() <= getEnd().lastIndex() && buildEpochTable().getEpochAt(position.index()) == position.epoch();
+}
+
+private boolean isLastSegmentLost() {
         long nextNumber = listing.getLastStartedNumber() + 1;
         return listing.damagedNumbers().stream().anyMatch(number -> number >= nextNumber)
                 || (!listing.spareNumbers().isEmpty() && listing.spareNumbers().get(0) != nextNumber);

@@ -1,5 +1,8 @@
 package com.rakestone.storage.snapshot;
 
+import com.rakestone.protocol.sbe.SnapshotManifestOwnerDecoder;
+import com.rakestone.protocol.sbe.SnapshotManifestOwnerEncoder;
+import org.jspecify.annotations.Nullable;
 import com.rakestone.protocol.sbe.SnapshotManifestDecoder;
 import com.rakestone.protocol.sbe.SnapshotManifestDigestDecoder;
 import com.rakestone.protocol.sbe.SnapshotManifestDigestEncoder;
@@ -24,7 +27,7 @@ final class ManifestCodec {
 
     private ManifestCodec() {}
 
-    static byte[] encode(Snapshot snapshot) {
+    static byte[] encode(Snapshot snapshot, Manifest.Owner owner) {
         ExpandableArrayBuffer buffer = new ExpandableArrayBuffer();
         SnapshotManifestFileEncoder fileEncoder = new SnapshotManifestFileEncoder();
         int length = HEADER_LENGTH;
@@ -37,9 +40,8 @@ final class ManifestCodec {
         }
         boolean hasDigests =
                 snapshot.derivedFiles().stream().anyMatch(file -> file.digest().length() > 0);
-        if (hasDigests) {
-            length = encodeDigests(snapshot.derivedFiles(), buffer, length);
-        }
+        length = encodeDigests(snapshot.derivedFiles(), buffer, length);
+length += new SnapshotManifestOwnerEncoder().wrap(buffer, length).clusterId(owner.clusterId()).groupId(owner.groupId()).encodedLength();
         new SnapshotManifestEncoder()
                 .wrap(buffer, 0)
                 .formatVersion(hasDigests ? FormatVersion.DIGESTED_MANIFEST : FormatVersion.CURRENT)
@@ -66,25 +68,36 @@ final class ManifestCodec {
     }
 
     /** Throws {@link IOException} if {@code bytes} is not exactly one intact manifest. */
-    static Snapshot decode(long number, byte[] bytes) throws IOException {
+    static Manifest decode(long number, byte[] bytes) throws IOException {
         if (getLength(bytes) != bytes.length || !new Checksum().isIntact(new UnsafeBuffer(bytes), 0, bytes.length)) {
             throw new IOException("The manifest does not match its checksum");
         }
         SnapshotManifestDecoder header = wrapHeader(bytes);
         FormatVersion.require(
                 SnapshotFiles.getManifestName(number), header.formatVersion(), FormatVersion.DIGESTED_MANIFEST);
-        return new Snapshot(
-                number,
+        List<DerivedFile> files = new ArrayList<>();
+int ownerOffset = decodeFiles(header, files);
+Snapshot snapshot = new Snapshot(number,
                 header.generation(),
                 new LogPosition(header.epoch(), header.lastIndex()),
                 header.journalTimeNs(),
                 header.stateLength(),
                 header.stateChecksum(),
-                decodeFiles(header));
-    }
+                List.copyOf(files));
+return new Manifest(snapshot, decodeOwner(header.buffer(), ownerOffset));
+}
 
-    private static List<DerivedFile> decodeFiles(SnapshotManifestDecoder header) throws IOException {
-        List<DerivedFile> files = new ArrayList<>();
+private static Manifest.@Nullable Owner decodeOwner(DirectBuffer buffer, int offset) {
+    int length = SnapshotManifestOwnerDecoder.BLOCK_LENGTH;
+    if (offset + length > buffer.capacity()) {
+        return null;
+    }
+    SnapshotManifestOwnerDecoder decoder = new SnapshotManifestOwnerDecoder().wrap(buffer, offset, length, SnapshotManifestOwnerDecoder.SCHEMA_VERSION);
+    return new Manifest.Owner(decoder.clusterId(), decoder.groupId());
+}
+
+    /** Fills {@code files}, and returns the offset after their digests. */
+private static int decodeFiles(SnapshotManifestDecoder header, List<DerivedFile> files) throws IOException {
         SnapshotManifestFileDecoder decoder = new SnapshotManifestFileDecoder();
         try {
             int offset = HEADER_LENGTH;
@@ -98,11 +111,10 @@ final class ManifestCodec {
             }
             if (offset < header.buffer().capacity()) {
                 decodeDigests(header.buffer(), offset, files);
-            }
+}
+return offset + files.size() * SnapshotManifestDigestDecoder.BLOCK_LENGTH;
         } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
-            throw new IOException("The manifest has an invalid derived file at index " + files.size(), e);
-        }
-        return List.copyOf(files);
+            throw new IOException("The manifest has an invalid derived file at index " + files.size(), e); }
     }
 
     /** Returns the offset after the digests. */

@@ -14,13 +14,13 @@ final class SnapshotOutput {
     private static final String TEMPORARY_MANIFEST_NAME = SnapshotFiles.PREFIX + "manifest.tmp";
 
     private final Disk disk;
+private final Manifest.Owner owner;
     private final CRC32C checksum = new CRC32C();
     private final ExpandableArrayBuffer bytes = new ExpandableArrayBuffer();
     private @Nullable ByteBuffer chunk;
     private @Nullable DiskOutputStream file;
 
-    SnapshotOutput(Disk disk) {
-        this.disk = disk;
+    SnapshotOutput(SnapshotContext context) { disk = context.disk(); owner = context.owner();
     }
 
     /** Appends up to one chunk and {@code maxLength} bytes to the file, which the first call creates. Returns the count. */
@@ -44,7 +44,7 @@ final class SnapshotOutput {
 
     /** Makes a snapshot whose files are synced exist. The rename is the commit point. */
     void commitManifest(Snapshot snapshot) {
-        byte[] manifest = ManifestCodec.encode(snapshot);
+        byte[] manifest = ManifestCodec.encode(snapshot, owner);
         try (DiskOutputStream manifestFile = createFile(TEMPORARY_MANIFEST_NAME)) {
             manifestFile.write(manifest, 0, manifest.length);
         }

@@ -28,6 +28,7 @@ public final class SnapshotReceiver extends SnapshotJob {
     private final SnapshotCatalog catalog;
     private final BytePipe pipe;
     private final SnapshotOutput output;
+private final Manifest.Owner owner;
     private final long number;
     private final int sectorLength;
     private final ExpandableArrayBuffer manifest = new ExpandableArrayBuffer();
@@ -49,7 +50,8 @@ public final class SnapshotReceiver extends SnapshotJob {
         catalog = context.catalog();
         localSnapshot = catalog.pinLatest(Long.MAX_VALUE);
         pipe = context.createTransferPipe();
-        output = new SnapshotOutput(context.disk());
+        output = new SnapshotOutput(context);
+owner = context.owner();
         number = catalog.reserveNumber();
         sectorLength = context.disk().getSectorLength();
     }
@@ -118,7 +120,11 @@ public final class SnapshotReceiver extends SnapshotJob {
             manifestLength = ManifestCodec.getLength(manifest.byteArray());
         }
         if (receivedManifestLength == manifestLength) {
-            Snapshot sent = ManifestCodec.decode(number, Arrays.copyOf(manifest.byteArray(), manifestLength));
+            Manifest decoded = ManifestCodec.decode(number, Arrays.copyOf(manifest.byteArray(), manifestLength));
+if (decoded.hasOtherOwner(owner)) {
+    throw new IOException("The received snapshot belongs to %s; expected %s".formatted(decoded.owner(), owner));
+}
+Snapshot sent = decoded.snapshot();
             Snapshot local = new Snapshot(
                     number,
                     number,

@@ -49,7 +49,7 @@ public final class SnapshotSender extends SnapshotJob {
         chunk = disk.allocateBuffer(disk.getChunkLength());
         sentPart = snapshot.withoutFiles(snapshot.listReusedFiles(offeredHashes));
         content = SnapshotFiles.listContent(sentPart);
-        byte[] manifest = ManifestCodec.encode(snapshot);
+        byte[] manifest = ManifestCodec.encode(snapshot, context.owner());
         totalLength = manifest.length + sentPart.getContentLength();
         input = new ByteArrayInputStream(manifest);
     }

@@ -1,5 +1,7 @@
 package com.rakestone.storage.snapshot;
 
+import com.rakestone.storage.ReplicaIdentity;
+import java.util.function.Predicate;
 import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.StorageContext;
 import com.rakestone.storage.StorageOptions;
@@ -22,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * all snapshots. Only {@link #open}, {@link #invalidateSnapshots} and the stream of {@link #openState} block.
  */
 public final class SnapshotStore implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(SnapshotStore.class);
+    
 
     private final SnapshotContext context;
     private final SnapshotCatalog catalog;
@@ -43,11 +45,17 @@ public final class SnapshotStore implements AutoCloseable {
         statePipe = context.createPipe();
     }
 
-    /** Finds the latest intact snapshot, and deletes later ones and every file that no kept snapshot lists. */
-    public static SnapshotStore open(StorageContext environment, StorageOptions options) {
-        SnapshotCatalog catalog = loadCatalog(new SnapshotFiles(environment.disk()));
+    /**
+     * Finds the latest intact snapshot, and deletes later ones and every file that no kept snapshot lists. Refuses
+     * another group's snapshot before it changes anything.
+     *
+     * @param isOwnPosition decides on a snapshot whose manifest names no group
+     */
+public static SnapshotStore open(StorageContext environment, ReplicaIdentity identity, StorageOptions options, Predicate<LogPosition> isOwnPosition) {
+Manifest.Owner owner = Manifest.Owner.fromIdentity(identity);
+SnapshotCatalog catalog = new CatalogLoader(environment.disk(), owner, isOwnPosition).loadCatalog();
         SnapshotStore store = new SnapshotStore(
-                new SnapshotContext(environment.disk(), environment.clock(), options, catalog),
+                new SnapshotContext(environment.disk(), environment.clock(), options, catalog, owner),
                 environment.wakeups().background());
         // A manifest that the previous process renamed must be durable before older snapshots are deleted.
         environment.disk().syncDirectory();
@@ -55,22 +63,6 @@ public final class SnapshotStore implements AutoCloseable {
         return store;
     }
 
-    private static SnapshotCatalog loadCatalog(SnapshotFiles files) {
-        List<Long> numbers = files.listNumbers();
-        List<Snapshot> kept = new ArrayList<>();
-        for (int i = numbers.size() - 1; i >= 0 && kept.size() < 2; i--) {
-            try {
-                Snapshot snapshot = files.readManifest(numbers.get(i));
-                if (kept.isEmpty()) {
-                    files.verify(snapshot);
-                }
-                kept.add(snapshot);
-            } catch (IOException e) {
-                LOG.warn("Discarding damaged snapshot {}: {}", numbers.get(i), e.getMessage());
-            }
-        }
-        return new SnapshotCatalog(kept, numbers.isEmpty() ? 0 : numbers.get(numbers.size() - 1));
-    }
 
     /** Returns the kept snapshots, latest first. */
     public List<Snapshot> getSnapshots() {

@@ -46,7 +46,7 @@ public final class SnapshotWriter extends SnapshotJob {
         this.journalTimeNs = journalTimeNs;
         disk = context.disk();
         catalog = context.catalog();
-        output = new SnapshotOutput(disk);
+        output = new SnapshotOutput(context);
         number = catalog.reserveNumber();
         generation = catalog.getAttachedGeneration();
     }
