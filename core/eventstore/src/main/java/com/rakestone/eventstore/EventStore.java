@@ -162,14 +162,19 @@ public final class EventStore implements EventHistory, AutoCloseable {
         return new OutcomeLookup(resources, days::getCurrentDay, index, createLoader(PageLoader.Mode.MEMORY_ONLY));
     }
 
-    /** Closes the files without writing. The agent must have stopped; it waits for readers and lookups. */
+    /**
+     * Closes the files without writing, and releases the large buffers. The agent and appends must have stopped; it waits
+     * for readers and lookups.
+     */
     @Override
     public void close() {
         resources.readers.close();
         CloseHelper.closeAll(logFiles, index);
         // One call for each of the two epochs.
-        resources.readers.runDueActions();
-        resources.readers.runDueActions();
+resources.readers.runDueActions(); resources.readers.runDueActions();
+index.releaseMemory();
+log.releaseMemory();
+resources.cache.releaseMemory();
     }
 
     private void appendGroup(long[] words, int startOffset, int endOffset, @Nullable VenueDetails venueDetails) {

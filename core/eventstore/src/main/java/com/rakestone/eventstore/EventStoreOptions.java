@@ -30,7 +30,7 @@ public record EventStoreOptions(
         requireAtLeast("memtableSlotCount", memtableSlotCount, 4);
     }
 
-    /** Returns the production sizes, which take 177 MiB of heap. */
+    /** Returns the production sizes, which take 189 MiB of heap. */
     public static EventStoreOptions defaults() {
         return new EventStoreOptions(4096, 65_536, 64, 8192, 4096, 1 << 21);
     }

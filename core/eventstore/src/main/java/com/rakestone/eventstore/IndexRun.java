@@ -9,7 +9,9 @@ import org.agrona.collections.LongArrayList;
 
 /** An immutable sorted file of the secondary index, with its filter mapped. Any thread may search it. */
 final class IndexRun implements AutoCloseable {
-    final RunLayout layout;
+    private static final int MAX_INTERPOLATED_READS = 4;
+
+final RunLayout layout;
     final PageFile file;
 
     /** The same file through the operating system's page cache, for lookups. */
@@ -89,15 +91,17 @@ final class IndexRun implements AutoCloseable {
 
     /**
      * Returns the index of the first page that can hold {@code hash}, and leaves some page of this run in {@code page}.
-     * Hashes are uniform, so without {@code entryIndex} an interpolation search needs about two reads.
+     * Hashes are uniform, so without {@code entryIndex} an interpolation search needs about two reads. Later reads bisect,
+     * because a client can choose IDs whose hashes are not.
      */
     private int findFirstPage(long hash, int entryIndex, PageLoader loader, Page page) {
         int low = layout.getFilterPageCount();
         int high = layout.getPageCount() - 1;
         long lowHash = 0;
         long highHash = IdHash.MAX_VALUE;
-        for (boolean isIndexUsed = entryIndex >= 0; low <= high; isIndexUsed = false) {
-            double fraction = (double) (hash - lowHash) / (double) (highHash - lowHash + 1);
+        for (int readCount = 0; low <= high; readCount++) {
+boolean isIndexUsed = readCount == 0 && entryIndex >= 0;
+double fraction = readCount < MAX_INTERPOLATED_READS ? (double) (hash - lowHash) / (double) (highHash - lowHash + 1) : 0.5;
             int distance = isIndexUsed ? entryIndex / layout.getEntriesPerPage() : (int) (fraction * (high - low + 1));
             int pageIndex = Math.min(high, low + distance);
             loader.readRunPage(this, pageIndex, page);

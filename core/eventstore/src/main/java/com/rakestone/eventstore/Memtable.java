@@ -1,39 +1,42 @@
 package com.rakestone.eventstore;
 
+import org.agrona.BitUtil;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.LongArrayList;
 
 /**
- * The newest entries of the secondary index: a linear-probing table with one writer and any number of readers. Slots
- * follow the order of hashes and probing does not wrap around, so the table is sorted except within each cluster.
+ * The newest entries of the secondary index: a linear-probing table with one writer and any number of readers. A client
+ * can choose IDs with similar hashes, so a slot depends on a random seed too. No result depends on that seed.
  */
 final class Memtable {
-    private static final int MAX_OVERFLOW_SLOT_COUNT = 256;
     private static final int SLOTS_PER_CACHE_LINE = 4;
 
-    private final int homeSlotCount;
+    private final long seed = ThreadLocalRandom.current().nextLong();
     private final int slotCount;
-
-    /** Pairs of (hash, sequence). Sequence 0 marks an empty slot. The last slot stays empty and ends every probe. */
+    /** Pairs of (hash, sequence). Sequence 0 marks an empty slot. */
     private final AtomicLongArray slots;
 
     private int entryCount;
 
-    Memtable(int homeSlotCount) {
-        this.homeSlotCount = homeSlotCount;
-        slotCount = homeSlotCount + Math.min(homeSlotCount / 4, MAX_OVERFLOW_SLOT_COUNT);
+    Memtable(int slotCount) {
+        this.slotCount = slotCount;
         slots = new AtomicLongArray(2 * slotCount);
+    }
+
+    static int getMaxEntryCount(int slotCount) {
+        return slotCount - slotCount / 4;
     }
 
     /** Adds an entry. Returns false if the table is full. */
     boolean tryAddEntry(long hash, long sequence) {
-        int slot = IdHash.toBucket(hash, homeSlotCount);
-        while (getSequence(slot) != 0) {
-            slot++;
-        }
-        if (slot == slotCount - 1 || entryCount == homeSlotCount - homeSlotCount / 4) {
+        if (entryCount == getMaxEntryCount(slotCount)) {
             return false;
+        }
+        int slot = getHomeSlot(hash);
+        while (getSequence(slot) != 0) {
+            slot = BitUtil.next(slot, slotCount);
         }
         slots.setPlain(2 * slot, hash);
         slots.setRelease(2 * slot + 1, sequence);
@@ -41,17 +44,19 @@ final class Memtable {
         return true;
     }
 
+    /** Adds the sequences of {@code hash}, in the order of their insertion. */
     void collectSequences(long hash, LongArrayList sequences) {
-        for (int slot = IdHash.toBucket(hash, homeSlotCount); getSequence(slot) != 0; slot++) {
+        int slot = getHomeSlot(hash);
+        for (long sequence; (sequence = getSequence(slot)) != 0; slot = BitUtil.next(slot, slotCount)) {
             if (getHash(slot) == hash) {
-                sequences.addLong(getSequence(slot));
+                sequences.addLong(sequence);
             }
         }
     }
 
     /** Loads the home slot of {@code hash} and the next cache line, which a probe often reaches. */
     long prefetchSlot(long hash) {
-        int slot = IdHash.toBucket(hash, homeSlotCount);
+        int slot = getHomeSlot(hash);
         return getHash(slot) + getHash(Math.min(slot + SLOTS_PER_CACHE_LINE, slotCount - 1));
     }
 
@@ -59,17 +64,33 @@ final class Memtable {
         return entryCount;
     }
 
-    /** Empties a table that no other thread can reach. */
-    void clear() {
-        for (int i = 0; i < slots.length(); i++) {
-            slots.setPlain(i, 0);
-        }
-        entryCount = 0;
+    int getSlotCount() {
+        return slotCount;
     }
 
-    /** Returns a cursor over a table that no longer changes. */
-    IndexCursor openCursor() {
-        return new SortingCursor();
+    /** Empties the table. A concurrent reader finds any subset of the entries. */
+    void clear() {
+        if (entryCount > 0) {
+            for (int slot = 0; slot < slotCount; slot++) {
+                slots.setPlain(2 * slot + 1, 0);
+            }
+            entryCount = 0;
+        }
+    }
+
+    /** Copies the hashes in a range of slots to {@code hashes} from {@code startIndex}, and returns the end index. */
+    int copyHashes(int startSlot, int endSlot, long[] hashes, int startIndex) {
+        int index = startIndex;
+        for (int slot = startSlot; slot < endSlot; slot++) {
+            if (getSequence(slot) != 0) {
+                hashes[index++] = getHash(slot);
+            }
+        }
+        return index;
+    }
+
+    private int getHomeSlot(long hash) {
+        return IdHash.toBucket(IdHash.mixBits(hash ^ seed) & IdHash.MAX_VALUE, slotCount);
     }
 
     private long getHash(int slot) {
@@ -78,39 +99,5 @@ final class Memtable {
 
     private long getSequence(int slot) {
         return slots.getAcquire(2 * slot + 1);
-    }
-
-    /** Insertion-sorts the slot numbers of one cluster at a time; readers still probe the slots themselves. */
-    private final class SortingCursor extends IndexCursor {
-        private final IntArrayList cluster = new IntArrayList();
-        private int clusterIndex;
-        private int nextSlot;
-
-        @Override
-        boolean advance() {
-            if (clusterIndex == cluster.size() && !sortNextCluster()) {
-                return false;
-            }
-            int slot = cluster.getInt(clusterIndex++);
-            hash = getHash(slot);
-            sequence = getSequence(slot);
-            return true;
-        }
-
-        private boolean sortNextCluster() {
-            cluster.clear();
-            clusterIndex = 0;
-            while (nextSlot < slotCount - 1 && getSequence(nextSlot) == 0) {
-                nextSlot++;
-            }
-            for (; getSequence(nextSlot) != 0; nextSlot++) {
-                int index = cluster.size();
-                while (index > 0 && getHash(cluster.getInt(index - 1)) > getHash(nextSlot)) {
-                    index--;
-                }
-                cluster.addInt(index, nextSlot);
-            }
-            return !cluster.isEmpty();
-        }
     }
 }

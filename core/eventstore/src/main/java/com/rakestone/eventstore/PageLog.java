@@ -80,7 +80,13 @@ final class PageLog {
         return writtenPageCount < capturedPageCount;
     }
 
-    /** Lets the files of the pages before {@code pageNumber} be retired. */
+    /** Ends the use of the log. */
+void releaseMemory() {
+buffer.releaseMemory();
+overflowPages.clear();
+}
+
+/** Lets the files of the pages before {@code pageNumber} be retired. */
     void releasePagesBefore(long pageNumber) {
         firstRetainedPage = pageNumber;
     }

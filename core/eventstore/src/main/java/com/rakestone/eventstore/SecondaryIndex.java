@@ -41,6 +41,7 @@ final class SecondaryIndex implements AutoCloseable {
     private final AtomicReference<List<Memtable>> memtables;
 
     private Memtable activeMemtable;
+private long[] sortBuffer;
     private int remainingRangeEntries;
     private @Nullable RunWriter flushWriter;
 
@@ -57,6 +58,7 @@ final class SecondaryIndex implements AutoCloseable {
         remainingRangeEntries = mergePolicy.baseRangeLength();
         merger = new RunMerger(resources, runSet, mergePolicy);
         flushBuffers = new RunWriter.Buffers(resources);
+sortBuffer = new long[Memtable.getMaxEntryCount(resources.options.memtableSlotCount())];
         activeMemtable = new Memtable(resources.options.memtableSlotCount());
         memtables = new AtomicReference<>(new ArrayList<>(List.of(activeMemtable)));
         for (int i = 0; i < SPARE_MEMTABLE_COUNT; i++) {
@@ -71,9 +73,10 @@ final class SecondaryIndex implements AutoCloseable {
                 .sum());
     }
 
-    /** Two rotations in a row, as for a capture, leave no spare, but the active memtable outlasts their flushes. */
+    /** Without a spare memtable, the next rotation must be a quarter of the slots away, which no output queue holds. */
     boolean hasCapacity() {
-        return hasSpareMemtable() || activeMemtable.getEntryCount() < resources.options.memtableSlotCount() / 2;
+        int slotCount = resources.options.memtableSlotCount();
+return hasSpareMemtable() || (activeMemtable.getEntryCount() < slotCount / 2 && remainingRangeEntries > slotCount / 4);
     }
 
     boolean hasSpareMemtable() {
@@ -111,9 +114,13 @@ final class SecondaryIndex implements AutoCloseable {
         });
     }
 
-    /** Discards the entries in the background. Until then they are harmless, like any other hash collision. */
+    /**
+     * Clears the active memtable in place, so that a replay of many days allocates none. Earlier entries are discarded in
+     * the background. Until then they are harmless, like any other hash collision.
+     */
     void discardEntries() {
         summary.clear();
+activeMemtable.clear();
         remainingRangeEntries = mergePolicy.baseRangeLength();
         runAfterFlush(() -> {
             merger.cancelMerge();
@@ -136,13 +143,23 @@ final class SecondaryIndex implements AutoCloseable {
     @Override
     public void close() {
         CloseHelper.closeAll(flushWriter, merger, runSet);
-        flushWriter = null;
+flushWriter = null;
+}
+
+/** Idle readers can keep a closed store reachable while its successor is allocated. */
+void releaseMemory() {
+activeMemtable = new Memtable(1);
+memtables.set(List.of(activeMemtable));
+spareMemtables.clear();
+tasks.clear();
+sortBuffer = new long[0];
+summary.releaseMemory();
     }
 
     private void rotateMemtable() {
         Memtable full = activeMemtable;
         Memtable spare = spareMemtables.poll();
-        // There is no spare only after a very large batch, or if a day opens during two flushes.
+        // There is no spare only after a very large batch, or if a capture follows two rotations.
         Memtable next = spare != null ? spare : new Memtable(resources.options.memtableSlotCount());
         List<Memtable> current;
         List<Memtable> updated;
@@ -158,16 +175,19 @@ final class SecondaryIndex implements AutoCloseable {
     /** A class, because linking a lambda or a stream at the first rotation pauses the engine for milliseconds. */
     private final class FlushTask implements Task {
         private final Memtable memtable;
+private final MemtableSorter sorter;
 
-        FlushTask(Memtable memtable) {
-            this.memtable = memtable;
+FlushTask(Memtable memtable) { this.memtable = memtable;
+sorter = new MemtableSorter(memtable, sortBuffer);
         }
 
         @Override
         public boolean runStep() {
             if (flushWriter == null) {
-                RunLayout layout = runSet.allocateLayout(memtable.getEntryCount());
-                flushWriter = new RunWriter(resources, flushBuffers, layout, memtable.openCursor());
+                IndexCursor cursor = sorter.runStep();
+if (cursor == null) { return false; }
+RunLayout layout = runSet.allocateLayout(memtable.getEntryCount());
+                flushWriter = new RunWriter(resources, flushBuffers, layout, cursor);
             }
             IndexRun run = flushWriter.runStep();
             if (run == null) {

@@ -11,7 +11,7 @@ final class SummaryFilter {
     /** All in one word. With six hashes per word, about 1.4% of new IDs are false positives. */
     private static final int BITS_PER_HASH = 5;
 
-    private final AtomicLongArray words;
+    private volatile AtomicLongArray words;
     private boolean hasEntries;
 
     SummaryFilter(int wordCount) {
@@ -19,8 +19,8 @@ final class SummaryFilter {
     }
 
     void addHash(long hash) {
-        int index = IdHash.toBucket(hash, words.length());
-        words.setRelease(index, words.getPlain(index) | getBits(hash));
+        AtomicLongArray current = words;
+int index = IdHash.toBucket(hash, current.length()); current.setRelease(index, current.getPlain(index) | getBits(hash));
         // A store for each hash would take this cache line from the readers.
         if (!hasEntries) {
             hasEntries = true;
@@ -32,14 +32,19 @@ final class SummaryFilter {
     }
 
     long loadWord(long hash) {
-        return words.getAcquire(IdHash.toBucket(hash, words.length()));
-    }
+        AtomicLongArray current = words;
+return current.getAcquire(IdHash.toBucket(hash, current.length())); }
+
+/** Leaves a filter that rules out no hash. */
+void releaseMemory() {
+words = new AtomicLongArray(new long[] {-1});
+}
 
     void clear() {
         if (hasEntries) {
             hasEntries = false;
-            for (int index = 0; index < words.length(); index++) {
-                words.setPlain(index, 0);
+            AtomicLongArray current = words;
+for (int index = 0; index < current.length(); index++) { current.setPlain(index, 0);
             }
         }
     }
