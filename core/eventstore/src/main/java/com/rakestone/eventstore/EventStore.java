@@ -171,10 +171,11 @@ public final class EventStore implements EventHistory, AutoCloseable {
         resources.readers.close();
         CloseHelper.closeAll(logFiles, index);
         // One call for each of the two epochs.
-resources.readers.runDueActions(); resources.readers.runDueActions();
-index.releaseMemory();
-log.releaseMemory();
-resources.cache.releaseMemory();
+        resources.readers.runDueActions();
+        resources.readers.runDueActions();
+        index.releaseMemory();
+        log.releaseMemory();
+        resources.cache.releaseMemory();
     }
 
     private void appendGroup(long[] words, int startOffset, int endOffset, @Nullable VenueDetails venueDetails) {

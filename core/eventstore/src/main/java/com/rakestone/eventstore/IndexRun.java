@@ -11,7 +11,7 @@ import org.agrona.collections.LongArrayList;
 final class IndexRun implements AutoCloseable {
     private static final int MAX_INTERPOLATED_READS = 4;
 
-final RunLayout layout;
+    final RunLayout layout;
     final PageFile file;
 
     /** The same file through the operating system's page cache, for lookups. */
@@ -100,8 +100,10 @@ final RunLayout layout;
         long lowHash = 0;
         long highHash = IdHash.MAX_VALUE;
         for (int readCount = 0; low <= high; readCount++) {
-boolean isIndexUsed = readCount == 0 && entryIndex >= 0;
-double fraction = readCount < MAX_INTERPOLATED_READS ? (double) (hash - lowHash) / (double) (highHash - lowHash + 1) : 0.5;
+            boolean isIndexUsed = readCount == 0 && entryIndex >= 0;
+            double fraction = readCount < MAX_INTERPOLATED_READS
+                    ? (double) (hash - lowHash) / (double) (highHash - lowHash + 1)
+                    : 0.5;
             int distance = isIndexUsed ? entryIndex / layout.getEntriesPerPage() : (int) (fraction * (high - low + 1));
             int pageIndex = Math.min(high, low + distance);
             loader.readRunPage(this, pageIndex, page);

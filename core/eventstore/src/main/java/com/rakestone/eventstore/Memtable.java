@@ -1,9 +1,8 @@
 package com.rakestone.eventstore;
 
-import org.agrona.BitUtil;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLongArray;
-import org.agrona.collections.IntArrayList;
+import org.agrona.BitUtil;
 import org.agrona.collections.LongArrayList;
 
 /**

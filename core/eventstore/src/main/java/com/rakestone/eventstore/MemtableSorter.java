@@ -1,10 +1,10 @@
 package com.rakestone.eventstore;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** Sorts the hashes of a memtable that no longer changes, in steps whose cost does not depend on the hashes. */
 final class MemtableSorter {

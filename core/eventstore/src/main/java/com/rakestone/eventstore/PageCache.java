@@ -9,13 +9,13 @@ final class PageCache {
     static final long MISS = -1;
 
     private final int pageLength;
-    
+
     private final long[] keys;
 
     /** Odd while the slot is being written. */
     private final AtomicLongArray versions;
 
-private byte[] pages;
+    private byte[] pages;
 
     PageCache(int pageLength, int slotCount) {
         this.pageLength = pageLength;
@@ -26,12 +26,12 @@ private byte[] pages;
     }
 
     /** No thread may use the cache concurrently, and none may store a page afterwards. */
-void releaseMemory() {
-Arrays.fill(keys, -1);
-pages = new byte[0];
-}
+    void releaseMemory() {
+        Arrays.fill(keys, -1);
+        pages = new byte[0];
+    }
 
-/** Stores {@code page} in slot {@code key % slotCount}, unless another thread is writing that slot. */
+    /** Stores {@code page} in slot {@code key % slotCount}, unless another thread is writing that slot. */
     void putPage(long key, Page page) {
         int slot = (int) (key % keys.length);
         long version = versions.get(slot) & ~1L;

@@ -81,12 +81,12 @@ final class PageLog {
     }
 
     /** Ends the use of the log. */
-void releaseMemory() {
-buffer.releaseMemory();
-overflowPages.clear();
-}
+    void releaseMemory() {
+        buffer.releaseMemory();
+        overflowPages.clear();
+    }
 
-/** Lets the files of the pages before {@code pageNumber} be retired. */
+    /** Lets the files of the pages before {@code pageNumber} be retired. */
     void releasePagesBefore(long pageNumber) {
         firstRetainedPage = pageNumber;
     }

@@ -41,7 +41,7 @@ final class SecondaryIndex implements AutoCloseable {
     private final AtomicReference<List<Memtable>> memtables;
 
     private Memtable activeMemtable;
-private long[] sortBuffer;
+    private long[] sortBuffer;
     private int remainingRangeEntries;
     private @Nullable RunWriter flushWriter;
 
@@ -58,7 +58,7 @@ private long[] sortBuffer;
         remainingRangeEntries = mergePolicy.baseRangeLength();
         merger = new RunMerger(resources, runSet, mergePolicy);
         flushBuffers = new RunWriter.Buffers(resources);
-sortBuffer = new long[Memtable.getMaxEntryCount(resources.options.memtableSlotCount())];
+        sortBuffer = new long[Memtable.getMaxEntryCount(resources.options.memtableSlotCount())];
         activeMemtable = new Memtable(resources.options.memtableSlotCount());
         memtables = new AtomicReference<>(new ArrayList<>(List.of(activeMemtable)));
         for (int i = 0; i < SPARE_MEMTABLE_COUNT; i++) {
@@ -76,7 +76,8 @@ sortBuffer = new long[Memtable.getMaxEntryCount(resources.options.memtableSlotCo
     /** Without a spare memtable, the next rotation must be a quarter of the slots away, which no output queue holds. */
     boolean hasCapacity() {
         int slotCount = resources.options.memtableSlotCount();
-return hasSpareMemtable() || (activeMemtable.getEntryCount() < slotCount / 2 && remainingRangeEntries > slotCount / 4);
+        return hasSpareMemtable()
+                || (activeMemtable.getEntryCount() < slotCount / 2 && remainingRangeEntries > slotCount / 4);
     }
 
     boolean hasSpareMemtable() {
@@ -120,7 +121,7 @@ return hasSpareMemtable() || (activeMemtable.getEntryCount() < slotCount / 2 && 
      */
     void discardEntries() {
         summary.clear();
-activeMemtable.clear();
+        activeMemtable.clear();
         remainingRangeEntries = mergePolicy.baseRangeLength();
         runAfterFlush(() -> {
             merger.cancelMerge();
@@ -143,17 +144,17 @@ activeMemtable.clear();
     @Override
     public void close() {
         CloseHelper.closeAll(flushWriter, merger, runSet);
-flushWriter = null;
-}
+        flushWriter = null;
+    }
 
-/** Idle readers can keep a closed store reachable while its successor is allocated. */
-void releaseMemory() {
-activeMemtable = new Memtable(1);
-memtables.set(List.of(activeMemtable));
-spareMemtables.clear();
-tasks.clear();
-sortBuffer = new long[0];
-summary.releaseMemory();
+    /** Idle readers can keep a closed store reachable while its successor is allocated. */
+    void releaseMemory() {
+        activeMemtable = new Memtable(1);
+        memtables.set(List.of(activeMemtable));
+        spareMemtables.clear();
+        tasks.clear();
+        sortBuffer = new long[0];
+        summary.releaseMemory();
     }
 
     private void rotateMemtable() {
@@ -175,18 +176,21 @@ summary.releaseMemory();
     /** A class, because linking a lambda or a stream at the first rotation pauses the engine for milliseconds. */
     private final class FlushTask implements Task {
         private final Memtable memtable;
-private final MemtableSorter sorter;
+        private final MemtableSorter sorter;
 
-FlushTask(Memtable memtable) { this.memtable = memtable;
-sorter = new MemtableSorter(memtable, sortBuffer);
+        FlushTask(Memtable memtable) {
+            this.memtable = memtable;
+            sorter = new MemtableSorter(memtable, sortBuffer);
         }
 
         @Override
         public boolean runStep() {
             if (flushWriter == null) {
                 IndexCursor cursor = sorter.runStep();
-if (cursor == null) { return false; }
-RunLayout layout = runSet.allocateLayout(memtable.getEntryCount());
+                if (cursor == null) {
+                    return false;
+                }
+                RunLayout layout = runSet.allocateLayout(memtable.getEntryCount());
                 flushWriter = new RunWriter(resources, flushBuffers, layout, cursor);
             }
             IndexRun run = flushWriter.runStep();

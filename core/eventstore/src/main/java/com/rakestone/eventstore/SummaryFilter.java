@@ -20,7 +20,8 @@ final class SummaryFilter {
 
     void addHash(long hash) {
         AtomicLongArray current = words;
-int index = IdHash.toBucket(hash, current.length()); current.setRelease(index, current.getPlain(index) | getBits(hash));
+        int index = IdHash.toBucket(hash, current.length());
+        current.setRelease(index, current.getPlain(index) | getBits(hash));
         // A store for each hash would take this cache line from the readers.
         if (!hasEntries) {
             hasEntries = true;
@@ -33,18 +34,20 @@ int index = IdHash.toBucket(hash, current.length()); current.setRelease(index, c
 
     long loadWord(long hash) {
         AtomicLongArray current = words;
-return current.getAcquire(IdHash.toBucket(hash, current.length())); }
+        return current.getAcquire(IdHash.toBucket(hash, current.length()));
+    }
 
-/** Leaves a filter that rules out no hash. */
-void releaseMemory() {
-words = new AtomicLongArray(new long[] {-1});
-}
+    /** Leaves a filter that rules out no hash. */
+    void releaseMemory() {
+        words = new AtomicLongArray(new long[] {-1});
+    }
 
     void clear() {
         if (hasEntries) {
             hasEntries = false;
             AtomicLongArray current = words;
-for (int index = 0; index < current.length(); index++) { current.setPlain(index, 0);
+            for (int index = 0; index < current.length(); index++) {
+                current.setPlain(index, 0);
             }
         }
     }

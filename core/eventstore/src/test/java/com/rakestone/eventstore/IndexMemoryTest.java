@@ -1,12 +1,8 @@
 package com.rakestone.eventstore;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import org.jspecify.annotations.Nullable;
+
 import com.rakestone.storage.memory.MemoryDisk;
-import org.agrona.concurrent.CachedNanoClock;
-import org.agrona.collections.LongArrayList;
-import org.junit.platform.commons.support.ReflectionSupport;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
@@ -16,12 +12,20 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReference;
+import org.agrona.collections.LongArrayList;
+import org.agrona.concurrent.CachedNanoClock;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.platform.commons.support.ReflectionSupport;
 
 class IndexMemoryTest {
     private static final int SLOT_COUNT = 1 << 18;
 
     private final EventStoreContext context = new EventStoreContext(
-            new MemoryDisk(), name -> {}, new CachedNanoClock(), new EventStoreOptions(4096, 16, 2, 1024, 1024, SLOT_COUNT));
+            new MemoryDisk(),
+            name -> {},
+            new CachedNanoClock(),
+            new EventStoreOptions(4096, 16, 2, 1024, 1024, SLOT_COUNT));
     private final StoreResources resources = new StoreResources(context);
     private final SecondaryIndex index = new SecondaryIndex(resources);
 
@@ -77,7 +81,15 @@ class IndexMemoryTest {
         for (int i = 0; i < entryCount; i += 998) {
             LongArrayList sequences = new LongArrayList();
             long readCount = loader.getDiskReadCount();
-            index.runSet.getRuns().get(0).collectSequences(IdHash.MAX_VALUE - i / 2, FilterBlock.UNKNOWN_INDEX, loader, resources.createPage(), sequences);
+            index.runSet
+                    .getRuns()
+                    .get(0)
+                    .collectSequences(
+                            IdHash.MAX_VALUE - i / 2,
+                            FilterBlock.UNKNOWN_INDEX,
+                            loader,
+                            resources.createPage(),
+                            sequences);
 
             assertThat(sequences.toLongArray()).containsExactly(i + 1, i + 2);
             assertThat(loader.getDiskReadCount() - readCount).isLessThan(14);
@@ -90,7 +102,8 @@ class IndexMemoryTest {
         long openBytes = countArrayBytes(store, Collections.newSetFromMap(new IdentityHashMap<>()));
         store.close();
 
-        assertThat(countArrayBytes(store, Collections.newSetFromMap(new IdentityHashMap<>()))).isLessThan(openBytes / 20);
+        assertThat(countArrayBytes(store, Collections.newSetFromMap(new IdentityHashMap<>())))
+                .isLessThan(openBytes / 20);
     }
 
     /** Sums the arrays that {@code value} reaches through this package's objects and through collections. */
@@ -106,11 +119,17 @@ class IndexMemoryTest {
         } else if (value instanceof AtomicReference<?> reference) {
             return countArrayBytes(reference.get(), visited);
         } else if (value instanceof List<?> elements) {
-            return elements.stream().mapToLong(element -> countArrayBytes(element, visited)).sum();
+            return elements.stream()
+                    .mapToLong(element -> countArrayBytes(element, visited))
+                    .sum();
         }
         return Arrays.stream(value.getClass().getDeclaredFields())
                 .filter(field -> field.getDeclaringClass().getPackage().equals(EventStore.class.getPackage()))
-                .mapToLong(field -> countArrayBytes(ReflectionSupport.tryToReadFieldValue(field, value).toOptional().orElse(null), visited))
+                .mapToLong(field -> countArrayBytes(
+                        ReflectionSupport.tryToReadFieldValue(field, value)
+                                .toOptional()
+                                .orElse(null),
+                        visited))
                 .sum();
     }
 }

@@ -64,15 +64,15 @@ public final class Storage implements AutoCloseable {
     }
 
     /** Returns whether the files that name this group account for a snapshot at {@code position} that names none. */
-private boolean isOwnPosition(JournalScan scan, LogPosition position) {
-    if (scan.findDamage(position.index()) != null) {
-        return hasData(disk);
+    private boolean isOwnPosition(JournalScan scan, LogPosition position) {
+        if (scan.findDamage(position.index()) != null) {
+            return hasData(disk);
+        }
+        boolean isRestored = scan.isEmpty() && !metadata.get().rebuilding();
+        return isRestored || scan.containsPosition(position);
     }
-    boolean isRestored = scan.isEmpty() && !metadata.get().rebuilding();
-    return isRestored || scan.containsPosition(position);
-}
 
-/** Creates the data of a replica of a new group. Refuses a directory that already holds any. */
+    /** Creates the data of a replica of a new group. Refuses a directory that already holds any. */
     public static void format(Disk disk, ReplicaIdentity identity, StorageOptions options) {
         createData(disk, identity, options, ReplicaMetadata.FORMATTED, () -> {});
     }

@@ -100,7 +100,11 @@ public final class AdminChannel {
         isMessageComplete = false;
         lastReceivedLength = json.length;
         try {
-            return getMapper().readValue(json, messageType);
+            T message = getMapper().readValue(json, messageType);
+            if (message == null) {
+                connection.refuse(RefusalReason.MALFORMED_FRAME, "invalid admin message: null");
+            }
+            return message;
         } catch (JacksonException cause) {
             connection.refuse(
                     RefusalReason.MALFORMED_FRAME,

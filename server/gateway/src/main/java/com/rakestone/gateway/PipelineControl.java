@@ -11,6 +11,7 @@ import com.rakestone.gateway.recovery.ComparisonAgent;
 import com.rakestone.gateway.recovery.Finding;
 import com.rakestone.replication.CommandReply;
 import com.rakestone.replication.Replica;
+import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -82,8 +83,8 @@ final class PipelineControl implements GatewayControl {
     @Override
     public CompletableFuture<CommandReply> setPeerAddress(int peerId, Address address) {
         record Move(CommandReply reply, CompletableFuture<Void> sync) {}
-        return callReplica(target ->
-                        new Move(target.setPeerAddress(peerId, address.toSocketAddress()), target.getMembersSync()))
+        InetSocketAddress socketAddress = address.toSocketAddress();
+        return callReplica(target -> new Move(target.setPeerAddress(peerId, socketAddress), target.getMembersSync()))
                 .thenCompose(move -> move.reply().isAccepted()
                         ? move.sync().thenApply(unused -> move.reply())
                         : CompletableFuture.completedFuture(move.reply()));

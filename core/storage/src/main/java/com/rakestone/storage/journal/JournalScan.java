@@ -61,16 +61,17 @@ public final class JournalScan {
     }
 
     /** Returns whether the journal has never had an entry. It must be undamaged. */
-public boolean isEmpty() {
-    return getEnd().lastIndex() == 0;
-}
+    public boolean isEmpty() {
+        return getEnd().lastIndex() == 0;
+    }
 
-/** The journal must be undamaged, and start at or before {@code position}. */
-public boolean containsPosition(LogPosition position) {
-    return position.index() <= getEnd().lastIndex() && buildEpochTable().getEpochAt(position.index()) == position.epoch();
-}
+    /** The journal must be undamaged, and start at or before {@code position}. */
+    public boolean containsPosition(LogPosition position) {
+        return position.index() <= getEnd().lastIndex()
+                && buildEpochTable().getEpochAt(position.index()) == position.epoch();
+    }
 
-private boolean isLastSegmentLost() {
+    private boolean isLastSegmentLost() {
         long nextNumber = listing.getLastStartedNumber() + 1;
         return listing.damagedNumbers().stream().anyMatch(number -> number >= nextNumber)
                 || (!listing.spareNumbers().isEmpty() && listing.spareNumbers().get(0) != nextNumber);

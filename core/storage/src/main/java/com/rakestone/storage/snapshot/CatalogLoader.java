@@ -47,11 +47,16 @@ record CatalogLoader(Disk disk, Manifest.Owner owner, Predicate<LogPosition> isO
     private void requireOwner(Manifest manifest, boolean isLatest) {
         String name = SnapshotFiles.getManifestName(manifest.snapshot().number());
         if (manifest.hasOtherOwner(owner)) {
-            throw new StorageException("%s/%s belongs to %s; expected %s".formatted(disk, name, manifest.owner(), owner));
+            throw new StorageException(
+                    "%s/%s belongs to %s; expected %s".formatted(disk, name, manifest.owner(), owner));
         }
-        if (isLatest && manifest.owner() == null && !isOwnPosition.test(manifest.snapshot().position())) {
-            throw new StorageException(("%s/%s names no group, and no other file shows that it belongs to %s. Start on an empty"
-                + " directory to rebuild this replica from its peers, or use 'rakestone restore' for a backup").formatted(disk, name, owner));
+        if (isLatest
+                && manifest.owner() == null
+                && !isOwnPosition.test(manifest.snapshot().position())) {
+            throw new StorageException(
+                    ("%s/%s names no group, and no other file shows that it belongs to %s. Start on an empty"
+                                    + " directory to rebuild this replica from its peers, or use 'rakestone restore' for a backup")
+                            .formatted(disk, name, owner));
         }
     }
 }

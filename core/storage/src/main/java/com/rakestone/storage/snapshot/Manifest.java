@@ -1,7 +1,7 @@
 package com.rakestone.storage.snapshot;
 
-import org.jspecify.annotations.Nullable;
 import com.rakestone.storage.ReplicaIdentity;
+import org.jspecify.annotations.Nullable;
 
 /** A decoded manifest. {@code owner} is null if a build before 0.4.0 wrote it. */
 record Manifest(Snapshot snapshot, @Nullable Owner owner) {

@@ -1,14 +1,13 @@
 package com.rakestone.storage.snapshot;
 
-import com.rakestone.protocol.sbe.SnapshotManifestOwnerDecoder;
-import com.rakestone.protocol.sbe.SnapshotManifestOwnerEncoder;
-import org.jspecify.annotations.Nullable;
 import com.rakestone.protocol.sbe.SnapshotManifestDecoder;
 import com.rakestone.protocol.sbe.SnapshotManifestDigestDecoder;
 import com.rakestone.protocol.sbe.SnapshotManifestDigestEncoder;
 import com.rakestone.protocol.sbe.SnapshotManifestEncoder;
 import com.rakestone.protocol.sbe.SnapshotManifestFileDecoder;
 import com.rakestone.protocol.sbe.SnapshotManifestFileEncoder;
+import com.rakestone.protocol.sbe.SnapshotManifestOwnerDecoder;
+import com.rakestone.protocol.sbe.SnapshotManifestOwnerEncoder;
 import com.rakestone.storage.FormatVersion;
 import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.disk.Checksum;
@@ -19,6 +18,7 @@ import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes a {@link Snapshot} for its manifest file and for the start of a transfer. */
 final class ManifestCodec {
@@ -41,7 +41,11 @@ final class ManifestCodec {
         boolean hasDigests =
                 snapshot.derivedFiles().stream().anyMatch(file -> file.digest().length() > 0);
         length = encodeDigests(snapshot.derivedFiles(), buffer, length);
-length += new SnapshotManifestOwnerEncoder().wrap(buffer, length).clusterId(owner.clusterId()).groupId(owner.groupId()).encodedLength();
+        length += new SnapshotManifestOwnerEncoder()
+                .wrap(buffer, length)
+                .clusterId(owner.clusterId())
+                .groupId(owner.groupId())
+                .encodedLength();
         new SnapshotManifestEncoder()
                 .wrap(buffer, 0)
                 .formatVersion(hasDigests ? FormatVersion.DIGESTED_MANIFEST : FormatVersion.CURRENT)
@@ -76,28 +80,30 @@ length += new SnapshotManifestOwnerEncoder().wrap(buffer, length).clusterId(owne
         FormatVersion.require(
                 SnapshotFiles.getManifestName(number), header.formatVersion(), FormatVersion.DIGESTED_MANIFEST);
         List<DerivedFile> files = new ArrayList<>();
-int ownerOffset = decodeFiles(header, files);
-Snapshot snapshot = new Snapshot(number,
+        int ownerOffset = decodeFiles(header, files);
+        Snapshot snapshot = new Snapshot(
+                number,
                 header.generation(),
                 new LogPosition(header.epoch(), header.lastIndex()),
                 header.journalTimeNs(),
                 header.stateLength(),
                 header.stateChecksum(),
                 List.copyOf(files));
-return new Manifest(snapshot, decodeOwner(header.buffer(), ownerOffset));
-}
-
-private static Manifest.@Nullable Owner decodeOwner(DirectBuffer buffer, int offset) {
-    int length = SnapshotManifestOwnerDecoder.BLOCK_LENGTH;
-    if (offset + length > buffer.capacity()) {
-        return null;
+        return new Manifest(snapshot, decodeOwner(header.buffer(), ownerOffset));
     }
-    SnapshotManifestOwnerDecoder decoder = new SnapshotManifestOwnerDecoder().wrap(buffer, offset, length, SnapshotManifestOwnerDecoder.SCHEMA_VERSION);
-    return new Manifest.Owner(decoder.clusterId(), decoder.groupId());
-}
+
+    private static Manifest.@Nullable Owner decodeOwner(DirectBuffer buffer, int offset) {
+        int length = SnapshotManifestOwnerDecoder.BLOCK_LENGTH;
+        if (offset + length > buffer.capacity()) {
+            return null;
+        }
+        SnapshotManifestOwnerDecoder decoder = new SnapshotManifestOwnerDecoder()
+                .wrap(buffer, offset, length, SnapshotManifestOwnerDecoder.SCHEMA_VERSION);
+        return new Manifest.Owner(decoder.clusterId(), decoder.groupId());
+    }
 
     /** Fills {@code files}, and returns the offset after their digests. */
-private static int decodeFiles(SnapshotManifestDecoder header, List<DerivedFile> files) throws IOException {
+    private static int decodeFiles(SnapshotManifestDecoder header, List<DerivedFile> files) throws IOException {
         SnapshotManifestFileDecoder decoder = new SnapshotManifestFileDecoder();
         try {
             int offset = HEADER_LENGTH;
@@ -111,10 +117,11 @@ private static int decodeFiles(SnapshotManifestDecoder header, List<DerivedFile>
             }
             if (offset < header.buffer().capacity()) {
                 decodeDigests(header.buffer(), offset, files);
-}
-return offset + files.size() * SnapshotManifestDigestDecoder.BLOCK_LENGTH;
+            }
+            return offset + files.size() * SnapshotManifestDigestDecoder.BLOCK_LENGTH;
         } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
-            throw new IOException("The manifest has an invalid derived file at index " + files.size(), e); }
+            throw new IOException("The manifest has an invalid derived file at index " + files.size(), e);
+        }
     }
 
     /** Returns the offset after the digests. */

@@ -7,7 +7,8 @@ import com.rakestone.storage.disk.IoRateLimiter;
 import org.agrona.concurrent.NanoClock;
 
 /** What snapshot jobs share. */
-record SnapshotContext(Disk disk, NanoClock clock, StorageOptions options, SnapshotCatalog catalog, Manifest.Owner owner) {
+record SnapshotContext(
+        Disk disk, NanoClock clock, StorageOptions options, SnapshotCatalog catalog, Manifest.Owner owner) {
     /** The rate limit for reading a snapshot for a peer, and for installing one. */
     private static final long TRANSFER_BYTES_PER_SECOND = 500L << 20;
 

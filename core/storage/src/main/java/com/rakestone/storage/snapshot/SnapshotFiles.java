@@ -69,10 +69,10 @@ public final class SnapshotFiles {
     }
 
     public Snapshot readManifest(long number) throws IOException {
-return decodeManifest(number).snapshot();
-}
+        return decodeManifest(number).snapshot();
+    }
 
-Manifest decodeManifest(long number) throws IOException {
+    Manifest decodeManifest(long number) throws IOException {
         String name = getManifestName(number);
         try (InputStream input = new DiskInputStream(disk, name, disk.getFileLength(name), allocateChunk())) {
             return ManifestCodec.decode(number, input.readAllBytes());

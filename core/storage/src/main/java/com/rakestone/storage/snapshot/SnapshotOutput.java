@@ -14,13 +14,15 @@ final class SnapshotOutput {
     private static final String TEMPORARY_MANIFEST_NAME = SnapshotFiles.PREFIX + "manifest.tmp";
 
     private final Disk disk;
-private final Manifest.Owner owner;
+    private final Manifest.Owner owner;
     private final CRC32C checksum = new CRC32C();
     private final ExpandableArrayBuffer bytes = new ExpandableArrayBuffer();
     private @Nullable ByteBuffer chunk;
     private @Nullable DiskOutputStream file;
 
-    SnapshotOutput(SnapshotContext context) { disk = context.disk(); owner = context.owner();
+    SnapshotOutput(SnapshotContext context) {
+        disk = context.disk();
+        owner = context.owner();
     }
 
     /** Appends up to one chunk and {@code maxLength} bytes to the file, which the first call creates. Returns the count. */

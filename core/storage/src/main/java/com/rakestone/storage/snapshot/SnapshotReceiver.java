@@ -28,7 +28,7 @@ public final class SnapshotReceiver extends SnapshotJob {
     private final SnapshotCatalog catalog;
     private final BytePipe pipe;
     private final SnapshotOutput output;
-private final Manifest.Owner owner;
+    private final Manifest.Owner owner;
     private final long number;
     private final int sectorLength;
     private final ExpandableArrayBuffer manifest = new ExpandableArrayBuffer();
@@ -51,7 +51,7 @@ private final Manifest.Owner owner;
         localSnapshot = catalog.pinLatest(Long.MAX_VALUE);
         pipe = context.createTransferPipe();
         output = new SnapshotOutput(context);
-owner = context.owner();
+        owner = context.owner();
         number = catalog.reserveNumber();
         sectorLength = context.disk().getSectorLength();
     }
@@ -121,10 +121,11 @@ owner = context.owner();
         }
         if (receivedManifestLength == manifestLength) {
             Manifest decoded = ManifestCodec.decode(number, Arrays.copyOf(manifest.byteArray(), manifestLength));
-if (decoded.hasOtherOwner(owner)) {
-    throw new IOException("The received snapshot belongs to %s; expected %s".formatted(decoded.owner(), owner));
-}
-Snapshot sent = decoded.snapshot();
+            if (decoded.hasOtherOwner(owner)) {
+                throw new IOException(
+                        "The received snapshot belongs to %s; expected %s".formatted(decoded.owner(), owner));
+            }
+            Snapshot sent = decoded.snapshot();
             Snapshot local = new Snapshot(
                     number,
                     number,

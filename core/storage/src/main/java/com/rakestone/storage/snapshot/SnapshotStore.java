@@ -1,30 +1,25 @@
 package com.rakestone.storage.snapshot;
 
-import com.rakestone.storage.ReplicaIdentity;
-import java.util.function.Predicate;
 import com.rakestone.storage.LogPosition;
+import com.rakestone.storage.ReplicaIdentity;
 import com.rakestone.storage.StorageContext;
 import com.rakestone.storage.StorageOptions;
 import com.rakestone.storage.disk.BytePipe;
 import com.rakestone.storage.disk.ChunkVerifier;
 import com.rakestone.storage.disk.Disk;
-import java.io.IOException;
 import java.io.InputStream;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.agrona.concurrent.Agent;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A replica's latest two snapshots and the derived files that they list. Thread-safe, except that one thread begins
  * all snapshots. Only {@link #open}, {@link #invalidateSnapshots} and the stream of {@link #openState} block.
  */
 public final class SnapshotStore implements AutoCloseable {
-    
 
     private final SnapshotContext context;
     private final SnapshotCatalog catalog;
@@ -51,9 +46,13 @@ public final class SnapshotStore implements AutoCloseable {
      *
      * @param isOwnPosition decides on a snapshot whose manifest names no group
      */
-public static SnapshotStore open(StorageContext environment, ReplicaIdentity identity, StorageOptions options, Predicate<LogPosition> isOwnPosition) {
-Manifest.Owner owner = Manifest.Owner.fromIdentity(identity);
-SnapshotCatalog catalog = new CatalogLoader(environment.disk(), owner, isOwnPosition).loadCatalog();
+    public static SnapshotStore open(
+            StorageContext environment,
+            ReplicaIdentity identity,
+            StorageOptions options,
+            Predicate<LogPosition> isOwnPosition) {
+        Manifest.Owner owner = Manifest.Owner.fromIdentity(identity);
+        SnapshotCatalog catalog = new CatalogLoader(environment.disk(), owner, isOwnPosition).loadCatalog();
         SnapshotStore store = new SnapshotStore(
                 new SnapshotContext(environment.disk(), environment.clock(), options, catalog, owner),
                 environment.wakeups().background());
@@ -62,7 +61,6 @@ SnapshotCatalog catalog = new CatalogLoader(environment.disk(), owner, isOwnPosi
         store.agent.collectGarbage();
         return store;
     }
-
 
     /** Returns the kept snapshots, latest first. */
     public List<Snapshot> getSnapshots() {

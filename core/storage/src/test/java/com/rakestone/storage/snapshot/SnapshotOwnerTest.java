@@ -2,7 +2,7 @@ package com.rakestone.storage.snapshot;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.api.Test;
+
 import com.rakestone.protocol.sbe.SnapshotManifestEncoder;
 import com.rakestone.protocol.sbe.SnapshotManifestOwnerEncoder;
 import com.rakestone.storage.ReplicaIdentity;
@@ -19,6 +19,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import org.agrona.concurrent.CachedNanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -39,7 +40,8 @@ class SnapshotOwnerTest {
         copySnapshot();
         List<String> names = disk.list("");
 
-        assertThatThrownBy(() -> openStorage(identity)).hasMessageContaining("belongs to cluster 00000000000000c1, group 1;");
+        assertThatThrownBy(() -> openStorage(identity))
+                .hasMessageContaining("belongs to cluster 00000000000000c1, group 1;");
         assertThat(disk.list("")).isEqualTo(names);
     }
 
@@ -65,7 +67,8 @@ class SnapshotOwnerTest {
         Storage.format(disk, StorageFixture.IDENTITY, StorageOptions.small());
         copySnapshot();
 
-        assertThat(openStorage(StorageFixture.IDENTITY).getJournal().getLastPosition()).isEqualTo(snapshot.position());
+        assertThat(openStorage(StorageFixture.IDENTITY).getJournal().getLastPosition())
+                .isEqualTo(snapshot.position());
     }
 
     @Test

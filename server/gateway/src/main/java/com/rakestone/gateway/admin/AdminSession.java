@@ -10,9 +10,13 @@ import com.rakestone.transport.Principal;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One authenticated admin connection. It carries one request at a time. */
 final class AdminSession {
+    private static final Logger LOG = LoggerFactory.getLogger(AdminSession.class);
+
     /** A view key sends only queries, which have no rows. */
     static final int MAX_VIEW_REQUEST_LENGTH = 16 * 1024;
 
@@ -48,7 +52,7 @@ final class AdminSession {
             onRequest(request);
         }
         if (pendingReply != null && pendingReply.isDone() && isOpen()) {
-            channel.send(pendingReply.join());
+            sendReply(pendingReply);
             pendingReply = null;
             if (keyRefusal != null) {
                 refuseKey(keyRefusal);
@@ -101,7 +105,33 @@ final class AdminSession {
         if (pendingReply != null || channel.isSending()) {
             connection.refuse(RefusalReason.MALFORMED_FRAME, "a request arrived before the previous reply was sent");
         } else {
-            pendingReply = handler.apply(request);
+            pendingReply = startRequest(request);
         }
+    }
+
+    /** Every request is validated before it changes anything, so an exception is a refusal. */
+    private CompletableFuture<AdminReply> startRequest(AdminRequest request) {
+        try {
+            return handler.apply(request);
+        } catch (RuntimeException failure) {
+            return CompletableFuture.completedFuture(
+                    AdminReply.ofRefusal("the request is invalid: " + logFailure(failure)));
+        }
+    }
+
+    /** A later step may fail after the request has taken effect. */
+    private void sendReply(CompletableFuture<AdminReply> reply) {
+        try {
+            channel.send(reply.join());
+        } catch (RuntimeException failure) {
+            channel.send(AdminReply.ofUnknownOutcome("the request failed: " + logFailure(failure)));
+        }
+    }
+
+    /** Returns the logged text. It is shortened, because it can quote the request. */
+    private String logFailure(RuntimeException failure) {
+        String text = "%.300s".formatted(failure).replaceAll("\\p{Cc}", " ");
+        LOG.warn("A request of {} failed: {}", principal, text);
+        return text;
     }
 }

@@ -169,7 +169,7 @@ final class CommandSubmitter {
 
     private void abandonSubmissions() {
         AdminReply reply = AdminReply.ofUnknownOutcome("epoch " + epoch + " ended before the command was applied");
-        for (Collection<Submission> submissions : List.of(unsentSingles, unsentStaged, sent)) {
+        for (Collection<Submission> submissions : List.of(unsentSingles, unsentQueries, unsentStaged, sent)) {
             submissions.forEach(submission -> submission.reply.complete(reply));
             submissions.clear();
         }
