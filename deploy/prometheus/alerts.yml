@@ -54,8 +54,24 @@ groups:
         for: 1m
         labels: { severity: warning }
         annotations:
-          summary: "Replica {{ $labels.replica }} of group {{ $labels.group }} is recovering or lagging."
+          summary: "Replica {{ $labels.replica }} of group {{ $labels.group }} is recovering or lagging, or has a stalled disk."
           runbook: docs/operating/runbooks.md#rakestonereplicanotcaughtup
+
+      - alert: RakestoneCommitsStalled
+        expr: max by (job, group) (rakestone_commit_stalled) == 1
+        for: 5s
+        labels: { severity: critical }
+        annotations:
+          summary: "Group {{ $labels.group }} has a primary, but commits nothing."
+          runbook: docs/operating/runbooks.md#rakestonecommitsstalled
+
+      - alert: RakestoneReplicaAlarm
+        expr: max by (job, group, replica) (rakestone_replica_alarms) > 0
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "Replica {{ $labels.replica }} of group {{ $labels.group }} has an alarm, which rakestone status shows."
+          runbook: docs/operating/runbooks.md#rakestonereplicaalarm
 
       - alert: RakestoneReplicaLag
         expr: max by (job, group, replica) (quantile_over_time(0.5, rakestone_lag_seconds[1m])) > 0.25

@@ -56,6 +56,20 @@ tests:
         expr: *firing
         exp_samples: [{ labels: '{alertname="RakestoneReplicaNotCaughtUp"}', value: 1 }]
 
+  - name: stalled disks stop the commits
+    interval: 5s
+    input_series:
+      - series: rakestone_commit_stalled{instance="a", group="1", replica="0"}
+        values: 1x12
+      - series: rakestone_replica_alarms{instance="b", group="1", replica="1"}
+        values: 1x12
+    promql_expr_test:
+      - eval_time: 1m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="RakestoneCommitsStalled"}', value: 1 }
+          - { labels: '{alertname="RakestoneReplicaAlarm"}', value: 1 }
+
   - name: a rolling restart changes the epoch up to three times
     interval: 5s
     input_series:

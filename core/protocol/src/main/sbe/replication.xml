@@ -27,6 +27,7 @@
       <choice name="strategiesConnected">4</choice>
       <choice name="impaired" description="Low disk space, or a stalled event file or admin thread">5</choice>
       <choice name="stateConfirmed" description="A peer has computed the same state digest">6</choice>
+      <choice name="commandsBlocked" description="Its admin port serves no new connection. Never set before 0.4.0.">7</choice>
     </set>
   </types>
 

@@ -175,6 +175,11 @@ public final class Replica implements AutoCloseable {
         health.reachability.setImpaired(isImpaired);
     }
 
+    /** A primary that cannot accept commands hands over to a standby that can, even if that reaches less. */
+    public void setCommandsBlocked(boolean areCommandsBlocked) {
+        health.reachability.setCommandsBlocked(areCommandsBlocked);
+    }
+
     /** Sets the reason that a handover for an impairment logs. */
     public void setImpairmentCause(String cause) {
         health.setImpairmentCause(cause);
@@ -302,7 +307,9 @@ public final class Replica implements AutoCloseable {
                 role.getPrimaryId() != NO_REPLICA
                         && log.applier.getAppliedEpoch() == role.getActiveEpoch()
                         && !log.lag.isLagging()
-                        && log.digests.isConfirmed(),
+                        && log.digests.isConfirmed()
+                        && !health.hasPersistentProblem(),
+                role instanceof PrimaryRole primary && primary.isCommitStalled(),
                 detail.isEmpty()
                         ? Objects.requireNonNullElse(health.findProblem(), log.digests.describeProblem())
                         : detail,

@@ -10,7 +10,8 @@ import java.util.List;
  * @param primaryId the replica that this one knows as primary, or {@link Replica#NO_REPLICA}
  * @param appliedIndex the last index delivered to the application
  * @param lagNs how far the state machine is behind the group's committed entries
- * @param isCaughtUp whether the replica leads or follows a primary, with a lag within the limit
+ * @param isCaughtUp whether the replica leads or follows a primary, with a lag within the limit, and is able to lead
+ * @param isCommitStalled whether it is a primary whose entries have waited for a second without any commit
  * @param detail why the replica is recovering, has no primary or cannot lead; empty in normal operation
  */
 public record ReplicaStatus(
@@ -25,5 +26,6 @@ public record ReplicaStatus(
         long appliedIndex,
         long lagNs,
         boolean isCaughtUp,
+        boolean isCommitStalled,
         String detail,
         List<PeerStatus> peers) {}

@@ -83,6 +83,7 @@ final class StateReporter {
                 .lagging(log.lag.isLagging())
                 .stateConfirmed(log.digests.isConfirmed())
                 .impaired(health.reachability.isImpaired())
+                .commandsBlocked(health.reachability.areCommandsBlocked())
                 .strategiesConnected(health.reachability.areStrategiesConnected());
     }
 }

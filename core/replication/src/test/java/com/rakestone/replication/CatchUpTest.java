@@ -57,7 +57,7 @@ class CatchUpTest extends GroupFixture {
     @Test
     void standbyBehindPrunedJournalInstallsSnapshot() {
         standbyB.kill();
-        pruneJournals();
+        pruneJournalsOfPeers();
         standbyB.start();
         assertThat(standbyB.getRole()).isEqualTo(ReplicaRole.STANDBY);
         group.awaitConvergence();
@@ -178,17 +178,8 @@ class CatchUpTest extends GroupFixture {
 
     private void startSnapshotTransfer() {
         standbyB.wipeDisk();
-        pruneJournals();
+        pruneJournalsOfPeers();
         standbyB.start();
         group.runUntil(() -> standbyB.getStatus().detail().contains("copying a snapshot"));
-    }
-
-    private void pruneJournals() {
-        for (int round = 0; round < 3; round++) {
-            group.runWithLoad(200);
-            primary.application.beginSnapshot();
-            standbyA.application.beginSnapshot();
-        }
-        group.runUntil(() -> primary.storage.getJournal().getFirstIndex() > 200);
     }
 }

@@ -24,6 +24,16 @@ abstract class GroupFixture {
         return group.history.getTakeoverCount() - initialTakeoverCount;
     }
 
+    /** Makes the primary and standby A take snapshots and prune their journals. */
+    final void pruneJournalsOfPeers() {
+        for (int round = 0; round < 3; round++) {
+            group.runWithLoad(200);
+            primary.application.beginSnapshot();
+            standbyA.application.beginSnapshot();
+        }
+        group.runUntil(() -> primary.storage.getJournal().getFirstIndex() > 200);
+    }
+
     /** Commits an entry that standby B never receives, and returns its index. B stays cut from the primary. */
     final long commitWithoutStandbyB() {
         group.partition(primary, standbyB);

@@ -33,6 +33,7 @@ final class TestNode {
     DigestApplication application;
     boolean isPaused;
     boolean isDiskStalled;
+    boolean areReadsStalled;
     boolean isExclusionExpected;
 
     /** The addresses in the configuration of this host. */
@@ -144,7 +145,9 @@ final class TestNode {
             storage.getWriterAgent().doWork();
             recordSyncedPosition();
             for (Agent agent : backgroundAgents) {
-                agent.doWork();
+                if (!areReadsStalled || !agent.roleName().equals("journal-prefetcher")) {
+                    agent.doWork();
+                }
             }
         } catch (SimulatedCrashException crash) {
             kill();

@@ -130,6 +130,11 @@ public final class Storage implements AutoCloseable {
         return writerAgent;
     }
 
+    /** Returns the agent that uses the archive volume. It needs a thread of its own, because that volume may stall alone. */
+    public Agent getArchiveAgent() {
+        return journalStore.getArchiveAgent();
+    }
+
     /** Returns the agents that do all other I/O, a few chunks per duty cycle. One thread must run them all. */
     public List<Agent> getBackgroundAgents() {
         List<Agent> agents = new ArrayList<>(journalStore.getBackgroundAgents());

@@ -31,6 +31,7 @@ public final class StorageFixture implements AutoCloseable {
     private final StorageContext context;
     private final StorageOptions options;
     private Storage storage;
+    private boolean isArchiveStalled;
 
     /** Formats {@code disk} and opens it. */
     public StorageFixture(Disk disk) {
@@ -47,6 +48,10 @@ public final class StorageFixture implements AutoCloseable {
     public void reopen() {
         storage.close();
         storage = Storage.open(context, IDENTITY, options);
+    }
+
+    public void setArchiveStalled(boolean isStalled) {
+        isArchiveStalled = isStalled;
     }
 
     public Storage getStorage() {
@@ -71,9 +76,10 @@ public final class StorageFixture implements AutoCloseable {
 
     public int runBackground() {
         clock.advance(TimeUnit.MILLISECONDS.toNanos(10));
-        return storage.getBackgroundAgents().stream()
+        int workCount = storage.getBackgroundAgents().stream()
                 .mapToInt(StorageFixture::runAgent)
                 .sum();
+        return workCount + (isArchiveStalled ? 0 : runAgent(storage.getArchiveAgent()));
     }
 
     public void runUntil(BooleanSupplier condition) {

@@ -62,6 +62,11 @@ public final class Acceptor implements AutoCloseable {
         return connectionCount;
     }
 
+    /** Any thread may call it. */
+    public boolean isAcceptFailing() {
+        return listener.isAcceptFailing();
+    }
+
     @Override
     public void close() {
         listener.close();

@@ -8,6 +8,11 @@ public interface Listener extends AutoCloseable {
     @Nullable
     Socket accept();
 
+    /** Returns whether the last attempt to accept failed, as without file descriptors. Any thread may call it. */
+    default boolean isAcceptFailing() {
+        return false;
+    }
+
     @Override
     void close();
 }

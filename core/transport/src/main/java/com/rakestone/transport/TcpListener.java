@@ -30,6 +30,7 @@ public final class TcpListener implements Listener {
     private boolean isReady;
     private boolean isSuspended;
     private long failureTimeNs;
+    private volatile boolean isAcceptFailing;
 
     TcpListener(InetSocketAddress address, TcpPoller poller) throws IOException {
         this(address, poller, SystemNanoClock.INSTANCE, ServerSocketChannel::accept);
@@ -53,6 +54,9 @@ public final class TcpListener implements Listener {
     public @Nullable Socket accept() {
         if (isSuspended && clock.nanoTime() - failureTimeNs >= RETRY_INTERVAL_NS) {
             setSuspended(false);
+            // The failure must end even if no connection is left in the backlog.
+            isReady = true;
+            return null;
         }
         if (!isReady) {
             return null;
@@ -61,16 +65,23 @@ public final class TcpListener implements Listener {
         SocketChannel accepted = null;
         try {
             accepted = acceptCall.acceptChannel(channel);
+            isAcceptFailing = false;
             return accepted == null ? null : new TcpSocket(accepted);
         } catch (IOException cause) {
             if (accepted == null) {
                 // After EMFILE the connection stays in the backlog, and would end every select at once.
                 failureTimeNs = clock.nanoTime();
+                isAcceptFailing = true;
                 setSuspended(true);
             }
             CloseHelper.quietClose(accepted);
             return null;
         }
+    }
+
+    @Override
+    public boolean isAcceptFailing() {
+        return isAcceptFailing;
     }
 
     public InetSocketAddress getLocalAddress() throws IOException {

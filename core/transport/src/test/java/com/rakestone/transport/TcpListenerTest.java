@@ -29,12 +29,14 @@ class TcpListenerTest {
                 assertThat(listener.accept()).isNull();
             }
             assertThat(attemptCount).isOne();
+            assertThat(listener.isAcceptFailing()).isTrue();
 
             clock.advance(1);
             assertThat(listener.accept()).isNull();
             poller.await(10_000);
             try (Socket accepted = listener.accept()) {
                 assertThat(accepted).isNotNull();
+                assertThat(listener.isAcceptFailing()).isFalse();
                 assertThat(client.isConnected()).isTrue();
             }
         }

@@ -216,7 +216,8 @@ final class JournalScript {
     }
 
     private static void syncJournal(Storage storage, CachedNanoClock clock) {
-        Agent agents = new CompositeAgent(storage.getWriterAgent(), new CompositeAgent(storage.getBackgroundAgents()));
+        Agent agents = new CompositeAgent(
+                storage.getWriterAgent(), storage.getArchiveAgent(), new CompositeAgent(storage.getBackgroundAgents()));
         while (!storage.getJournal().isSynced()) {
             clock.advance(TimeUnit.MILLISECONDS.toNanos(10));
             assertDoesNotThrow(agents::doWork);

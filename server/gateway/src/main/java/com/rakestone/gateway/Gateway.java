@@ -204,6 +204,9 @@ public final class Gateway implements AutoCloseable {
         resources.push(() -> invalidation.invalidateIfCorrupted(opened.getSnapshots()));
         addAgent(Stage.JOURNAL, opened.getWriterAgent());
         opened.getBackgroundAgents().forEach(agent -> addAgent(Stage.STORAGE, agent));
+        addAgent(Stage.STORAGE, channels.history().storageProgress.createAgent());
+        addAgent(Stage.ARCHIVE, opened.getArchiveAgent());
+        addAgent(Stage.ARCHIVE, channels.history().archiveProgress.createAgent());
         return opened;
     }
 
@@ -291,6 +294,8 @@ public final class Gateway implements AutoCloseable {
         resources.push(agent::onClose);
         addAgent(Stage.ADMIN, agent);
         addAgent(Stage.ADMIN, channels.admin().progress.createAgent());
+        channels.admin().isAdminAcceptFailing = agent::isAcceptFailing;
+        channels.admin().isCertificateRefused = environment.isCertificateRefused();
         return agent;
     }
 
@@ -310,6 +315,7 @@ public final class Gateway implements AutoCloseable {
         StrategyAcceptor acceptor = addResource(new StrategyAcceptor(
                 getTransport(Stage.ACCEPTOR), address, identity.secret(), options.strategyBuffers(), channels));
         acceptor.setRelay(createRelayStage());
+        channels.admin().isStrategyAcceptFailing = acceptor::isAcceptFailing;
         addAgent(Stage.ACCEPTOR, acceptor);
     }
 

@@ -210,7 +210,7 @@ public final class GatewayProcess implements AutoCloseable {
         Disk archiveDisk = settings.findArchiveDirectory(identity.groupId(), identity.replicaId())
                 .<Disk>map(FileSystemDisk::create)
                 .orElse(disk);
-        SyncMarker syncMarker = SyncMarker.open(settings.witnessDirectory(), identity.toReplicaIdentity());
+        SyncMarker syncMarker = SyncMarker.openForDisk(disk, settings.witnessDirectory(), identity.toReplicaIdentity());
         EpochNanoClock wallClock = new SystemEpochNanoClock();
         return new GatewayEnvironment(
                 threads,
@@ -220,6 +220,7 @@ public final class GatewayProcess implements AutoCloseable {
                 syncMarker,
                 venueProtocols,
                 () -> InitialData.read(identity.configuration(), wallClock),
-                certificates::getAlarms);
+                certificates::getAlarms,
+                certificates::isCertificateRefused);
     }
 }

@@ -169,7 +169,7 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
     private Worker createWorker(String name, Stage stage) {
         TransportContext transport = tls.wrapContext(TransportContext.createTcp());
         long blockTimeoutMs = switch (stage) {
-            case STORAGE, HISTORY -> PACED_BLOCK_TIMEOUT_MS;
+            case STORAGE, ARCHIVE, HISTORY -> PACED_BLOCK_TIMEOUT_MS;
             case LOOKUP, DISK_LOOKUP -> LOOKUP_BLOCK_TIMEOUT_MS;
             default -> BLOCK_TIMEOUT_MS;
         };
@@ -183,7 +183,7 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
     /** The other stages send heartbeats, or must show progress in most heartbeat intervals. */
     private boolean isIdleBackoffAllowed(Stage stage) {
         return switch (stage) {
-            case JOURNAL, STORAGE, RELAY, ACCEPTOR, ADMIN -> true;
+            case JOURNAL, STORAGE, ARCHIVE, RELAY, ACCEPTOR, ADMIN -> true;
             case STRATEGY ->
                 tuning.getThreadLayout() != ThreadLayout.SINGLE
                         && tuning.getFailureTimeout().toMillis() >= AgentThread.IDLE_BLOCK_TIMEOUT_MS;

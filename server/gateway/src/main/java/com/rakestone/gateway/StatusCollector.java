@@ -105,6 +105,7 @@ record StatusCollector(
         boolean hasPrimary = status.primaryId() != Replica.NO_REPLICA;
         ReplicationStatus replication = new ReplicationStatus(
                 status.isCaughtUp(),
+                status.isCommitStalled(),
                 convertLag(status.lagNs(), hasPrimary),
                 status.peers().stream()
                         .map(peer -> convertPeer(peer, hasPrimary))
@@ -126,6 +127,7 @@ record StatusCollector(
 
     private List<String> listAlarms(List<PeerStatus> peers, EngineStatus engineStatus) {
         List<String> alarms = new ArrayList<>(hostAlarms.get());
+        alarms.addAll(channels.sequencer().stageAlarms);
         heap.findShortage(
                         engineStatus.capacities(),
                         engineStatus.summary().sessions().size(),

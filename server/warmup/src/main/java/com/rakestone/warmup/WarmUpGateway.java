@@ -57,7 +57,8 @@ final class WarmUpGateway implements AutoCloseable {
                 SyncMarker.inMemory(identity.toReplicaIdentity()),
                 protocol -> protocol == VenueProtocolName.FIX ? fixProtocol : SimulatedAdapter.PROTOCOL,
                 WarmUpMarket::createInitialData,
-                List::of);
+                List::of,
+                () -> false);
         Storage.format(disk, identity.toReplicaIdentity(), createOptions().storage());
         openGateway();
     }

@@ -2,31 +2,43 @@ package com.rakestone.replication.election;
 
 import com.rakestone.replication.log.EntryDelay;
 import com.rakestone.replication.log.SnapshotDownload;
+import com.rakestone.replication.peer.Deadline;
 import com.rakestone.replication.peer.Reachability;
 import com.rakestone.replication.peer.TimeoutClock;
 import com.rakestone.storage.journal.Journal;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Whether this replica is able to lead. Only liveness depends on it. */
 public final class Health {
     /** The duration of a journal write, or of an entry's wait for its sync, at which the disk counts as stalled. */
     private static final long DISK_STALL_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
+    /** A problem that lasts this long is logged, and the status reports it. Shorter ones only cause a handover. */
+    private static final long PERSISTENT_PROBLEM_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final Logger LOG = LoggerFactory.getLogger(Health.class);
+
     public final Reachability reachability = new Reachability();
     private final TimeoutClock clock;
     private final Journal journal;
     private final SnapshotDownload snapshotDownload;
     private final EntryDelay syncDelay = new EntryDelay();
+    private final Deadline problemDeadline;
     private String impairmentCause = "the replica is impaired";
     private boolean isPipelineStalled;
     private boolean isDiskStalled;
     private boolean isShuttingDown;
+    private boolean hasPersistentProblem;
 
     public Health(TimeoutClock clock, Journal journal, SnapshotDownload snapshotDownload) {
         this.clock = clock;
         this.journal = journal;
         this.snapshotDownload = snapshotDownload;
+        problemDeadline = new Deadline(clock, PERSISTENT_PROBLEM_NS);
+        problemDeadline.restart();
     }
 
     public void update() {
@@ -35,6 +47,22 @@ public final class Health {
                 journal.getWriteOutstandingNs(nowNs),
                 syncDelay.updateDelayNs(nowNs, journal.getSyncedIndex(), journal.getLastIndex()));
         isDiskStalled = delayNs >= DISK_STALL_TIMEOUT_NS;
+        updatePersistentProblem();
+    }
+
+    public boolean hasPersistentProblem() {
+        return hasPersistentProblem;
+    }
+
+    private void updatePersistentProblem() {
+        String problem = findProblem();
+        if (problem == null) {
+            problemDeadline.restart();
+            hasPersistentProblem = false;
+        } else if (!hasPersistentProblem && problemDeadline.isExpired()) {
+            hasPersistentProblem = true;
+            LOG.warn("This replica cannot take over: {}", problem);
+        }
     }
 
     void markShuttingDown() {

@@ -12,6 +12,7 @@ import com.rakestone.replication.peer.Peer;
 import com.rakestone.storage.journal.Batch;
 import com.rakestone.storage.journal.BatchBuilder;
 import com.rakestone.storage.journal.JournalDamage;
+import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.EpochNanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -21,6 +22,8 @@ public final class PrimaryRole extends VotingRole {
     private static final int MAX_FIRST_BATCH_LENGTH =
             Batch.HEADER_LENGTH + 2 * Frame.HEADER_LENGTH + ClockOffsetEntryEncoder.BLOCK_LENGTH;
 
+    private static final long COMMIT_STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
+
     public final Handover handover;
     private final Application application;
     private final EpochNanoClock wallClock;
@@ -28,8 +31,10 @@ public final class PrimaryRole extends VotingRole {
     private final BatchBuilder batchBuilder;
     private final long epochStartIndex;
     private final Deadline quorumDeadline;
+    private final Deadline commitDeadline;
     private final Takeover takeover;
     private boolean isServing;
+    private long observedCommitIndex;
 
     PrimaryRole(
             ElectionContext context,
@@ -47,6 +52,13 @@ public final class PrimaryRole extends VotingRole {
         handover = new Handover(context.options(), context.clock(), peers, log, context.health(), takeover);
         quorumDeadline = new Deadline(context.clock(), context.options().quorumTimeoutNs());
         quorumDeadline.restart();
+        commitDeadline = new Deadline(context.clock(), COMMIT_STALL_TIMEOUT_NS);
+        commitDeadline.restart();
+    }
+
+    /** Returns whether entries have waited for a second without any commit. */
+    public boolean isCommitStalled() {
+        return commitDeadline.isExpired();
     }
 
     @Override
@@ -128,6 +140,7 @@ public final class PrimaryRole extends VotingRole {
             sealBatch();
         }
         advanceCommitIndex();
+        observeCommitProgress();
         log.congestion.sampleLatency(
                 context.clock().getTimeNs(), log.applier.getCommitIndex(), log.journal.getLastIndex());
         if (isFollowedBy(peers.getFirst()) || isFollowedBy(peers.getSecond())) {
@@ -140,6 +153,14 @@ public final class PrimaryRole extends VotingRole {
         } else if (!stepDownIfSuperseded()) {
             startServingIfConfirmed();
             handover.doWork();
+        }
+    }
+
+    private void observeCommitProgress() {
+        long commitIndex = log.applier.getCommitIndex();
+        if (commitIndex > observedCommitIndex || commitIndex == log.journal.getLastIndex()) {
+            observedCommitIndex = commitIndex;
+            commitDeadline.restart();
         }
     }
 

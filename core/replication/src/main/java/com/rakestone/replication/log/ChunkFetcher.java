@@ -37,6 +37,11 @@ final class ChunkFetcher {
         return receivedLength > 0 && receivedLength >= totalLength;
     }
 
+    /** Returns whether the transfer waits for the source, and not for the local disk. */
+    boolean isAwaitingChunk() {
+        return outstandingCount > 0 && !isComplete();
+    }
+
     /** Returns false if the chunk was not requested or is too long. */
     boolean onChunk(SnapshotChunkDecoder chunk, int length) {
         if (outstandingCount == 0

@@ -32,6 +32,8 @@ public final class SnapshotDownload {
     /** After a start, the other standby may connect a little later than the primary does. */
     private final Deadline connectionWait;
 
+    private final ProgressTimeout progress;
+
     private @Nullable ChunkFetcher fetcher;
     private int failedSourceId = Replica.NO_REPLICA;
 
@@ -50,6 +52,7 @@ public final class SnapshotDownload {
         retryDelay = new Deadline(clock, options.failureTimeoutNs());
         connectionWait = new Deadline(clock, options.failureTimeoutNs());
         connectionWait.restart();
+        progress = new ProgressTimeout(clock);
     }
 
     public boolean isActive() {
@@ -76,6 +79,7 @@ public final class SnapshotDownload {
         }
         boolean isOtherPeerSuitable = otherPeer.isResponsive()
                 && otherPeer.heartbeat.role() == ReplicaRole.STANDBY
+                && otherPeer.heartbeat.flags().healthy()
                 && otherPeer.heartbeat.flags().stateConfirmed()
                 && otherPeer.heartbeat.snapshotIndex() >= minimumIndex;
         Peer source = isOtherPeerSuitable ? otherPeer : journalSource;
@@ -84,13 +88,18 @@ public final class SnapshotDownload {
             source = peers.getOther(source);
         }
         failedSourceId = Replica.NO_REPLICA;
+        progress.recordProgress();
         fetcher = new ChunkFetcher(peers, snapshots, source, minimumIndex, chunkLength);
         LOG.info("Replica {} copies a snapshot from replica {}", peers.getLocalId(), fetcher.source.id);
     }
 
     /** Returns false if the chunk violates the protocol. */
     public boolean onChunk(SnapshotChunkDecoder chunk, int length) {
-        return fetcher == null || chunk.transferId() != fetcher.transferId || fetcher.onChunk(chunk, length);
+        if (fetcher == null || chunk.transferId() != fetcher.transferId) {
+            return true;
+        }
+        progress.recordProgress();
+        return fetcher.onChunk(chunk, length);
     }
 
     public void onUnavailable(SnapshotUnavailableDecoder reply) {
@@ -111,11 +120,12 @@ public final class SnapshotDownload {
         }
         SnapshotStatus status = fetcher.receiver.getStatus();
         if (status == SnapshotStatus.IN_PROGRESS) {
-            fetcher.requestChunks();
+            continueTransfer(fetcher);
         } else if (status == SnapshotStatus.FAILED) {
             abortTransfer(fetcher, "the received snapshot is invalid");
         } else if (installer.test(fetcher.receiver.getSnapshot())) {
             fetcher = null;
+            progress.resetTimeout();
         }
         return isActive() ? 0 : 1;
     }
@@ -123,6 +133,17 @@ public final class SnapshotDownload {
     /** Returns an empty string if no transfer is active. */
     public String describeProgress() {
         return fetcher == null ? "" : fetcher.describeProgress();
+    }
+
+    private void continueTransfer(ChunkFetcher activeFetcher) {
+        if (!activeFetcher.isAwaitingChunk()) {
+            progress.recordProgress();
+        }
+        if (progress.pollExpiry()) {
+            abortTransfer(activeFetcher, "the source has stopped sending");
+        } else {
+            activeFetcher.requestChunks();
+        }
     }
 
     private void abortTransfer(ChunkFetcher failedFetcher, String reason) {

@@ -121,6 +121,7 @@ public final class Peer {
         heartbeatBuffer.putBytes(0, buffer, offset, PeerHeartbeatDecoder.BLOCK_LENGTH);
         reachability.set(heartbeat.venueCount(), heartbeat.flags().strategiesConnected());
         reachability.setImpaired(heartbeat.flags().impaired());
+        reachability.setCommandsBlocked(heartbeat.flags().commandsBlocked());
     }
 
     void recordConnectionFailure(String reason) {

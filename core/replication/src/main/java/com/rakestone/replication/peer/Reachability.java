@@ -5,6 +5,7 @@ public final class Reachability {
     private int venueCount;
     private boolean areStrategiesConnected;
     private boolean isImpaired;
+    private boolean areCommandsBlocked;
 
     public void set(int venueCount, boolean areStrategiesConnected) {
         this.venueCount = venueCount;
@@ -16,7 +17,15 @@ public final class Reachability {
     }
 
     public boolean isImpaired() {
-        return isImpaired;
+        return isImpaired || areCommandsBlocked;
+    }
+
+    public void setCommandsBlocked(boolean areCommandsBlocked) {
+        this.areCommandsBlocked = areCommandsBlocked;
+    }
+
+    public boolean areCommandsBlocked() {
+        return areCommandsBlocked;
     }
 
     public int getVenueCount() {
@@ -27,14 +36,17 @@ public final class Reachability {
         return areStrategiesConnected;
     }
 
-    /** A partial order: more venues do not compensate for lost strategies. */
+    /** A partial order: more venues do not compensate for lost strategies, and nothing for an unreachable kill switch. */
     public boolean isStrictlyMoreThan(Reachability other) {
+        if (areCommandsBlocked != other.areCommandsBlocked) {
+            return !areCommandsBlocked;
+        }
         return isAtLeast(other) && !other.isAtLeast(this);
     }
 
     private boolean isAtLeast(Reachability other) {
         return venueCount >= other.venueCount
                 && (areStrategiesConnected || !other.areStrategiesConnected)
-                && (!isImpaired || other.isImpaired);
+                && (!isImpaired() || other.isImpaired());
     }
 }

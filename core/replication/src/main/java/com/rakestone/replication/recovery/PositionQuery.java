@@ -11,14 +11,16 @@ import org.jspecify.annotations.Nullable;
 final class PositionQuery {
     private final long requestId;
     private final List<Peer> unansweredPeers;
+    private final @Nullable Peer stalledSource;
     private long highestEpoch;
     private LogPosition highestPosition = LogPosition.NONE;
     private @Nullable Peer highestPeer;
     private @Nullable Peer faultyPeer;
 
-    /** The handshake with every one of {@code peers} must be complete. */
-    PositionQuery(long requestId, List<Peer> peers) {
+    /** The handshake with every one of {@code peers} must be complete. {@code stalledSource} is the last choice. */
+    PositionQuery(long requestId, List<Peer> peers, @Nullable Peer stalledSource) {
         this.requestId = requestId;
+        this.stalledSource = stalledSource;
         unansweredPeers = new ArrayList<>(peers);
         peers.forEach(peer -> peer.writer.sendPositionRequest(requestId));
     }
@@ -31,7 +33,8 @@ final class PositionQuery {
         LogPosition position = new LogPosition(reply.lastEpoch(), reply.lastIndex());
         int order = position.compareTo(highestPosition);
         // Of two equal sources, an unhealthy one may be unable to read its journal.
-        if (order > 0 || (order == 0 && reply.flags().healthy())) {
+        boolean isPreferred = stalledSource == null ? reply.flags().healthy() : peer.id != stalledSource.id;
+        if (order > 0 || (order == 0 && isPreferred)) {
             highestPosition = position;
             highestPeer = peer;
         }

@@ -7,6 +7,7 @@ import com.rakestone.replication.ReplicaOptions;
 import com.rakestone.replication.election.RoleState;
 import com.rakestone.replication.election.RoleTransitions;
 import com.rakestone.replication.log.JournalReceiver;
+import com.rakestone.replication.log.ProgressTimeout;
 import com.rakestone.replication.log.ReplicatedLog;
 import com.rakestone.replication.peer.Deadline;
 import com.rakestone.replication.peer.Peer;
@@ -46,6 +47,7 @@ public final class RecoveringRole extends RoleState {
     private final RoleTransitions roles;
     private final String reason;
     private final Deadline nextAttempt;
+    private final ProgressTimeout copyProgress;
     private Step step = Step.CONNECTING;
 
     /** Both peers, unless the join was forced. */
@@ -56,6 +58,8 @@ public final class RecoveringRole extends RoleState {
     private @Nullable PositionQuery query;
     private @Nullable JournalReceiver receiver;
     private @Nullable Peer secondFaultyReplica;
+    private @Nullable Peer stalledSource;
+    private long copiedIndex;
 
     public RecoveringRole(
             ReplicaOptions options,
@@ -71,6 +75,7 @@ public final class RecoveringRole extends RoleState {
         this.roles = roles;
         this.reason = reason;
         nextAttempt = new Deadline(clock, options.heartbeatIntervalNs());
+        copyProgress = new ProgressTimeout(clock);
         requiredPeers = List.of(peers.getAll());
     }
 
@@ -126,7 +131,9 @@ public final class RecoveringRole extends RoleState {
     }
 
     public CommandReply forceJoin(boolean isDryRun) {
-        List<Peer> reachablePeers = peers.listResponsive();
+        List<Peer> reachablePeers = peers.listResponsive().stream()
+                .filter(peer -> !isBlockingRegistration(peer))
+                .toList();
         CommandReply reply = new ForceJoin(peers, log).assessLoss(reachablePeers);
         if (reply.isAccepted() && !isDryRun) {
             LOG.warn("Force-join: {}", reply.message());
@@ -138,6 +145,15 @@ public final class RecoveringRole extends RoleState {
             }
         }
         return reply;
+    }
+
+    /** A peer with a stalled disk sends heartbeats, but never syncs the generation. It then counts as unreachable. */
+    private boolean isBlockingRegistration(Peer peer) {
+        return step == Step.REGISTERING
+                && peer.isResponsive()
+                && !peer.heartbeat.flags().healthy()
+                && !members.isGenerationSyncedBy(peer)
+                && members.isGenerationSyncedBy(peers.getOther(peer));
     }
 
     /** The rebuilding mark must be synced first, or a crash would make the removed entries look never written. */
@@ -163,7 +179,7 @@ public final class RecoveringRole extends RoleState {
         if (log.journal.isSynced()
                 && requiredPeers.stream().allMatch(members::isGenerationSyncedBy)
                 && nextAttempt.restartIfExpired()) {
-            query = new PositionQuery(peers.createRequestId(), requiredPeers);
+            query = new PositionQuery(peers.createRequestId(), requiredPeers, stalledSource);
             moveToStep(Step.QUERYING);
         }
     }
@@ -188,6 +204,7 @@ public final class RecoveringRole extends RoleState {
         moveToStep(source == null ? Step.SYNCING_COPY : Step.COPYING);
         if (source != null) {
             receiver = log.createRecoveryReceiver(source, answers.getHighestPosition());
+            copyProgress.recordProgress();
         }
     }
 
@@ -196,9 +213,22 @@ public final class RecoveringRole extends RoleState {
             moveToStep(Step.SYNCING_COPY);
         } else if (activeReceiver.hasEnded()) {
             moveToStep(Step.CONNECTING);
+        } else if (isCopyStalled()) {
+            LOG.warn("Replica {} restarts its recovery: the source has stopped sending", peers.getLocalId());
+            stalledSource = answers.findSource(log.journal.getLastPosition());
+            moveToStep(Step.CONNECTING);
         } else {
             activeReceiver.doWork();
         }
+    }
+
+    /** A snapshot's transfer has a timeout of its own. */
+    private boolean isCopyStalled() {
+        if (copiedIndex != log.journal.getLastIndex() || log.snapshotDownload.isActive() || !log.journal.isSynced()) {
+            copiedIndex = log.journal.getLastIndex();
+            copyProgress.recordProgress();
+        }
+        return copyProgress.pollExpiry();
     }
 
     /** Metadata writes are not ordered with journal writes, so the rebuilding mark is cleared after the copy's sync. */
@@ -239,6 +269,11 @@ public final class RecoveringRole extends RoleState {
         }
         if (secondFaultyReplica != null && requiredPeers.stream().allMatch(Peer::isResponsive)) {
             return "replica " + secondFaultyReplica.id + " has lost data too, so an operator must run force-join";
+        }
+        for (Peer peer : requiredPeers) {
+            if (isBlockingRegistration(peer)) {
+                return "replica " + peer.id + " is unable to sync; repair its disk, or run force-join";
+            }
         }
         return "waiting for both peers: " + peers.getFirst().describeState() + ", "
                 + peers.getSecond().describeState();

@@ -1,10 +1,11 @@
 package com.rakestone.storage.disk;
 
-/** The free space of the fuller of the data and archive disks. One agent samples it; any thread reads it. */
+/** The free space of the fuller of the data and archive disks. Each has one sampling agent; any thread reads it. */
 public final class DiskSpaceMonitor {
     private final Disk dataDisk;
     private final Disk archiveDisk;
     private final long lowBytes;
+    private volatile long archiveFreeBytes;
     private volatile long freeBytes;
     private volatile boolean isLow;
 
@@ -12,11 +13,17 @@ public final class DiskSpaceMonitor {
         this.dataDisk = dataDisk;
         this.archiveDisk = archiveDisk;
         this.lowBytes = lowBytes;
-        sample();
+        sampleArchiveDisk();
+        sampleDataDisk();
     }
 
-    public void sample() {
-        freeBytes = Math.min(dataDisk.getFreeBytes(), archiveDisk.getFreeBytes());
+    /** Takes effect at the next {@link #sampleDataDisk}. */
+    public void sampleArchiveDisk() {
+        archiveFreeBytes = archiveDisk.getFreeBytes();
+    }
+
+    public void sampleDataDisk() {
+        freeBytes = Math.min(dataDisk.getFreeBytes(), archiveFreeBytes);
         long hysteresisBytes = isLow ? lowBytes / 4 : 0;
         isLow = freeBytes - hysteresisBytes < lowBytes;
     }

@@ -18,7 +18,7 @@ public final class JournalStore implements AutoCloseable {
     private final DiskSpaceMonitor diskSpace;
     private final SegmentPreparer preparer;
     private final Prefetcher prefetcher;
-    private final StreamingArchiver archiver;
+    private final ArchiveAgent archiveAgent;
     private final SegmentRetention retention;
     private final JournalWriter writer;
     private final Journal journal;
@@ -36,8 +36,9 @@ public final class JournalStore implements AutoCloseable {
                 segments.getActive().getNumber() + 1,
                 () -> segments.getActive().getReadableLength());
         prefetcher = new Prefetcher(context);
-        archiver = new StreamingArchiver(environment.archiveDisk(), options, ring);
-        retention = new SegmentRetention(context, preparer, prefetcher, diskSpace, archiver);
+        StreamingArchiver archiver = new StreamingArchiver(environment.archiveDisk(), options, ring);
+        retention = new SegmentRetention(context, preparer, prefetcher, diskSpace);
+        archiveAgent = new ArchiveAgent(context, retention, diskSpace, archiver);
         writer = new JournalWriter(context, ring, preparer, archiver, scan.getEnd());
         journal = new Journal(context, ring, scan, prefetcher);
         if (scan.getEnd().damage() != null
@@ -101,7 +102,11 @@ public final class JournalStore implements AutoCloseable {
     }
 
     public List<Agent> getBackgroundAgents() {
-        return List.of(preparer, prefetcher, archiver, retention);
+        return List.of(preparer, prefetcher, retention);
+    }
+
+    public Agent getArchiveAgent() {
+        return archiveAgent;
     }
 
     public DiskSpaceMonitor getDiskSpace() {
@@ -110,6 +115,6 @@ public final class JournalStore implements AutoCloseable {
 
     @Override
     public void close() {
-        CloseHelper.closeAll(writer, preparer, prefetcher, archiver, retention);
+        CloseHelper.closeAll(writer, preparer, prefetcher, archiveAgent);
     }
 }

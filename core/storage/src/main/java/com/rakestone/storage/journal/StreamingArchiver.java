@@ -3,6 +3,7 @@ package com.rakestone.storage.journal;
 import com.rakestone.storage.StorageOptions;
 import com.rakestone.storage.disk.Disk;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import org.agrona.concurrent.Agent;
@@ -35,6 +36,7 @@ final class StreamingArchiver implements Agent, AutoCloseable {
     private long firstIndex;
     private long firstEpoch;
     private long lastIndex;
+    private boolean isStarted;
 
     StreamingArchiver(Disk archiveDisk, StorageOptions options, JournalRing ring) {
         disk = archiveDisk;
@@ -42,7 +44,6 @@ final class StreamingArchiver implements Agent, AutoCloseable {
         this.ring = ring;
         follower = new RingFollower(ring, options.getMaxBatchLength());
         writer = new ArchiveWriter(disk);
-        disk.list(TEMPORARY_PREFIX).forEach(disk::delete);
     }
 
     /** Writer thread: the batches from {@code ringPosition} on, which are not released yet, are in segment {@code number}. */
@@ -53,6 +54,10 @@ final class StreamingArchiver implements Agent, AutoCloseable {
 
     @Override
     public int doWork() {
+        if (!isStarted) {
+            isStarted = true;
+            disk.list(TEMPORARY_PREFIX).forEach(disk::delete);
+        }
         if (isEnabled && compressBatches()) {
             return 1;
         }
@@ -74,11 +79,15 @@ final class StreamingArchiver implements Agent, AutoCloseable {
         return true;
     }
 
-    /** Deletes the segment's file if it was not published. */
-    void discardArchive(long number) {
-        endSegment(number);
-        archivesBySegment.remove(number);
-        disk.delete(TEMPORARY_PREFIX + number);
+    /** Deletes the unpublished files of the segments before {@code firstNumber}, which are pruned. */
+    void discardArchivesBefore(long firstNumber) {
+        endSegment(firstNumber - 1);
+        for (long number : List.copyOf(archivesBySegment.keySet())) {
+            if (number < firstNumber) {
+                archivesBySegment.remove(number);
+                disk.delete(TEMPORARY_PREFIX + number);
+            }
+        }
     }
 
     private void endSegment(long number) {

@@ -2,6 +2,7 @@ package com.rakestone.storage.metadata;
 
 import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.ReplicaIdentity;
+import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.disk.IoCalls;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -11,6 +12,8 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.AtomicBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -39,6 +42,8 @@ public final class SyncMarker implements AutoCloseable {
     private static final int SECOND_SLOT_OFFSET = 72;
     private static final int REVISION_OFFSET = 96;
     private static final int LENGTH = 104;
+    private static final int LOCK_ATTEMPT_COUNT = 100;
+    private static final long LOCK_RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private final AtomicBuffer buffer;
     private @Nullable FileChannel lockedChannel;
@@ -56,6 +61,16 @@ public final class SyncMarker implements AutoCloseable {
         if (!owner.equals(memory.slice(OWNER_OFFSET, OWNER_LENGTH))) {
             delete();
             buffer.putBytes(OWNER_OFFSET, owner, OWNER_LENGTH);
+        }
+    }
+
+    /**
+     * As {@link #open}, but fails while another process holds {@code dataDisk}. Otherwise that process could exit in
+     * between, and leave its successor the directory without the sync marker.
+     */
+    public static SyncMarker openForDisk(Disk dataDisk, Path directory, ReplicaIdentity identity) {
+        try (Disk.Lock lock = dataDisk.lock()) {
+            return open(directory, identity);
         }
     }
 
@@ -86,7 +101,7 @@ public final class SyncMarker implements AutoCloseable {
                 StandardOpenOption.READ,
                 StandardOpenOption.WRITE,
                 LinkOption.NOFOLLOW_LINKS);
-        if (channel.tryLock() == null) {
+        if (!acquireLock(channel)) {
             channel.close();
             LOG.warn("Another process of this replica holds {}, so this one recovers from both peers", path);
             return inMemory(identity);
@@ -95,6 +110,17 @@ public final class SyncMarker implements AutoCloseable {
                 new SyncMarker(channel.map(FileChannel.MapMode.READ_WRITE, 0, LENGTH), identity, bootId);
         syncMarker.lockedChannel = channel;
         return syncMarker;
+    }
+
+    /** An exiting process releases its data directory shortly before its sync marker. */
+    private static boolean acquireLock(FileChannel channel) throws IOException {
+        for (int attempt = 0; attempt < LOCK_ATTEMPT_COUNT; attempt++) {
+            if (channel.tryLock() != null) {
+                return true;
+            }
+            LockSupport.parkNanos(LOCK_RETRY_INTERVAL_NS);
+        }
+        return false;
     }
 
     /** Returns a sync marker that lasts as long as the object. A simulated reboot calls {@link #delete()}. */

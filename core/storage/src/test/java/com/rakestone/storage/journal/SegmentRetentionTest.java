@@ -141,6 +141,7 @@ class SegmentRetentionTest {
     void segmentsOfEarlierProcessAreArchivedFromDisk() {
         appendAndSnapshot(1);
         fixture.reopen();
+        fixture.runBackground();
         assertThat(archiveDisk.list("pending-archive-")).isEmpty();
         appendAndSnapshot(3);
 

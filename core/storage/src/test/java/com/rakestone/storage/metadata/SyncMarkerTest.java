@@ -1,9 +1,12 @@
 package com.rakestone.storage.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.StorageFixture;
+import com.rakestone.storage.disk.Disk;
+import com.rakestone.storage.memory.MemoryDisk;
 import java.nio.file.Path;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
@@ -42,6 +45,15 @@ class SyncMarkerTest {
         openSyncMarker(BOOT_ID).delete();
 
         assertThat(openSyncMarker(BOOT_ID).isValid()).isFalse();
+    }
+
+    @Test
+    void startFailsWhileThePreviousProcessHoldsTheDataDirectory() {
+        MemoryDisk disk = new MemoryDisk();
+        try (Disk.Lock lock = disk.lock()) {
+            assertThatThrownBy(() -> SyncMarker.openForDisk(disk, directory, StorageFixture.IDENTITY))
+                    .hasMessageContaining("is in use");
+        }
     }
 
     private SyncMarker openSyncMarker(UUID bootId) {

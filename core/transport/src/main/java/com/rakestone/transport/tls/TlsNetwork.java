@@ -19,6 +19,11 @@ final class TlsNetwork implements Network {
         }
 
         @Override
+        public boolean isAcceptFailing() {
+            return delegate.isAcceptFailing();
+        }
+
+        @Override
         public void close() {
             delegate.close();
         }

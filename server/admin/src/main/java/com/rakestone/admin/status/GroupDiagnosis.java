@@ -61,6 +61,11 @@ record GroupDiagnosis(List<ReplicaStatus> replicas, Optional<ReplicaStatus> refe
     }
 
     private static Optional<Problem> findOutageWithPrimary(ReplicaStatus source) {
+        if (source.replication().isCommitStalled()) {
+            return createOutage(
+                    "nothing commits: two of three replicas must be able to sync their journals",
+                    "repair or start the replicas that are named below");
+        }
         EngineSummary engine = source.findCurrentEngine().orElse(null);
         if (engine == null) {
             return createOutage("the primary has not caught up yet", WAIT_STEP + source.replicaId());

@@ -7,19 +7,21 @@ import java.util.Optional;
 /**
  * One replica's view of replication in its group.
  *
- * @param isCaughtUp whether the replica leads or follows a primary, with a lag within the limit
+ * @param isCaughtUp whether the replica leads or follows a primary, with a lag within the limit, and is able to lead
+ * @param isCommitStalled whether it is a primary whose entries have waited for a second without any commit
  * @param lagMs how far its state machine is behind the committed entries; empty while it knows no primary
  * @param takeovers the latest takeovers by this process, oldest first
  * @param versions empty if the replica did not answer
  */
 public record ReplicationStatus(
         boolean isCaughtUp,
+        boolean isCommitStalled,
         Optional<Long> lagMs,
         List<Peer> peers,
         List<TakeoverReport> takeovers,
         Optional<VersionStatus> versions) {
     public static final ReplicationStatus UNKNOWN =
-            new ReplicationStatus(false, Optional.empty(), List.of(), List.of(), Optional.empty());
+            new ReplicationStatus(false, false, Optional.empty(), List.of(), List.of(), Optional.empty());
 
     /**
      * Another replica, as of its last heartbeat.

@@ -25,6 +25,15 @@ class GroupStatusTest {
     }
 
     @Test
+    void groupThatCommitsNothingIsNotTrading() {
+        GroupStatus group =
+                evaluateGroup(new StatusBuilder(0, PRIMARY).withStalledCommits(), new StatusBuilder(1, STANDBY));
+
+        assertThat(group.state()).isEqualTo(TradingState.NOT_TRADING);
+        assertThat(group.reasons().get(0)).contains("nothing commits");
+    }
+
+    @Test
     void replayingPrimaryDoesNotReportPastHalts() {
         GroupStatus group = evaluateGroup(
                 new StatusBuilder(0, PRIMARY).withIncompleteReplay().withKill(HaltTarget.FIRM),

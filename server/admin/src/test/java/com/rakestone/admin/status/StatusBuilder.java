@@ -25,6 +25,7 @@ public final class StatusBuilder {
     private boolean hasBreak;
     private long epoch = 3;
     private boolean isCaughtUp = true;
+    private boolean isCommitStalled;
 
     public StatusBuilder(int replicaId, ReplicaStatus.Role role) {
         this.replicaId = replicaId;
@@ -38,6 +39,11 @@ public final class StatusBuilder {
 
     StatusBuilder withIncompleteReplay() {
         isCaughtUp = false;
+        return this;
+    }
+
+    StatusBuilder withStalledCommits() {
+        isCommitStalled = true;
         return this;
     }
 
@@ -104,7 +110,7 @@ public final class StatusBuilder {
                 Optional.of(engine),
                 List.of(new SessionStatus(1, "ALPHA", true, isCaughtUp && role == ReplicaStatus.Role.PRIMARY)),
                 List.of(),
-                new ReplicationStatus(isCaughtUp, Optional.of(0L), peers, List.of(), Optional.empty()),
+                new ReplicationStatus(isCaughtUp, isCommitStalled, Optional.of(0L), peers, List.of(), Optional.empty()),
                 fixSessionIds);
     }
 }

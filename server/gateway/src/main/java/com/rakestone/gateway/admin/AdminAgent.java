@@ -61,6 +61,11 @@ public final class AdminAgent implements Agent {
         return authorizer;
     }
 
+    /** Any thread may call it. */
+    public boolean isAcceptFailing() {
+        return acceptor.isAcceptFailing();
+    }
+
     /** Returns why the group is not initialized. Any thread may call it. */
     public Optional<String> findBootstrapFailure() {
         return bootstrap.findFailure();

@@ -20,8 +20,14 @@ public final class ReplicationMetrics {
         metrics.addGauge("role", "1 for the replica's role.").addStates("role", status.role());
         metrics.addGauge("epoch", "The highest epoch that the replica has promised.")
                 .addValue(status.epoch());
-        metrics.addGauge("caught_up", "1 if the replica leads or follows a primary, with a lag within the limit.")
+        metrics.addGauge(
+                        "caught_up",
+                        "1 if the replica leads or follows a primary, with a lag within the limit, and is able to lead.")
                 .addFlag(status.replication().isCaughtUp());
+        metrics.addGauge("commit_stalled", "1 on a primary whose entries have waited for a second without any commit.")
+                .addFlag(status.replication().isCommitStalled());
+        metrics.addGauge("replica_alarms", "The alarms of this process. The status command has their texts.")
+                .addValue(status.alarms().size());
         Family lag = metrics.addGauge("lag_seconds", "How far the state machine is behind the committed entries.");
         status.replication().lagMs().ifPresent(lagMs -> lag.addValue(lagMs / MILLISECONDS_PER_SECOND));
         metrics.addHistogram(

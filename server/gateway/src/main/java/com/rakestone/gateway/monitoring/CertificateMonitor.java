@@ -21,12 +21,12 @@ public final class CertificateMonitor implements AutoCloseable {
     private static final long CHECK_INTERVAL_MS = 1000;
 
     /** {@code certificatesByKind} has the certificate of the chain that expires first, and the chain's CA. */
-    private record Findings(Map<String, X509Certificate> certificatesByKind, List<String> alarms) {}
+    private record Findings(Map<String, X509Certificate> certificatesByKind, List<String> alarms, boolean isRefused) {}
 
     private final NodeTls tls;
     private final ScheduledExecutorService scheduler =
             Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "certificate-monitor"));
-    private volatile Findings findings = new Findings(Map.of(), List.of());
+    private volatile Findings findings = new Findings(Map.of(), List.of(), false);
 
     public CertificateMonitor(NodeTls tls) {
         this.tls = tls;
@@ -43,6 +43,11 @@ public final class CertificateMonitor implements AutoCloseable {
     /** Returns the result of the last check, without blocking. */
     public List<String> getAlarms() {
         return findings.alarms();
+    }
+
+    /** Returns whether a client with this host's {@code ca.crt} refuses the certificate, without blocking. */
+    public boolean isCertificateRefused() {
+        return findings.isRefused();
     }
 
     @Override
@@ -81,7 +86,10 @@ public final class CertificateMonitor implements AutoCloseable {
         });
         certificate.findReloadFailure().ifPresent(alarms::add);
         tls.getAuthorities().findReloadFailure().ifPresent(alarms::add);
-        findings = new Findings(certificatesByKind, List.copyOf(alarms));
+        boolean isRefused = !certificatesByKind.containsKey("ca")
+                || certificatesByKind.values().stream()
+                        .anyMatch(used -> getExpiryTime(used).isBefore(now));
+        findings = new Findings(certificatesByKind, List.copyOf(alarms), isRefused);
     }
 
     /** Only the chain's own CA counts, because a firm's file may list others that have expired. */

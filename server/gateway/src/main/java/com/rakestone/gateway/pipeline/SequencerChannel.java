@@ -1,6 +1,7 @@
 package com.rakestone.gateway.pipeline;
 
 import com.rakestone.replication.Replica;
+import java.util.List;
 
 /** The queues to the sequencer, apart from the strategy stages', and the state that it publishes. */
 public final class SequencerChannel {
@@ -18,6 +19,8 @@ public final class SequencerChannel {
 
     /** Set while the engine stage's lag exceeds the limit. */
     public volatile boolean isLagging;
+    /** The lasting faults of other stages, for the status. */
+    public volatile List<String> stageAlarms = List.of();
 
     SequencerChannel(int queueCapacity, int batchQueueCapacity, Runnable wakeup) {
         engineEntries = new ChunkQueue(queueCapacity, wakeup);

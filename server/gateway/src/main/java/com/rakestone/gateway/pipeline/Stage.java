@@ -14,8 +14,10 @@ public enum Stage {
     EVENTS,
     /** Synced journal writes. Blocks on the disk. */
     JOURNAL,
-    /** Segments, archives, snapshots and journal reads. Blocks on the disk. */
+    /** Segments, snapshots and journal reads. Blocks on the disk. */
     STORAGE,
+    /** Archives. Blocks on their volume. */
+    ARCHIVE,
     /** Event files and reads of old events. Blocks on the disk. */
     HISTORY,
     /** Searches for client order IDs in memory and mapped files. There is one instance for each strategy stage. */

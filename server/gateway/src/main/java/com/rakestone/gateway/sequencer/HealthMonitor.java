@@ -6,7 +6,6 @@ import com.rakestone.replication.Replica;
 import com.rakestone.replication.ReplicaOptions;
 import com.rakestone.storage.Storage;
 import com.rakestone.transport.IntervalTimer;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
@@ -16,9 +15,6 @@ final class HealthMonitor {
     /** A stage is stalled after this many failure timeouts without a duty cycle. One large command may take one. */
     private static final int STALL_TIMEOUT_MULTIPLE = 4;
 
-    /** The admin stage reads a new group's files in one duty cycle. A command's default timeout is twice as long. */
-    private static final long ADMIN_STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
-
     private final Replica replica;
     private final StageChannels channels;
     private final Storage storage;
@@ -27,11 +23,9 @@ final class HealthMonitor {
     private final ProgressFlag[] progressFlags;
     private final long[] idleTickCounts;
     private final long stalledTickCount;
-    private final long adminStallTickCount;
+    private final StageFaults stageFaults;
     private final StallDetector historyStall;
     private final LookupHealth lookupHealth;
-    private long adminIdleTickCount;
-    private long acceptorIdleTickCount;
 
     HealthMonitor(Replica replica, ReplicaOptions options, StageChannels channels, Storage storage, NanoClock clock) {
         this.storage = storage;
@@ -45,7 +39,7 @@ final class HealthMonitor {
                         channels.strategies().list().stream().map(channel -> channel.progress))
                 .toArray(ProgressFlag[]::new);
         idleTickCounts = new long[progressFlags.length];
-        adminStallTickCount = ADMIN_STALL_TIMEOUT_NS / options.heartbeatIntervalNs();
+        stageFaults = new StageFaults(channels, options.heartbeatIntervalNs());
         stalledTickCount = STALL_TIMEOUT_MULTIPLE * options.failureTimeoutNs() / options.heartbeatIntervalNs();
         historyStall = new StallDetector(stalledTickCount, options.heartbeatIntervalNs(), clock.nanoTime());
     }
@@ -63,9 +57,9 @@ final class HealthMonitor {
                 channels.sequencer().primaryId = replica.getPrimaryId();
             }
             historyStall.pollProgress(channels.history().progress, nowNs);
-            adminIdleTickCount = channels.admin().progress.consumeProgress() ? 0 : adminIdleTickCount + 1;
-            acceptorIdleTickCount = channels.admin().acceptorProgress.consumeProgress() ? 0 : acceptorIdleTickCount + 1;
-            String impairmentCause = findImpairmentCause(updateLookupHealth(nowNs));
+            StageFaults.Fault fault = stageFaults.update();
+            replica.setCommandsBlocked(fault != null && fault.effect() == StageFaults.Effect.BLOCKS_COMMANDS);
+            String impairmentCause = findImpairmentCause(fault, updateLookupHealth(nowNs));
             replica.setImpaired(impairmentCause != null);
             if (impairmentCause != null) {
                 replica.setImpairmentCause(impairmentCause);
@@ -73,13 +67,11 @@ final class HealthMonitor {
         }
     }
 
-    private @Nullable String findImpairmentCause(boolean areLookupsSlow) {
-        if (storage.isDiskSpaceLow()) {
+    private @Nullable String findImpairmentCause(StageFaults.@Nullable Fault fault, boolean areLookupsSlow) {
+        if (fault != null && fault.effect() != StageFaults.Effect.ALARM_ONLY) {
+            return fault.description();
+        } else if (storage.isDiskSpaceLow()) {
             return "disk space is low";
-        } else if (adminIdleTickCount > adminStallTickCount) {
-            return "the admin thread is stalled";
-        } else if (acceptorIdleTickCount > adminStallTickCount) {
-            return "the acceptor thread is stalled";
         } else if (historyStall.isStalled()) {
             return "the event file thread is stalled";
         }

@@ -18,6 +18,7 @@ public final class HistoryAgent implements Agent {
     @Override
     public int doWork() {
         historyChannel.progress.recordProgress();
+        historyChannel.alarmProgress.recordProgress();
         int workCount = historyChannel.tasks.runNextTask();
         EventStore eventStore = engineChannel.eventStore;
         return eventStore == null

@@ -60,6 +60,11 @@ public final class StrategyAcceptor implements Agent, AutoCloseable {
                         : strategyKeys.findCredential(principal));
     }
 
+    /** Any thread may call it. */
+    public boolean isAcceptFailing() {
+        return acceptor.isAcceptFailing();
+    }
+
     @Override
     public int doWork() {
         stageProgress.recordProgress();

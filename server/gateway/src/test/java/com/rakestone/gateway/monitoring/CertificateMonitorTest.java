@@ -64,6 +64,14 @@ class CertificateMonitorTest {
         assertThat(checkAfterDays(0)).singleElement().asString().contains("ca.crt lacks the CA");
     }
 
+    @Test
+    void certificateIsRefusedOnlyAfterItsExpiry() {
+        checkAfterDays(364);
+        assertThat(monitor.isCertificateRefused()).isFalse();
+        checkAfterDays(366);
+        assertThat(monitor.isCertificateRefused()).isTrue();
+    }
+
     private List<String> checkAfterDays(int dayCount) {
         monitor.checkCertificates(issueTime.plus(Duration.ofDays(dayCount)));
         return monitor.getAlarms();

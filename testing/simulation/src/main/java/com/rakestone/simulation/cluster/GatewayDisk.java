@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** A gateway's disk. It reports the batches that it syncs, and knows which exceptions its injected faults explain. */
 public final class GatewayDisk {
     static final Set<Stage> BLOCKING_STAGES =
-            EnumSet.of(Stage.JOURNAL, Stage.STORAGE, Stage.HISTORY, Stage.DISK_LOOKUP);
+            EnumSet.of(Stage.JOURNAL, Stage.STORAGE, Stage.ARCHIVE, Stage.HISTORY, Stage.DISK_LOOKUP);
 
     private static final String METADATA_FILE = "replica.meta";
 

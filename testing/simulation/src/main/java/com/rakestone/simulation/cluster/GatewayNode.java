@@ -270,7 +270,8 @@ public final class GatewayNode extends Node {
                         cluster.getInitialLimits(),
                         ClusterOptions.FIRST_TRADING_DAY,
                         cluster.getOptions().addedGroupIds),
-                List::of);
+                List::of,
+                () -> false);
     }
 
     /** Every stage is polled in every step, so none needs a wakeup. */
