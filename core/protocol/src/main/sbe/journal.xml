@@ -103,7 +103,7 @@
     </enum>
     <!-- The messages of a sequenced session, in no wire encoding. The types from PENDING on name an order. -->
     <enum name="InboundType" encodingType="uint8">
-      <validValue name="LOGON">1</validValue>
+      <validValue name="LOGON" description="argument is 1 with ResetSeqNumFlag">1</validValue>
       <validValue name="LOGOUT" description="argument is the number that the venue expected, if it found ours too low">2</validValue>
       <validValue name="HEARTBEAT" description="argument is the TestReqID">3</validValue>
       <validValue name="TEST_REQUEST">4</validValue>
@@ -113,7 +113,7 @@
       <validValue name="MESSAGE_REJECT" description="A session or business reject. argument is the RefSeqNum">8</validValue>
       <validValue name="IGNORED" description="Only consumes its number">9</validValue>
       <validValue name="UNEXPECTED" description="A report that the adapter cannot decode">10</validValue>
-      <validValue name="GARBLED" description="Bytes that are no message of this session">11</validValue>
+      <validValue name="GARBLED" description="Bytes that are no message of this session. argument is 1 if their MsgType cannot affect an order">11</validValue>
       <validValue name="PENDING" description="The venue has the order, and has not decided on it">12</validValue>
       <validValue name="ACCEPTED">13</validValue>
       <validValue name="REJECTED">14</validValue>

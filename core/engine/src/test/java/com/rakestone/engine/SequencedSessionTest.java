@@ -255,7 +255,7 @@ class SequencedSessionTest {
         assertEvents(link.receive(CANCELED, 1), "CANCELED 1 VENUE_BREAK");
         assertEvents(link.fireTimer(200), "SESSION_UP 0", "SESSION_UP 0");
         assertThat(link.takeMessages()).noneMatch(message -> message.contains("NEW_ORDER"));
-        assertThat(fixture.getActiveAlarms()).isEmpty();
+        assertThat(fixture.getActiveAlarms()).containsExactly(Alarm.Kind.RECONCILIATION_NEEDED);
     }
 
     @Test
@@ -538,13 +538,15 @@ class SequencedSessionTest {
         link.receive(LOGON, 0);
         link.connect();
         assertThat(link.takeMessages()).containsExactly("1 LOGON");
-        assertThat(fixture.getActiveAlarms()).isEmpty();
+        assertThat(fixture.getActiveAlarms()).containsExactly(Alarm.Kind.RECONCILIATION_NEEDED);
     }
 
     @Test
-    void scheduledResetDuringADayIsABreak() {
+    void scheduledResetWithAnOpenOrderIsABreak() {
         link.resetPolicy = SequenceResetPolicy.VENUE_SCHEDULE;
-        tradeOneOrder();
+        link.logOn();
+        fixture.submitOrder(buy(1, 10, 20));
+        link.receive(ACCEPTED, 1);
         link.connect();
         link.nextInboundNumber = 1;
         link.receive(LOGON, 0);

@@ -22,7 +22,7 @@ public final class InboundMessage {
 
     public InboundType type = InboundType.IGNORED;
 
-    /** The MsgSeqNum; 0 for {@link InboundType#GARBLED}. */
+    /** The MsgSeqNum; 0 for {@link InboundType#GARBLED} input that shows none. */
     public long sequenceNumber;
 
     public boolean isPossibleDuplicate;

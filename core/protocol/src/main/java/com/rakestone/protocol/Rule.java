@@ -142,6 +142,21 @@ public enum Rule {
 
     // Version 4: FIX sessions.
 
+    /** A message that is garbled on three connections consumes its number, with a break if it may affect an order. */
+    UNREADABLE_MESSAGE_SKIP(Versions.V4),
+
+    /** A venue whose own numbers continue gets gap fills if it requests a confirmed slot, and no order is resent. */
+    GAP_FILL_OF_CONFIRMED_SLOTS(Versions.V4),
+
+    /** A scheduled reset is accepted while no sent order is open, also from a Logout or on an open connection. */
+    RESET_OF_IDLE_SESSION(Versions.V4),
+
+    /** Every sequence reset between two connections raises RECONCILIATION_NEEDED. */
+    ALARM_AT_EVERY_RESET(Versions.V4),
+
+    /** A venue that refuses logons gets ResetSeqNumFlag after a cold start too, or at a resync without a break. */
+    RESET_AFTER_REFUSED_LOGON(Versions.V4),
+
     // Version 4: commands, limits and allocations.
 
     // Version 4: trading days and restores.

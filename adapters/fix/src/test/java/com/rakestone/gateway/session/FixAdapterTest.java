@@ -6,6 +6,8 @@ import com.rakestone.config.Address;
 import com.rakestone.config.ClusterBuilder;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.VenueProtocolName;
+import com.rakestone.engine.api.OutboundQueue;
+import com.rakestone.gateway.adapters.fix.CodecFixture;
 import com.rakestone.gateway.adapters.fix.FixProtocol;
 import com.rakestone.gateway.pipeline.PipelineFixture;
 import com.rakestone.protocol.sbe.InboundMessageEntryDecoder;
@@ -15,11 +17,13 @@ import com.rakestone.protocol.sbe.SessionControlType;
 import com.rakestone.transport.Listener;
 import com.rakestone.transport.Socket;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -33,6 +37,7 @@ class FixAdapterTest {
     private final Listener listener = listen();
     private final List<Socket> venueSockets = new ArrayList<>();
     private final List<PipelineFixture.Message> entries = new ArrayList<>();
+    private final SessionChannel channel = new SessionChannel();
     private final VenueAdapter adapter = createAdapter(1);
 
     @Test
@@ -84,6 +89,31 @@ class FixAdapterTest {
     }
 
     @Test
+    void messagesBetweenThoseOfAResendAreJournaledAgainInSequence() throws IOException {
+        connectWithExpectedNumber(3);
+
+        writeMessages("A|34=5", "2|34=6|7=1", "0|34=7|112=70", "B|34=3|43=Y", "0|34=8|112=80", "B|34=4|43=Y", "0|34=9");
+
+        assertThat(listMessages())
+                .endsWith(
+                        "4 IGNORED PossDup",
+                        "5 IGNORED PossDup",
+                        "6 IGNORED PossDup",
+                        "7 HEARTBEAT PossDup",
+                        "8 HEARTBEAT PossDup",
+                        "9 HEARTBEAT");
+    }
+
+    @Test
+    void gapFillAndResetDiscardTheMessagesThatTheySupersede() throws IOException {
+        connectWithExpectedNumber(1);
+
+        writeMessages("A|34=2", "0|34=3", "0|34=5", "4|34=1|43=Y|123=Y|36=3", "A|34=1|141=Y", "4|34=2|123=Y|36=5");
+
+        assertThat(listMessages()).endsWith("1 GAP_FILL PossDup", "3 HEARTBEAT PossDup", "1 LOGON", "2 GAP_FILL");
+    }
+
+    @Test
     void silentConnectionIsReplaced() {
         adapter.setServingEpoch(EPOCH);
 
@@ -113,6 +143,43 @@ class FixAdapterTest {
 
         assertThat(venueSockets).isEmpty();
         assertThat(unconfigured.getLastFailure()).contains("[sessions.fix] table for session 2", "restart");
+    }
+
+    private void connectWithExpectedNumber(long number) {
+        adapter.setServingEpoch(EPOCH);
+        runCycles(adapter, 10);
+        Map<String, Object> results = Map.of(
+                "isLatestConnection",
+                true,
+                "getPhase",
+                OutboundQueue.Phase.RECOVERING,
+                "getNextInboundNumber",
+                number,
+                "getNumberingDay",
+                0);
+        channel.outboundStream.fillFrom((OutboundQueue) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {OutboundQueue.class},
+                (proxy, method, arguments) -> results.getOrDefault(method.getName(), 0L)));
+    }
+
+    /** Each body starts with the value of MsgType. */
+    private void writeMessages(String... bodies) throws IOException {
+        for (String body : bodies) {
+            venueSockets
+                    .get(venueSockets.size() - 1)
+                    .write(CodecFixture.toBuffer(
+                            CodecFixture.frameBody("FIX.4.4", "35=" + body + "|49=ALPHA|56=FIRM1|")));
+        }
+        runCycles(adapter, 10);
+    }
+
+    private List<String> listMessages() {
+        return PipelineFixture.filterByType(entries, InboundMessageEntryDecoder.TEMPLATE_ID).stream()
+                .map(entry -> entry.decodeWith(new InboundMessageEntryDecoder()))
+                .map(entry -> entry.sequenceNumber() + " " + entry.type()
+                        + (entry.isPossibleDuplicate() == 0 ? "" : " PossDup"))
+                .toList();
     }
 
     private int countRefusedLogons(int durationMs) {
@@ -163,7 +230,6 @@ class FixAdapterTest {
                 1,
                 List.of(),
                 epoch -> {});
-        SessionChannel channel = new SessionChannel();
         channel.mayConnect = true;
         SessionEndpoint endpoint = new SessionEndpoint(
                 sessionId,

@@ -9,6 +9,7 @@ public final class OutboundCursor {
     private long nextSlot;
     private long nextResentSlot;
     private long resendCount;
+    private long venueResetCount;
     private int numberingDay;
 
     public OutboundCursor(long epoch, long logonNumber) {
@@ -25,7 +26,8 @@ public final class OutboundCursor {
         if (!isLatestConnection(queue) || queue.getPhase() == OutboundQueue.Phase.DOWN) {
             return false;
         }
-        if (numberingDay != queue.getNumberingDay()) {
+        if (numberingDay != queue.getNumberingDay() || venueResetCount != queue.getVenueResetCount()) {
+            venueResetCount = queue.getVenueResetCount();
             numberingDay = queue.getNumberingDay();
             nextSlot = queue.getLogonSlot();
         }
@@ -34,7 +36,6 @@ public final class OutboundCursor {
             nextResentSlot = queue.getResendBeginSlot();
         }
         nextSlot = Math.max(nextSlot, queue.getLogonSlot());
-        nextResentSlot = Math.max(nextResentSlot, queue.getConfirmedSlot() + 1);
         return isResending(queue) || nextSlot < queue.getNextSlot();
     }
 
@@ -47,7 +48,10 @@ public final class OutboundCursor {
         }
     }
 
-    /** A resend follows the first transmission of its slots, or a session message among them would never be written. */
+    /**
+     * A resend follows the first transmission of its slots, or a session message among them would never be written. It
+     * includes the confirmed slots as gap fills: a venue that has crashed may wait for a number that it has answered.
+     */
     private boolean isResending(OutboundQueue queue) {
         return resendCount > 0 && nextSlot >= queue.getResendEndSlot() && nextResentSlot < queue.getResendEndSlot();
     }

@@ -21,6 +21,12 @@ public interface OutboundQueue {
     /** Returns the trading day of the last Logon with ResetSeqNumFlag. */
     int getNumberingDay();
 
+    /** Returns how many of the venue's resets were answered on an open connection. */
+    long getVenueResetCount();
+
+    /** Returns the number of the venue's message that is applied next. */
+    long getNextInboundNumber();
+
     /** Returns the slot of the connection's latest Logon. */
     long getLogonSlot();
 

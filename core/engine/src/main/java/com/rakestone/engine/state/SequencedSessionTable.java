@@ -47,6 +47,26 @@ public final class SequencedSessionTable extends SmallTable {
     /** A spare session that is not needed, and does not connect. */
     public static final Column IS_STANDING_BY = LAYOUT.addFlag("is_standing_by");
 
+    /** An order or replace in a slot below this one is not resent, because the venue may have forgotten consuming it. */
+    public static final Column FIRST_RESENDABLE_SLOT = LAYOUT.addLong("first_resendable_slot");
+
+    /** The number of the venue's resets that were answered on an open connection. */
+    public static final Column VENUE_RESET_COUNT = LAYOUT.addLong("venue_reset_count");
+
+    /** Since its last Logon, the venue has refused one in a way that suggests that it expects a new numbering. */
+    public static final Column MAY_NEED_RESET = LAYOUT.addFlag("may_need_reset");
+
+    /** The numbering before a scheduled reset, until a Logon of the new one is accepted; otherwise 0. */
+    public static final Column PREVIOUS_NEXT_SLOT = LAYOUT.addLong("previous_next_slot");
+
+    public static final Column PREVIOUS_CONFIRMED_SLOT = LAYOUT.addLong("previous_confirmed_slot");
+    public static final Column PREVIOUS_INBOUND_NUMBER = LAYOUT.addLong("previous_inbound_number");
+
+    /** The latest expected inbound number whose message was garbled, and on how many connections. */
+    public static final Column GARBLED_NUMBER = LAYOUT.addLong("garbled_number");
+
+    public static final Column GARBLED_COUNT = LAYOUT.addBits("garbled_count", Byte.SIZE);
+
     // The latest connection.
     public static final Column CONNECTION_EPOCH = LAYOUT.addLong("connection_epoch");
     public static final Column LOGON_NUMBER = LAYOUT.addLong("logon_number");

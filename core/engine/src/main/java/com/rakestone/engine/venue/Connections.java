@@ -72,6 +72,12 @@ final class Connections {
         sendLogon(sessionId, Phase.RESET_SENT);
     }
 
+    /** Answers the Logon with ResetSeqNumFlag that the venue has sent on the open connection. */
+    void answerReset(int sessionId) {
+        layers.add(sessionId, SequencedSessionTable.VENUE_RESET_COUNT, 1);
+        startReset(sessionId);
+    }
+
     private void sendLogon(int sessionId, Phase phase) {
         if (layers.isSet(sessionId, IS_RESET_PENDING)) {
             slots.continueAt(sessionId, 1);

@@ -1,6 +1,8 @@
 package com.rakestone.engine.venue;
 
 import static com.rakestone.engine.state.SequencedSessionTable.GAP_END_NUMBER;
+import static com.rakestone.engine.state.SequencedSessionTable.GARBLED_COUNT;
+import static com.rakestone.engine.state.SequencedSessionTable.GARBLED_NUMBER;
 import static com.rakestone.engine.state.SequencedSessionTable.LOGON_SLOT;
 import static com.rakestone.engine.state.SequencedSessionTable.NEXT_INBOUND_NUMBER;
 import static com.rakestone.engine.state.SequencedSessionTable.NEXT_SLOT;
@@ -11,10 +13,10 @@ import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.OutboundSlotTable;
 import com.rakestone.engine.state.SequencedSessionTable;
-import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OutboundMessage;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.BreakCause;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.SequenceResetPolicy;
@@ -24,6 +26,11 @@ final class InboundSequence {
     /** An entry stores a message's number in 32 bits. */
     private static final long MAX_NUMBER = 0xFFFF_FFFFL;
 
+    /** After a reset, the venue has consumed at most a Logon of a deposed primary. */
+    private static final int MAX_REQUESTED_SLOT_AFTER_RESET = 2;
+
+    private static final int MAX_GARBLED_COUNT = 3;
+
     private final EngineServices services;
     private final State state;
     private final SequencedSessionTable layers;
@@ -31,6 +38,7 @@ final class InboundSequence {
     private final JournalRestore restore;
     private final Slots slots;
     private final Connections connections;
+    private final NumberingResets resets;
     private final SequencedReports reports;
 
     /** {@code message} holds each message while it is applied. */
@@ -47,6 +55,7 @@ final class InboundSequence {
         state = services.state();
         layers = state.sequencedSessions;
         slots = new Slots(services);
+        resets = new NumberingResets(services, message, connections);
         reports = new SequencedReports(services, message, reportEntries, restore, slots);
     }
 
@@ -54,29 +63,43 @@ final class InboundSequence {
     void applyMessage(int sessionId) {
         boolean awaitsLogon = layers.getPhase(sessionId) == Phase.LOGON_SENT;
         if (message.type == InboundType.GARBLED) {
-            raiseAlarm(sessionId, "received garbled input");
-        } else if (layers.getPhase(sessionId) == Phase.RESET_SENT) {
+            applyGarbledInput(sessionId);
+        } else if (layers.getPhase(sessionId) == Phase.RESET_SENT || resets.tryAnswerReset(sessionId)) {
             applyMessageDuringReset(sessionId);
         } else if (message.type == InboundType.LOGOUT && (awaitsLogon || layers.isLoggedOn(sessionId))) {
             applyLogout(sessionId, awaitsLogon);
         } else if (awaitsLogon ? message.type == InboundType.LOGON : layers.isLoggedOn(sessionId)) {
-            if (awaitsLogon && layers.isSet(sessionId, SequencedSessionTable.IS_RESET_PENDING)) {
-                reportResetBetweenConnections(sessionId);
+            if (awaitsLogon) {
+                resets.applyLogonReply(sessionId);
             }
             checkNumber(sessionId);
         }
     }
 
-    /**
-     * Such a reset discards what the venue has reported since the previous connection, and no number shows whether it
-     * had reported anything. A resync has the operator's consent to that.
-     */
-    private void reportResetBetweenConnections(int sessionId) {
-        if (layers.isSet(sessionId, SequencedSessionTable.LAST_REQUEST_DAY)
-                && !state.sessions.isSet(sessionId, SessionTable.IS_RESYNC_REQUESTED)) {
+    /** A message that the venue cannot send intact would otherwise hide every later one. */
+    private void applyGarbledInput(int sessionId) {
+        raiseAlarm(sessionId, "received garbled input");
+        long number = layers.get(sessionId, NEXT_INBOUND_NUMBER);
+        if (message.sequenceNumber != number
+                || !layers.isLoggedOn(sessionId)
+                || !state.group.isActive(Rule.UNREADABLE_MESSAGE_SKIP)) {
+            return;
+        }
+        if (layers.get(sessionId, GARBLED_NUMBER) != number) {
+            layers.set(sessionId, GARBLED_NUMBER, number);
+            layers.set(sessionId, GARBLED_COUNT, 0);
+        }
+        if (layers.add(sessionId, GARBLED_COUNT, 1) < MAX_GARBLED_COUNT) {
+            return;
+        }
+        layers.set(sessionId, NEXT_INBOUND_NUMBER, number + 1);
+        if (message.argument == 0) {
             services.alarms()
-                    .raiseReconciliationNeeded(
-                            sessionId, "a sequence reset between two connections may have discarded reports");
+                    .raiseBreak(
+                            sessionId,
+                            BreakCause.REPORTS_UNAVAILABLE,
+                            number,
+                            "the message was garbled on " + MAX_GARBLED_COUNT + " connections: " + message.text);
         }
     }
 
@@ -116,7 +139,7 @@ final class InboundSequence {
         } else if (message.sequenceNumber >= expectedNumber) {
             applyNewMessage(sessionId, expectedNumber);
         } else if (!message.isPossibleDuplicate) {
-            applyRewind(sessionId, "MsgSeqNum is below the expected " + expectedNumber);
+            applyRewind(sessionId, message.sequenceNumber, "MsgSeqNum is below the expected " + expectedNumber);
         } else if (message.type == InboundType.GAP_FILL && message.argument > expectedNumber) {
             advanceNumber(sessionId, message.argument);
         }
@@ -211,7 +234,7 @@ final class InboundSequence {
         }
     }
 
-    /** Returns false if the venue has forgotten a message that it had consumed. Its resend could execute twice. */
+    /** Returns false if the connection has ended instead. */
     private boolean tryStartResend(int sessionId) {
         long confirmedSlot = layers.get(sessionId, SequencedSessionTable.CONFIRMED_SLOT);
         if (message.argument <= confirmedSlot && message.argument > 0 && isRestoring(sessionId)) {
@@ -220,9 +243,7 @@ final class InboundSequence {
             slots.continueAt(sessionId, message.argument);
             return false;
         }
-        if (message.argument <= confirmedSlot) {
-            applyRewind(
-                    sessionId, "the venue requests " + message.argument + " again, and had confirmed " + confirmedSlot);
+        if (message.argument <= confirmedSlot && !tryAcceptRepeatedRequest(sessionId, confirmedSlot)) {
             return false;
         }
         if (message.argument < layers.get(sessionId, LOGON_SLOT)) {
@@ -235,10 +256,32 @@ final class InboundSequence {
         return true;
     }
 
+    /**
+     * QuickFIX stores a request's number after its answer, so after a crash it can request the last confirmed slot again.
+     * A venue that is further behind has lost state. If its own numbers continue, it can still report and cancel.
+     */
+    private boolean tryAcceptRepeatedRequest(int sessionId, long confirmedSlot) {
+        String problem = "the venue requests " + message.argument + " again, and had confirmed " + confirmedSlot;
+        if (!state.group.isActive(Rule.GAP_FILL_OF_CONFIRMED_SLOTS)
+                || message.argument <= MAX_REQUESTED_SLOT_AFTER_RESET
+                || confirmedSlot - message.argument >= OutboundSlotTable.MAX_UNCONFIRMED_COUNT) {
+            applyRewind(sessionId, message.argument, problem);
+            return false;
+        }
+        layers.set(sessionId, SequencedSessionTable.FIRST_RESENDABLE_SLOT, layers.get(sessionId, NEXT_SLOT));
+        if (message.argument < confirmedSlot) {
+            services.alarms().raiseBreak(sessionId, BreakCause.VENUE_STATE_LOST, message.sequenceNumber, problem);
+        }
+        return true;
+    }
+
     /** In reset mode the message's own number is meaningless, and the skipped messages may have been reports. */
     private void applySequenceReset(int sessionId, long expectedNumber) {
         if (message.argument < expectedNumber) {
-            applyRewind(sessionId, "a SequenceReset lowers the expected " + expectedNumber + " to " + message.argument);
+            applyRewind(
+                    sessionId,
+                    message.argument,
+                    "a SequenceReset lowers the expected " + expectedNumber + " to " + message.argument);
         } else if (message.argument > expectedNumber) {
             services.alarms()
                     .raiseBreak(
@@ -250,29 +293,16 @@ final class InboundSequence {
         }
     }
 
-    private void applyRewind(int sessionId, String problem) {
-        if (!layers.hasResetPolicy(sessionId, SequenceResetPolicy.NEVER)
-                && layers.getPhase(sessionId) != Phase.OPEN
-                && slots.isBetweenTradingDays(sessionId)) {
-            connections.endConnection(sessionId);
-            slots.restartNumbering(sessionId);
-            if (layers.hasResetPolicy(sessionId, SequenceResetPolicy.LOGON_FLAG)
-                    || state.sessions.isSet(sessionId, SessionTable.IS_DETACHED)) {
-                reportResetBetweenConnections(sessionId);
-            }
-            // A deposed primary's reset has consumed number 1, so only another reset gives both sides the same numbers.
-            layers.setFlag(
-                    sessionId,
-                    SequencedSessionTable.IS_RESET_PENDING,
-                    layers.hasResetPolicy(sessionId, SequenceResetPolicy.LOGON_FLAG)
-                            && slots.isSlotHistoryComplete(sessionId));
-        } else {
+    /** The venue has sent or requested {@code number}, which is too low. */
+    private void applyRewind(int sessionId, long number, String problem) {
+        if (!resets.tryApplyRewind(sessionId, number)) {
             connections.raiseNumberingBreak(sessionId, BreakCause.VENUE_STATE_LOST, message.sequenceNumber, problem);
         }
     }
 
     private void applyLogout(int sessionId, boolean refusesLogon) {
-        if (message.sequenceNumber == layers.get(sessionId, NEXT_INBOUND_NUMBER)) {
+        long expectedNumber = layers.get(sessionId, NEXT_INBOUND_NUMBER);
+        if (message.sequenceNumber == expectedNumber) {
             layers.add(sessionId, NEXT_INBOUND_NUMBER, 1);
         }
         if (!refusesLogon) {
@@ -281,21 +311,9 @@ final class InboundSequence {
         }
         connections.endConnection(sessionId);
         boolean isVenueAhead = message.argument >= layers.get(sessionId, NEXT_SLOT) && message.argument <= MAX_NUMBER;
-        if ((isVenueAhead || slots.lacksDailyReset(sessionId)) && mayResetNumbers(sessionId)) {
-            // The venue may insist on ResetSeqNumFlag, or has read a delayed Logon with that flag.
-            layers.setFlag(sessionId, SequencedSessionTable.IS_RESET_PENDING, true);
-        } else if (isVenueAhead) {
+        if (!resets.tryApplyRefusal(sessionId, expectedNumber, isVenueAhead) && isVenueAhead) {
             applyUnknownSlots(sessionId);
         }
-    }
-
-    /** Returns whether the venue accepts ResetSeqNumFlag, and every order of the session is known to have ended. */
-    private boolean mayResetNumbers(int sessionId) {
-        return layers.hasResetPolicy(sessionId, SequenceResetPolicy.LOGON_FLAG)
-                && slots.isBetweenTradingDays(sessionId)
-                && slots.isSlotHistoryComplete(sessionId)
-                && !state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)
-                && !state.sessions.isSet(sessionId, SessionTable.IS_DETACHED);
     }
 
     private boolean isRestoring(int sessionId) {

@@ -58,6 +58,16 @@ public final class SequencedQueue implements OutboundQueue {
     }
 
     @Override
+    public long getVenueResetCount() {
+        return layers.get(sessionId, SequencedSessionTable.VENUE_RESET_COUNT);
+    }
+
+    @Override
+    public long getNextInboundNumber() {
+        return layers.get(sessionId, SequencedSessionTable.NEXT_INBOUND_NUMBER);
+    }
+
+    @Override
     public long getLogonSlot() {
         return layers.get(sessionId, SequencedSessionTable.LOGON_SLOT);
     }
@@ -115,7 +125,7 @@ public final class SequencedQueue implements OutboundQueue {
         if (slots.isSet(row, OutboundSlotTable.IS_RETRY)) {
             RequestRecord.clearClientOrderId(target.getWords(), target.getOffset());
         }
-        if (isResent && target.getType() == OutboundMessage.Type.NEW_ORDER && isCanceled(request)) {
+        if (isResent && !mayResend(request, slot, target.getType())) {
             RequestRecord.markWithheld(target.getWords(), target.getOffset());
         }
     }
@@ -128,6 +138,12 @@ public final class SequencedQueue implements OutboundQueue {
                     words,
                     RequestRecord.getInstructionsOffset(words, offset));
         }
+    }
+
+    private boolean mayResend(int request, long slot, OutboundMessage.Type type) {
+        return type == OutboundMessage.Type.CANCEL
+                || (slot >= layers.get(sessionId, SequencedSessionTable.FIRST_RESENDABLE_SLOT)
+                        && (type != OutboundMessage.Type.NEW_ORDER || !isCanceled(request)));
     }
 
     private boolean isCanceled(int request) {

@@ -12,6 +12,7 @@ import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.Column;
+import com.rakestone.protocol.sbe.BreakCause;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.SessionResetEntryDecoder;
@@ -43,8 +44,11 @@ public final class SessionResets {
         carriedExposure = new CarriedExposure(services);
     }
 
-    /** Returns the number of the venue's sessions that have a break. */
+    /** Returns the number of the venue's sessions that have a break, or whose logon needs new numbers. */
     public long requestResync(int venueId) {
+        IntStream.of(findSessions(venueId, SessionTable.IS_SEQUENCED))
+                .filter(sessionId -> state.sequencedSessions.isSet(sessionId, SequencedSessionTable.MAY_NEED_RESET))
+                .forEach(this::raiseRefusalBreak);
         int[] sessionIds = findSessions(venueId, HAS_BREAK);
         IntStream.of(sessionIds).forEach(this::requestSessionResync);
         return sessionIds.length;
@@ -97,6 +101,18 @@ public final class SessionResets {
             layers.setFlag(sessionId, SequencedSessionTable.HAS_NUMBERING_BREAK, false);
             layers.setFlag(sessionId, SequencedSessionTable.IS_RESET_PENDING, true);
         }
+    }
+
+    /** A refused logon proves no reset, so only the operator's resync makes it a numbering break. */
+    private void raiseRefusalBreak(int sessionId) {
+        SequencedSessionTable layers = state.sequencedSessions;
+        layers.setFlag(sessionId, SequencedSessionTable.HAS_NUMBERING_BREAK, true);
+        services.alarms()
+                .raiseBreak(
+                        sessionId,
+                        BreakCause.VENUE_STATE_LOST,
+                        layers.get(sessionId, SequencedSessionTable.NEXT_INBOUND_NUMBER),
+                        "the venue refuses logons of this numbering");
     }
 
     private void cancelOrder(int order) {

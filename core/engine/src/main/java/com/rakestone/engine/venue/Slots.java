@@ -169,6 +169,7 @@ final class Slots {
     void restartInboundNumbering(int sessionId) {
         layers.set(sessionId, SequencedSessionTable.NEXT_INBOUND_NUMBER, 1);
         layers.set(sessionId, SequencedSessionTable.REPLAY_END_NUMBER, 0);
+        layers.set(sessionId, SequencedSessionTable.GARBLED_NUMBER, 0);
     }
 
     /** Forgets every slot, so that none is resent. Their requests stay unanswered. */
@@ -177,6 +178,7 @@ final class Slots {
         layers.set(sessionId, NEXT_SLOT, nextSlot);
         layers.set(sessionId, CONFIRMED_SLOT, nextSlot - 1);
         layers.set(sessionId, SequencedSessionTable.RESEND_END_SLOT, 0);
+        layers.set(sessionId, SequencedSessionTable.FIRST_RESENDABLE_SLOT, 0);
         for (long number = state.requests.findNextNumber(sessionId, 0);
                 number != VenueQueue.NO_REQUEST;
                 number = state.requests.findNextNumber(sessionId, number)) {

@@ -54,6 +54,9 @@ public final class SessionCommand {
             if (results.getExitCode() != ExitCodes.DONE) {
                 return results.reportOutcomes(report);
             }
+            if (results.results().stream().allMatch(result -> result.affectedCount() == 0)) {
+                return reportAbsentBreak(session.getStatus(), results, report);
+            }
             boolean isResynchronized =
                     Polling.pollUntil(() -> isResynchronized(session.getStatus(), results), isDone -> isDone, timeout);
             report.addValue("resynchronized", isResynchronized);
@@ -63,6 +66,21 @@ public final class SessionCommand {
             }
             results.reportOutcomes(report);
             return isResynchronized ? ExitCodes.DONE : ExitCodes.UNKNOWN_OUTCOME;
+        }
+
+        /** A repeated command finds no break either, so only a session that is down makes this a failure. */
+        private int reportAbsentBreak(ClusterStatus status, GroupResults results, Report report) {
+            boolean isUp = isResynchronized(status, results)
+                    && status.streamPrimaryEngines()
+                            .flatMap(engine -> engine.sessions().stream())
+                            .noneMatch(session -> session.venue().equals(venue) && session.isDown());
+            report.addValue("resynchronized", isUp);
+            report.addValue(
+                    "warning",
+                    "no session of venue " + venue + " had a break, so nothing has changed"
+                            + (isUp ? "" : "; a session is down, and the primary's log has the cause"));
+            results.reportOutcomes(report);
+            return isUp ? ExitCodes.DONE : ExitCodes.REFUSED;
         }
 
         private boolean isResynchronized(ClusterStatus status, GroupResults results) {

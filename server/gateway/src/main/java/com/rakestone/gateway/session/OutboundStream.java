@@ -24,6 +24,8 @@ final class OutboundStream {
     /** LOGOUT_SENT only once the last message is in the ring. */
     private volatile OutboundQueue.Phase phase = OutboundQueue.Phase.LOGON_SENT;
 
+    private volatile long firstInboundNumber;
+
     OutboundStream(long epoch, long logonNumber, Runnable producerWakeup) {
         cursor = new OutboundCursor(epoch, logonNumber);
         this.producerWakeup = producerWakeup;
@@ -31,6 +33,11 @@ final class OutboundStream {
 
     OutboundQueue.Phase getPhase() {
         return phase;
+    }
+
+    /** Returns the inbound number that the state machine expected at the connect entry; 0 until that is applied. */
+    long getFirstInboundNumber() {
+        return firstInboundNumber;
     }
 
     @Nullable
@@ -51,6 +58,9 @@ final class OutboundStream {
     boolean fillFrom(OutboundQueue queue) {
         if (!cursor.isLatestConnection(queue)) {
             return false;
+        }
+        if (firstInboundNumber == 0) {
+            firstInboundNumber = queue.getNextInboundNumber();
         }
         OutboundQueue.Phase newPhase = queue.getPhase();
         boolean hasAdvanced = appendMessages(queue);

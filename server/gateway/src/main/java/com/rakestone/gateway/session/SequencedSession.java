@@ -5,6 +5,7 @@ import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.RequestRecord;
 import com.rakestone.protocol.Rule;
+import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.SessionControlEntryEncoder;
 import com.rakestone.protocol.sbe.SessionControlType;
 import com.rakestone.transport.IntervalTimer;
@@ -24,7 +25,9 @@ public final class SequencedSession {
     private final Throttle throttle;
     private final SessionControlEntryEncoder controlEntry = new SessionControlEntryEncoder();
 
+    private final ReorderBuffer reorderBuffer = new ReorderBuffer();
     private long servingEpoch;
+    private boolean hasLogonReply;
     private @Nullable OutboundStream stream;
 
     public SequencedSession(SessionContext context, SessionJournal journal, SequencedSessionSettings settings) {
@@ -57,6 +60,8 @@ public final class SequencedSession {
     public void onConnected() {
         long logonNumber = journal.allocateLogonNumber();
         stream = journal.openOutboundStream(servingEpoch, logonNumber);
+        hasLogonReply = false;
+        reorderBuffer.restartAt(0);
         appendControl(SessionControlType.CONNECT, logonNumber);
     }
 
@@ -126,8 +131,23 @@ public final class SequencedSession {
     /** Takes every message of the connection in arrival order, whatever its number. */
     public void appendMessage(InboundMessage message) {
         if (stream != null) {
+            if (message.type == InboundType.LOGON && !message.isPossibleDuplicate) {
+                // A later Logon of a connection restarts the numbers.
+                reorderBuffer.restartAt(hasLogonReply ? 1 : stream.getFirstInboundNumber());
+                hasLogonReply = true;
+            }
+            journal.appendMessage(message);
+            reorderBuffer.recordMessage(message);
+        }
+    }
+
+    /** Journals again a message that arrived above a gap, if that gap has closed. It precedes any further input. */
+    public boolean tryRepeatMessage() {
+        InboundMessage message = stream == null ? null : reorderBuffer.pollMessage();
+        if (message != null) {
             journal.appendMessage(message);
         }
+        return message != null;
     }
 
     private boolean isServing() {

@@ -122,10 +122,16 @@ final class FixAdapter implements VenueAdapter {
                 silentTickCount = 0;
                 break;
             }
+            if (session.tryRepeatMessage()) {
+                messageCount++;
+                continue;
+            }
             InboundMessage message = decoder.decodeMessage(buffers.getInput(), journal.getReferenceData());
             if (message != null) {
                 journalMessage(message);
                 messageCount++;
+            } else if (decoder.pollSkipProgress()) {
+                silentTickCount = 0;
             } else if (!hasRead && socket.isReadable()) {
                 hasRead = true;
                 readSocket(socket);
@@ -172,6 +178,7 @@ final class FixAdapter implements VenueAdapter {
         logFailure();
         if (socket != null) {
             buffers.clear();
+            decoder.reset();
             silentTickCount = 0;
             logoutText = null;
             session.onConnected();

@@ -7,7 +7,9 @@ import org.agrona.AsciiEncoding;
 
 /** The envelope of a session's messages: BeginString and BodyLength before the body, and CheckSum after it. */
 final class Framing {
+    /** Of a longer body, only this much is buffered and parsed. */
     static final int MAX_BODY_LENGTH = 128 * 1024;
+
     static final int MAX_ENVELOPE_LENGTH = 32;
     static final byte SEPARATOR = 1;
 
@@ -23,6 +25,11 @@ final class Framing {
     private final String beginString;
     private final byte[] prefix;
     private int bodyOffset;
+
+    /** What remains of an oversized message, with its trailer. */
+    private long unskippedLength;
+
+    private int skippedChecksum;
 
     Framing(String beginString) {
         this.beginString = beginString;
@@ -42,9 +49,11 @@ final class Framing {
 
     /**
      * Validates the envelope of the message at {@code startOffset}. Philadelphia's own parser skips a garbled message
-     * silently, and does not bound BodyLength.
+     * silently, and does not bound BodyLength. A result above {@link #MAX_BODY_LENGTH} means that this much of the body
+     * has arrived, and that {@link #trySkipMessage} must consume the message.
      */
     int findBodyLength(byte[] bytes, int startOffset, int endOffset) throws GarbledMessageException {
+        bodyOffset = endOffset;
         int prefixLength = Math.min(prefix.length, endOffset - startOffset);
         if (!Arrays.equals(bytes, startOffset, startOffset + prefixLength, prefix, 0, prefixLength)) {
             throw new GarbledMessageException("a message does not start with 8=" + beginString + " and BodyLength");
@@ -55,20 +64,42 @@ final class Framing {
             bodyLength = 10 * bodyLength + bytes[offset] - '0';
             if (bytes[offset] < '0'
                     || bytes[offset] > '9'
-                    || bodyLength > MAX_BODY_LENGTH
+                    || bodyLength > Integer.MAX_VALUE
                     || offset - startOffset - prefixLength == MAX_LENGTH_DIGIT_COUNT) {
-                throw new GarbledMessageException("BodyLength is not a number up to " + MAX_BODY_LENGTH);
+                throw new GarbledMessageException("BodyLength is not a number up to " + Integer.MAX_VALUE);
             }
         }
         bodyOffset = offset + 1;
-        if (bodyOffset + bodyLength + TRAILER_LENGTH > endOffset) {
+        if (bodyOffset + Math.min(bodyLength, MAX_BODY_LENGTH) + TRAILER_LENGTH > endOffset) {
             return INCOMPLETE;
         }
-        checkTrailer(bytes, startOffset, bodyOffset + (int) bodyLength);
+        if (bodyLength > MAX_BODY_LENGTH) {
+            unskippedLength = bodyOffset - startOffset + bodyLength + TRAILER_LENGTH;
+            skippedChecksum = 0;
+        } else {
+            checkTrailer(bytes, startOffset, bodyOffset + (int) bodyLength, 0);
+        }
         return (int) bodyLength;
     }
 
-    /** Returns the offset of the body that {@link #findBodyLength} has just found. */
+    /** Consumes what the heap buffer {@code input} has of an oversized message. Returns whether that was its end. */
+    @SuppressWarnings("ByteBufferBackingArray") // The buffer spans its whole array.
+    boolean trySkipMessage(ByteBuffer input) throws GarbledMessageException {
+        int startOffset = input.position();
+        if (unskippedLength <= input.remaining()) {
+            input.position(startOffset + (int) unskippedLength);
+            checkTrailer(input.array(), startOffset, input.position() - TRAILER_LENGTH, skippedChecksum);
+            return true;
+        }
+        // The trailer and the separator before it are checked together.
+        int length = (int) Math.min(input.remaining(), unskippedLength - TRAILER_LENGTH - 1);
+        skippedChecksum = (skippedChecksum + computeChecksum(input.array(), startOffset, startOffset + length)) & 0xFF;
+        unskippedLength -= length;
+        input.position(startOffset + length);
+        return false;
+    }
+
+    /** Returns the offset of the body that {@link #findBodyLength} has just found, or else the input's end. */
     int getBodyOffset() {
         return bodyOffset;
     }
@@ -77,14 +108,15 @@ final class Framing {
         return bodyOffset + bodyLength + TRAILER_LENGTH;
     }
 
-    private static void checkTrailer(byte[] bytes, int startOffset, int trailerOffset) throws GarbledMessageException {
+    private static void checkTrailer(byte[] bytes, int startOffset, int trailerOffset, int initialChecksum)
+            throws GarbledMessageException {
         int valueOffset = trailerOffset + TRAILER_PREFIX.length;
         if (!Arrays.equals(bytes, trailerOffset, valueOffset, TRAILER_PREFIX, 0, TRAILER_PREFIX.length)
                 || bytes[trailerOffset - 1] != SEPARATOR
                 || bytes[trailerOffset + TRAILER_LENGTH - 1] != SEPARATOR) {
             throw new GarbledMessageException("no CheckSum follows the BodyLength bytes of a message");
         }
-        int checksum = computeChecksum(bytes, startOffset, trailerOffset);
+        int checksum = (initialChecksum + computeChecksum(bytes, startOffset, trailerOffset)) & 0xFF;
         if (bytes[valueOffset] != '0' + checksum / 100
                 || bytes[valueOffset + 1] != '0' + checksum / 10 % 10
                 || bytes[valueOffset + 2] != '0' + checksum % 10) {

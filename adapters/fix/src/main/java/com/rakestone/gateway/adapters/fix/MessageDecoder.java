@@ -25,6 +25,8 @@ final class MessageDecoder {
     private final ReceivedFields fields = new ReceivedFields();
     private final InboundMessage message = new InboundMessage();
     private final ReportDecoder reportDecoder;
+    private boolean isSkipping;
+    private int skippedByteCount;
 
     MessageDecoder(SessionProfile profile, TestRequestIds testRequestIds) {
         this.profile = profile;
@@ -41,21 +43,74 @@ final class MessageDecoder {
     @Nullable
     InboundMessage decodeMessage(ByteBuffer input, ReferenceSnapshot referenceData) {
         try {
-            int limit = input.limit();
-            int bodyLength = framing.findBodyLength(input.array(), input.position(), limit);
+            if (isSkipping) {
+                return skipMessage(input, referenceData);
+            }
+            int bodyLength = framing.findBodyLength(input.array(), input.position(), input.limit());
             if (bodyLength == Framing.INCOMPLETE) {
                 return null;
             }
-            int bodyOffset = framing.getBodyOffset();
-            String problem =
-                    fields.parseBody(input.limit(bodyOffset + bodyLength).position(bodyOffset));
-            input.limit(limit).position(framing.getEndOffset(bodyLength));
+            String problem = parseBody(input, bodyLength);
+            isSkipping = bodyLength > Framing.MAX_BODY_LENGTH;
+            if (isSkipping) {
+                return skipMessage(input, referenceData);
+            }
             decodeHeader();
+            input.position(framing.getEndOffset(bodyLength));
             decodeBody(problem, referenceData);
         } catch (GarbledMessageException cause) {
-            message.reset(InboundType.GARBLED, 0, false).text = String.valueOf(cause.getMessage());
+            if (!isSkipping) {
+                parseBody(input, Framing.MAX_BODY_LENGTH);
+            }
+            markGarbled(String.valueOf(cause.getMessage()));
         }
         return message;
+    }
+
+    /** Starts another connection's input. */
+    void reset() {
+        isSkipping = false;
+    }
+
+    /** Returns whether so much of an oversized message has arrived that the venue is not silent. */
+    boolean pollSkipProgress() {
+        boolean hasProgress = skippedByteCount >= Framing.MAX_BODY_LENGTH;
+        if (hasProgress) {
+            skippedByteCount = 0;
+        }
+        return hasProgress;
+    }
+
+    @SuppressWarnings("ByteBufferBackingArray") // The buffer spans its whole array.
+    private @Nullable String parseBody(ByteBuffer input, int bodyLength) {
+        int offset = Math.min(input.limit(), framing.getBodyOffset());
+        return fields.parseBody(input.array(), offset, offset + Math.min(bodyLength, input.limit() - offset));
+    }
+
+    /** The fields hold the start of the oversized message meanwhile. */
+    private @Nullable InboundMessage skipMessage(ByteBuffer input, ReferenceSnapshot referenceData)
+            throws GarbledMessageException {
+        int startOffset = input.position();
+        if (!framing.trySkipMessage(input)) {
+            skippedByteCount += input.position() - startOffset;
+            return null;
+        }
+        decodeHeader();
+        isSkipping = false;
+        decodeBody("its body has more than " + Framing.MAX_BODY_LENGTH + " bytes", referenceData);
+        return message;
+    }
+
+    /** The state machine skips a number whose message is garbled at every resend, so it gets what the header shows. */
+    private void markGarbled(String problem) {
+        message.reset(InboundType.GARBLED, Math.max(0, fields.findCount(FIX42Tags.MsgSeqNum)), false).text = problem;
+        message.argument = isIgnoredType() ? 1 : 0;
+        isSkipping = false;
+    }
+
+    private boolean isIgnoredType() {
+        return fields.getText(FIX42Tags.MsgType).length() > 0
+                && DECODED_TYPES.indexOf(fields.getCode(FIX42Tags.MsgType)) < 0;
     }
 
     private void decodeHeader() throws GarbledMessageException {
@@ -79,7 +134,7 @@ final class MessageDecoder {
     private void decodeBody(@Nullable String parseProblem, ReferenceSnapshot referenceData) {
         char messageType = fields.getCode(FIX42Tags.MsgType);
         if (parseProblem != null) {
-            if (DECODED_TYPES.indexOf(messageType) >= 0) {
+            if (!isIgnoredType()) {
                 markUnexpected(parseProblem);
             }
             return;
@@ -96,7 +151,8 @@ final class MessageDecoder {
         return switch (messageType) {
             case FIX42MsgTypes.ExecutionReport -> reportDecoder.decodeExecutionReport(referenceData);
             case FIX42MsgTypes.OrderCancelReject -> reportDecoder.decodeCancelReject(referenceData);
-            case FIX42MsgTypes.Logon -> InboundType.LOGON;
+            case FIX42MsgTypes.Logon ->
+                setArgument(InboundType.LOGON, fields.hasFlag(FIX42Tags.ResetSeqNumFlag) ? 1 : 0);
             case FIX42MsgTypes.Logout -> setArgument(InboundType.LOGOUT, findExpectedNumber());
             case FIX42MsgTypes.Heartbeat ->
                 setArgument(InboundType.HEARTBEAT, Math.max(0, fields.findCount(FIX42Tags.TestReqID)));

@@ -1,11 +1,13 @@
 package com.rakestone.gateway.adapters.fix;
 
 import com.paritytrading.philadelphia.FIXMessage;
-import com.paritytrading.philadelphia.FIXMessageOverflowException;
 import com.paritytrading.philadelphia.FIXValue;
-import com.paritytrading.philadelphia.FIXValueOverflowException;
+import com.paritytrading.philadelphia.fix42.FIX42Tags;
 import com.rakestone.protocol.Prices;
-import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.stream.IntStream;
+import org.agrona.AsciiSequenceView;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** The fields of one received message. Of a repeated tag, the first value counts. */
@@ -16,19 +18,46 @@ final class ReceivedFields {
     static final char NO_CODE = 0;
 
     private static final int MAX_FIELD_COUNT = 256;
+    private static final int MAX_TAG = 999_999_999;
+
+    /** The fields of FIX 4.2 and 4.4 that may contain the separator. The field before each has its length. */
+    private static final BitSet DATA_TAGS = IntStream.of(
+                    89, 91, 96, 213, 349, 351, 353, 355, 357, 359, 361, 363, 365, 446, 619, 622)
+            .collect(BitSet::new, BitSet::set, BitSet::or);
 
     private final FIXMessage message = new FIXMessage(MAX_FIELD_COUNT, MAX_VALUE_LENGTH + 1);
+    private final UnsafeBuffer view = new UnsafeBuffer();
+    private final AsciiSequenceView value = new AsciiSequenceView();
 
-    /** Returns null, or why only the fields before some point are available. */
+    /** Returns null, or why only the fields before some point are available. Raw data is skipped, and a long value cut. */
     @Nullable
-    String parseBody(ByteBuffer body) {
-        try {
-            return message.get(body) ? null : "a field is not in the format TAG=VALUE";
-        } catch (FIXMessageOverflowException overflow) {
-            return "it has more than " + MAX_FIELD_COUNT + " fields";
-        } catch (FIXValueOverflowException overflow) {
-            return "tag " + message.tagAt(message.getFieldCount()) + " has more than " + MAX_VALUE_LENGTH + " bytes";
+    String parseBody(byte[] bytes, int startOffset, int endOffset) {
+        message.reset();
+        view.wrap(bytes);
+        int dataLength = 0;
+        for (int offset = startOffset; offset < endOffset; ) {
+            int tag = 0;
+            for (;
+                    offset < endOffset && tag <= MAX_TAG / 10 && bytes[offset] >= '0' && bytes[offset] <= '9';
+                    offset++) {
+                tag = 10 * tag + bytes[offset] - '0';
+            }
+            int valueOffset = offset + 1;
+            int valueEnd = valueOffset + (DATA_TAGS.get(tag) ? dataLength : 0);
+            while (valueEnd < endOffset && bytes[valueEnd] != Framing.SEPARATOR) {
+                valueEnd++;
+            }
+            if (tag == 0 || valueEnd >= endOffset || bytes[offset] != '=') {
+                return "a field is not in the format TAG=VALUE";
+            }
+            value.wrap(view, valueOffset, Math.min(MAX_VALUE_LENGTH, valueEnd - valueOffset));
+            if (!DATA_TAGS.get(tag) && !tryAddField(tag)) {
+                return "it has more than " + MAX_FIELD_COUNT + " tags";
+            }
+            dataLength = isDataLengthTag(tag) ? parseDataLength(endOffset - valueEnd) : 0;
+            offset = valueEnd + 1;
         }
+        return null;
     }
 
     @Nullable
@@ -83,5 +112,25 @@ final class ReceivedFields {
 
     InvalidFieldException createError(int tag, String expected) {
         return new InvalidFieldException(tag, findValue(tag), expected);
+    }
+
+    /** Only a long message is searched for repeated tags, which its repeating groups consist of. */
+    private boolean tryAddField(int tag) {
+        if (message.getFieldCount() >= MAX_FIELD_COUNT / 4 && findValue(tag) != null) {
+            return true;
+        }
+        if (message.getFieldCount() == MAX_FIELD_COUNT) {
+            return false;
+        }
+        message.addField(tag).setString(value);
+        return true;
+    }
+
+    private static boolean isDataLengthTag(int tag) {
+        return tag == FIX42Tags.SignatureLength || (DATA_TAGS.get(tag + 1) && tag + 1 != FIX42Tags.Signature);
+    }
+
+    private int parseDataLength(int maxLength) {
+        return (int) Math.min(maxLength, Math.max(0, Decimals.parseScaled(value, 0)));
     }
 }

@@ -17,7 +17,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The profiles, names and literal messages of the codec's tests. A vertical bar stands for the field separator. */
-final class CodecFixture {
+public final class CodecFixture {
     static final int TRADING_DAY = 2027_01_11;
     static final int STRATEGY_ID = 7;
     static final long WALL_CLOCK_NS = TimeUnit.MILLISECONDS.toNanos(
@@ -52,7 +52,7 @@ final class CodecFixture {
     }
 
     /** Adds the envelope, independently of {@link Framing}. */
-    static String frameBody(String beginString, String body) {
+    public static String frameBody(String beginString, String body) {
         String text =
                 ("8=" + beginString + "|9=" + expandIds(body).length() + "|" + expandIds(body)).replace('|', '\1');
         return text.replace('\1', '|') + "10=%03d|".formatted(text.chars().sum() % 256);
@@ -63,7 +63,7 @@ final class CodecFixture {
         return frameBody("FIX.4.4", "35=" + messageType + "|34=5|49=VENUE|52=20270111-14:30:00|56=FIRM|" + fields);
     }
 
-    static ByteBuffer toBuffer(String message) {
+    public static ByteBuffer toBuffer(String message) {
         return ByteBuffer.wrap(message.replace('|', '\1').getBytes(StandardCharsets.ISO_8859_1));
     }
 

@@ -145,8 +145,7 @@ class MessageDecoderTest {
         String text = "58=" + "x".repeat(ReceivedFields.MAX_VALUE_LENGTH + 1) + "|";
 
         assertThat(decodeMessage(createInbound("B", text)).type).isEqualTo(InboundType.IGNORED);
-        assertThat(decodeMessage(createInbound("8", text + FILL)).text)
-                .hasToString("35=8: tag 58 has more than 1023 bytes");
+        assertThat(decodeMessage(createInbound("8", text + FILL)).type).isEqualTo(InboundType.FILLED);
     }
 
     @Test

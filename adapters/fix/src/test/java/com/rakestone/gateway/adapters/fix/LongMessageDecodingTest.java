@@ -1,0 +1,80 @@
+package com.rakestone.gateway.adapters.fix;
+
+import static com.rakestone.gateway.adapters.fix.CodecFixture.REFERENCE_DATA;
+import static com.rakestone.gateway.adapters.fix.CodecFixture.createInbound;
+import static com.rakestone.gateway.adapters.fix.CodecFixture.toBuffer;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rakestone.protocol.InboundMessage;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Messages above the decoder's bounds, and what a garbled one tells the state machine. */
+class LongMessageDecodingTest {
+    private static final String FILL = "150=F|11=#1|37=V9|17=E42|55=SYM1|54=1|32=30|31=99.25|";
+    private static final String LONG_GROUP = "55=SYMBOL|".repeat(40_000);
+
+    private final MessageDecoder decoder = new MessageDecoder(CodecFixture.createProfile(), new TestRequestIds());
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 7, 4099, 65_536})
+    void oversizedMessageConsumesItsNumber(int readLength) {
+        String stream = createInbound("y", LONG_GROUP) + createInbound("8", LONG_GROUP) + createInbound("8", FILL);
+
+        assertThat(decodeStream(stream, readLength))
+                .containsExactly("IGNORED 5 0 0", "UNEXPECTED 5 0 0", "FILLED 5 0 30");
+    }
+
+    @Test
+    void oversizedMessageWithAnotherChecksumIsGarbled() {
+        assertThat(decodeStream(createInbound("y", LONG_GROUP).replace("35=y", "35=B"), 4099))
+                .containsExactly("GARBLED 5 1 0");
+    }
+
+    @Test
+    void garbledMessageShowsItsNumberAndWhetherItMayAffectAnOrder() {
+        assertThat(decodeStream(createInbound("B", "58=A|").replace("58=A", "58=AB"), 99))
+                .containsExactly("GARBLED 5 1 0");
+        assertThat(decodeStream(createInbound("8", FILL).replace("V9", "V8"), 999))
+                .containsExactly("GARBLED 5 0 0");
+        assertThat(decodeStream("HTTP/1.1 400|34=5|35=B|", 99)).containsExactly("GARBLED 0 0 0");
+    }
+
+    @Test
+    void fillWithALongGroupOrRawDataIsDecoded() {
+        String stream = createInbound("8", "448=PARTY|447=D|452=1|".repeat(200) + FILL)
+                + createInbound("8", "354=8|355=a|32=7|b|" + FILL);
+
+        assertThat(decodeStream(stream, 99)).containsExactly("FILLED 5 0 30", "FILLED 5 0 30");
+    }
+
+    /** Returns the type, number, argument and quantity of each message up to a garbled one. */
+    private List<String> decodeStream(String stream, int readLength) {
+        ByteBuffer source = toBuffer(stream);
+        ByteBuffer input = ByteBuffer.allocate(Framing.MAX_BODY_LENGTH + Framing.MAX_ENVELOPE_LENGTH)
+                .limit(0);
+        List<String> messages = new ArrayList<>();
+        while (messages.stream().noneMatch(text -> text.startsWith("GARBLED"))) {
+            InboundMessage message = decoder.decodeMessage(input, REFERENCE_DATA);
+            if (message != null) {
+                messages.add(
+                        message.type + " " + message.sequenceNumber + " " + message.argument + " " + message.quantity);
+            } else if (source.hasRemaining()) {
+                if (input.position() > 0) {
+                    input.compact().flip();
+                }
+                int length = Math.min(Math.min(readLength, source.remaining()), input.capacity() - input.limit());
+                assertThat(length).isPositive();
+                input.limit(input.limit() + length).put(input.limit() - length, source, source.position(), length);
+                source.position(source.position() + length);
+            } else {
+                break;
+            }
+        }
+        return messages;
+    }
+}

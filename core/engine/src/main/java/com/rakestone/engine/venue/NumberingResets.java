@@ -1,0 +1,233 @@
+package com.rakestone.engine.venue;
+
+import static com.rakestone.engine.state.SequencedSessionTable.CONFIRMED_SLOT;
+import static com.rakestone.engine.state.SequencedSessionTable.IS_RESET_PENDING;
+import static com.rakestone.engine.state.SequencedSessionTable.MAY_NEED_RESET;
+import static com.rakestone.engine.state.SequencedSessionTable.NEXT_INBOUND_NUMBER;
+import static com.rakestone.engine.state.SequencedSessionTable.NEXT_SLOT;
+import static com.rakestone.engine.state.SequencedSessionTable.PREVIOUS_CONFIRMED_SLOT;
+import static com.rakestone.engine.state.SequencedSessionTable.PREVIOUS_INBOUND_NUMBER;
+import static com.rakestone.engine.state.SequencedSessionTable.PREVIOUS_NEXT_SLOT;
+
+import com.rakestone.engine.api.OutboundQueue.Phase;
+import com.rakestone.engine.api.VenueQueue;
+import com.rakestone.engine.order.EngineServices;
+import com.rakestone.engine.state.GroupTable;
+import com.rakestone.engine.state.RequestTable;
+import com.rakestone.engine.state.SequencedSessionTable;
+import com.rakestone.engine.state.SessionTable;
+import com.rakestone.engine.state.State;
+import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.Rule;
+import com.rakestone.protocol.sbe.InboundType;
+import com.rakestone.protocol.sbe.SequenceResetPolicy;
+
+/** Decides when a sequenced session's numbers restart, from its venue's low numbers and refused logons. */
+final class NumberingResets {
+    /** A numbering that has just restarted has at most this many messages: Logons, Logouts and ResendRequests. */
+    private static final int MAX_INITIAL_NUMBER = 8;
+
+    private final EngineServices services;
+    private final State state;
+    private final SessionTable sessions;
+    private final SequencedSessionTable layers;
+    private final InboundMessage message;
+    private final Connections connections;
+    private final Slots slots;
+
+    /** {@code message} holds each message while it is applied. */
+    NumberingResets(EngineServices services, InboundMessage message, Connections connections) {
+        this.services = services;
+        this.message = message;
+        this.connections = connections;
+        state = services.state();
+        sessions = state.sessions;
+        layers = state.sequencedSessions;
+        slots = new Slots(services);
+    }
+
+    /** Follows the reply to the first Logon of a connection, before its number is checked. */
+    void applyLogonReply(int sessionId) {
+        if (layers.isSet(sessionId, IS_RESET_PENDING)) {
+            reportFlaggedReset(sessionId);
+        } else if (layers.isSet(sessionId, MAY_NEED_RESET) && layers.isSet(sessionId, PREVIOUS_NEXT_SLOT)) {
+            reportScheduledReset(sessionId, layers.get(sessionId, PREVIOUS_INBOUND_NUMBER));
+        }
+        layers.setFlag(sessionId, MAY_NEED_RESET, false);
+        savePreviousNumbers(sessionId, 0, 0, 0);
+    }
+
+    /** Returns whether the message is the venue's own reset of the open connection, and has been answered. */
+    boolean tryAnswerReset(int sessionId) {
+        if (message.type != InboundType.LOGON
+                || message.argument == 0
+                || message.sequenceNumber != 1
+                || message.isPossibleDuplicate
+                || layers.getPhase(sessionId) != Phase.OPEN
+                || !mayFollowScheduledReset(sessionId)) {
+            return false;
+        }
+        if (layers.isSet(sessionId, SequencedSessionTable.GAP_END_NUMBER)) {
+            reportScheduledReset(sessionId, layers.get(sessionId, NEXT_INBOUND_NUMBER));
+        }
+        connections.answerReset(sessionId);
+        return true;
+    }
+
+    /** Returns whether the numbers have restarted, because the venue has sent or requested the low {@code number}. */
+    boolean tryApplyRewind(int sessionId, long number) {
+        boolean isBetweenDays = !layers.hasResetPolicy(sessionId, SequenceResetPolicy.NEVER)
+                && layers.getPhase(sessionId) != Phase.OPEN
+                && slots.isBetweenTradingDays(sessionId);
+        if (!isBetweenDays && (number > MAX_INITIAL_NUMBER || !mayFollowScheduledReset(sessionId))) {
+            return false;
+        }
+        connections.endConnection(sessionId);
+        boolean usesFlag = layers.hasResetPolicy(sessionId, SequenceResetPolicy.LOGON_FLAG);
+        if (!usesFlag && state.group.isActive(Rule.ALARM_AT_EVERY_RESET)) {
+            reportScheduledReset(sessionId, layers.get(sessionId, NEXT_INBOUND_NUMBER));
+        } else if (usesFlag || sessions.isSet(sessionId, SessionTable.IS_DETACHED)) {
+            reportFlaggedReset(sessionId);
+        }
+        restartNumbering(sessionId);
+        // A deposed primary's reset has consumed number 1, so only another reset gives both sides the same numbers.
+        layers.setFlag(sessionId, IS_RESET_PENDING, usesFlag && slots.isSlotHistoryComplete(sessionId));
+        return true;
+    }
+
+    /**
+     * Returns whether the Logout that refuses a logon has changed the next Logon's number or flag. {@code expectedNumber}
+     * is the inbound number before that Logout.
+     */
+    boolean tryApplyRefusal(int sessionId, long expectedNumber, boolean isVenueAhead) {
+        if (layers.isSet(sessionId, PREVIOUS_NEXT_SLOT) && !layers.isSet(sessionId, IS_RESET_PENDING)) {
+            return tryApplyRefusalOfNewNumbering(sessionId, isVenueAhead);
+        }
+        if ((isVenueAhead || slots.lacksDailyReset(sessionId))
+                && mayResetNumbers(sessionId)
+                && (slots.isSlotHistoryComplete(sessionId)
+                        || (!isVenueAhead && mayResetAfterColdStart(sessionId, expectedNumber)))) {
+            // The venue may insist on ResetSeqNumFlag, or has read a delayed Logon with that flag.
+            layers.setFlag(sessionId, IS_RESET_PENDING, true);
+            return true;
+        }
+        if (isVenueAhead
+                || layers.isSet(sessionId, IS_RESET_PENDING)
+                || state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)
+                || !state.group.isActive(Rule.RESET_AFTER_REFUSED_LOGON)) {
+            return false;
+        }
+        if (message.sequenceNumber < expectedNumber || slots.lacksDailyReset(sessionId)) {
+            layers.setFlag(sessionId, MAY_NEED_RESET, true);
+        }
+        if (!layers.isSet(sessionId, MAY_NEED_RESET) || !mayFollowScheduledReset(sessionId)) {
+            return false;
+        }
+        restartNumbering(sessionId);
+        return true;
+    }
+
+    /** A low Logout proves no reset, because some venues give every refusal number 1. So the old numbers can return. */
+    private boolean tryApplyRefusalOfNewNumbering(int sessionId, boolean isVenueAhead) {
+        if (message.sequenceNumber >= layers.get(sessionId, PREVIOUS_INBOUND_NUMBER)) {
+            slots.continueAt(sessionId, layers.get(sessionId, PREVIOUS_NEXT_SLOT));
+            layers.set(sessionId, CONFIRMED_SLOT, layers.get(sessionId, PREVIOUS_CONFIRMED_SLOT));
+            layers.set(sessionId, NEXT_INBOUND_NUMBER, layers.get(sessionId, PREVIOUS_INBOUND_NUMBER));
+            savePreviousNumbers(sessionId, 0, 0, 0);
+            return true;
+        }
+        if (isVenueAhead && (message.argument > MAX_INITIAL_NUMBER || !slots.isSlotHistoryComplete(sessionId))) {
+            savePreviousNumbers(sessionId, 0, 0, 0);
+            return false;
+        }
+        slots.restartInboundNumbering(sessionId);
+        if (isVenueAhead || layers.isSet(sessionId, MAY_NEED_RESET)) {
+            slots.continueAt(sessionId, isVenueAhead ? message.argument : 1);
+        }
+        return true;
+    }
+
+    private void restartNumbering(int sessionId) {
+        if (layers.hasResetPolicy(sessionId, SequenceResetPolicy.VENUE_SCHEDULE)
+                && state.group.isActive(Rule.RESET_OF_IDLE_SESSION)) {
+            savePreviousNumbers(
+                    sessionId,
+                    layers.get(sessionId, NEXT_SLOT),
+                    layers.get(sessionId, CONFIRMED_SLOT),
+                    layers.get(sessionId, NEXT_INBOUND_NUMBER));
+        }
+        slots.restartNumbering(sessionId);
+    }
+
+    private void savePreviousNumbers(int sessionId, long nextSlot, long confirmedSlot, long inboundNumber) {
+        layers.set(sessionId, PREVIOUS_NEXT_SLOT, nextSlot);
+        layers.set(sessionId, PREVIOUS_CONFIRMED_SLOT, confirmedSlot);
+        layers.set(sessionId, PREVIOUS_INBOUND_NUMBER, inboundNumber);
+    }
+
+    private boolean mayFollowScheduledReset(int sessionId) {
+        return state.group.isActive(Rule.RESET_OF_IDLE_SESSION)
+                && layers.hasResetPolicy(sessionId, SequenceResetPolicy.VENUE_SCHEDULE)
+                && (slots.isBetweenTradingDays(sessionId) || !hasSentOrder(sessionId));
+    }
+
+    /** Returns whether the venue may hold an open order or an unanswered request. It scans the session's requests. */
+    private boolean hasSentOrder(int sessionId) {
+        int unsentOrderCount = 0;
+        for (long number = state.requests.findNextNumber(sessionId, 0);
+                number != VenueQueue.NO_REQUEST;
+                number = state.requests.findNextNumber(sessionId, number)) {
+            int kind = state.requests.getInt(state.requests.findRow(sessionId, number), RequestTable.KIND);
+            if (kind != RequestTable.END_OF_DAY
+                    && (number <= layers.get(sessionId, SequencedSessionTable.LAST_ASSIGNED_NUMBER)
+                            || !slots.isSlotHistoryComplete(sessionId))) {
+                return true;
+            }
+            unsentOrderCount += kind == RequestTable.NEW ? 1 : 0;
+        }
+        return new SessionOrders(services).finishOrders(sessionId, unsentOrderCount + 1, order -> {})
+                > unsentOrderCount;
+    }
+
+    /** Returns whether the venue accepts ResetSeqNumFlag, and every order of the session is known to have ended. */
+    private boolean mayResetNumbers(int sessionId) {
+        return layers.hasResetPolicy(sessionId, SequenceResetPolicy.LOGON_FLAG)
+                && slots.isBetweenTradingDays(sessionId)
+                && !state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)
+                && !sessions.isSet(sessionId, SessionTable.IS_DETACHED);
+    }
+
+    /**
+     * A reset destroys the evidence of a lost part of the journal. So the Logout's number must show that the venue holds
+     * no more than the end of the last connection, unless an operator has accepted the journal.
+     */
+    private boolean mayResetAfterColdStart(int sessionId, long expectedNumber) {
+        long unreadCount = message.sequenceNumber - (message.sequenceNumber < expectedNumber ? 1 : expectedNumber);
+        return state.group.isActive(Rule.RESET_AFTER_REFUSED_LOGON)
+                && !sessions.isSet(sessionId, SessionTable.HAS_BREAK)
+                && (unreadCount < MAX_INITIAL_NUMBER || !state.group.isSet(GroupTable.IS_AWAITING_VENUES));
+    }
+
+    /**
+     * A reset between two connections discards what the venue has reported since the first, and no number shows whether
+     * it had reported anything. See journal/bugs/fix-reset-discards-reports.md.
+     */
+    private void reportFlaggedReset(int sessionId) {
+        if (!sessions.isSet(sessionId, SessionTable.IS_RESYNC_REQUESTED)
+                || state.group.isActive(Rule.ALARM_AT_EVERY_RESET)) {
+            raiseAlarm(sessionId, "a sequence reset between two connections may have discarded reports");
+        }
+    }
+
+    private void reportScheduledReset(int sessionId, long firstUnreadNumber) {
+        raiseAlarm(
+                sessionId,
+                "the venue's sequence reset has discarded any report from MsgSeqNum " + firstUnreadNumber + " on");
+    }
+
+    private void raiseAlarm(int sessionId, String problem) {
+        if (layers.isSet(sessionId, SequencedSessionTable.LAST_REQUEST_DAY)) {
+            services.alarms().raiseReconciliationNeeded(sessionId, problem);
+        }
+    }
+}

@@ -1,0 +1,252 @@
+package com.rakestone.engine;
+
+import static com.rakestone.engine.TestOrder.buy;
+import static com.rakestone.protocol.sbe.InboundType.ACCEPTED;
+import static com.rakestone.protocol.sbe.InboundType.LOGON;
+import static com.rakestone.protocol.sbe.InboundType.LOGOUT;
+import static com.rakestone.protocol.sbe.InboundType.RESEND_REQUEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rakestone.engine.api.Alarm;
+import com.rakestone.engine.api.Capacities;
+import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.OutboundQueue.Phase;
+import com.rakestone.protocol.Versions;
+import com.rakestone.protocol.sbe.ColdStartEntryEncoder;
+import com.rakestone.protocol.sbe.InboundType;
+import com.rakestone.protocol.sbe.SequenceResetPolicy;
+import com.rakestone.protocol.sbe.SessionControlType;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Sessions whose venue resets, repeats or garbles a number. After the setup, the next slot is 4 and the next number 20. */
+class SequenceRecoveryTest {
+    private EngineFixture fixture;
+    private SequencedLink link;
+
+    @ParameterizedTest
+    @ValueSource(ints = {Versions.V3, Versions.V4})
+    void requestForTheLastConfirmedSlotGetsGapFillsAndNoOrder(int version) {
+        startWithOrder(version, ACCEPTED);
+        fixture.submitOrder(buy(2, 10, 20));
+        link.connect();
+        link.receive(LOGON, 0);
+        link.takeMessages();
+
+        link.receive(RESEND_REQUEST, 3);
+
+        if (version == Versions.V3) {
+            assertThat(link.queue.mayConnect()).isFalse();
+            return;
+        }
+        assertThat(link.takeMessages())
+                .containsExactly("3 GAP_FILL", "4 GAP_FILL", "5 GAP_FILL", "6 GAP_FILL", "7 TEST_REQUEST");
+        link.confirmSlots();
+        assertThat(link.takeMessages()).containsExactly("8 CANCEL 0 of 2");
+        assertThat(fixture.getActiveAlarms()).isEmpty();
+    }
+
+    @Test
+    void venueThatIsFurtherBehindHasABreakButKeepsItsNumbers() {
+        startWithOrder(Versions.V4, ACCEPTED);
+        link.logOn();
+
+        link.receive(RESEND_REQUEST, 3);
+        fixture.applyCommand(new Command.ResyncSessions(1));
+
+        assertThat(fixture.getActiveAlarms()).containsExactly(Alarm.Kind.VENUE_BREAK);
+        assertThat(connect()).isEqualTo("7 LOGON");
+    }
+
+    @Test
+    void requestedSlotThatAReportConfirmsMeanwhileIsStillFilled() {
+        startWithOrder(Versions.V4, ACCEPTED);
+        fixture.submitOrder(buy(2, 10, 20));
+        link.takeMessages();
+
+        link.receive(RESEND_REQUEST, 4);
+        link.receive(ACCEPTED, 2);
+
+        assertThat(link.takeMessages()).containsExactly("4 GAP_FILL", "5 TEST_REQUEST");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Versions.V3, Versions.V4})
+    void messageThatIsGarbledOnThreeConnectionsIsSkipped(int version) {
+        startWithOrder(version, ACCEPTED);
+
+        assertThat(receiveGarbledMessage(20, 1)).endsWith("RESEND_REQUEST 20");
+        assertThat(receiveGarbledMessage(20, 1)).endsWith("RESEND_REQUEST 20");
+        assertThat(receiveGarbledMessage(21, 1)).endsWith("RESEND_REQUEST 20");
+        assertThat(receiveGarbledMessage(20, 1)).endsWith("RESEND_REQUEST " + (version == Versions.V3 ? 20 : 21));
+        assertThat(fixture.getActiveAlarms()).containsExactly(Alarm.Kind.MALFORMED_ENTRY);
+    }
+
+    @Test
+    void skippedMessageThatMayAffectAnOrderIsABreak() {
+        startWithOrder(Versions.V4, ACCEPTED);
+
+        IntStream.range(0, 3).forEach(count -> receiveGarbledMessage(20, 0));
+
+        assertThat(fixture.getActiveAlarms()).contains(Alarm.Kind.VENUE_BREAK);
+        assertThat(link.queue.getNextInboundNumber()).isEqualTo(21);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Versions.V3, Versions.V4})
+    void scheduledResetBetweenConnectionsNamesTheFirstUnreadNumber(int version) {
+        startWithOrder(version, InboundType.REJECTED);
+        openNextDay();
+
+        answerLogon(LOGON, 1, 0);
+
+        assertThat(fixture.output.alarms)
+                .filteredOn(alarm -> alarm.detail().endsWith("discarded any report from MsgSeqNum 20 on"))
+                .hasSize(version == Versions.V3 ? 0 : 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Versions.V3, Versions.V4})
+    void scheduledResetOfAnIdleSessionIsAcceptedDuringTheDay(int version) {
+        startWithOrder(version, InboundType.REJECTED);
+        link.applyControl(SessionControlType.DISCONNECT);
+        fixture.submitOrder(buy(2, 10, 20));
+
+        answerLogon(LOGON, 1, 0);
+
+        assertThat(link.queue.mayConnect()).isEqualTo(version == Versions.V4);
+    }
+
+    @Test
+    void lowNumberThatStartsNoNumberingIsABreakOfAnIdleSession() {
+        startWithOrder(Versions.V4, InboundType.REJECTED);
+
+        answerLogon(LOGON, 15, 0);
+
+        assertThat(link.queue.mayConnect()).isFalse();
+    }
+
+    @Test
+    void scheduledResetIsRecognizedFromTheNumberOfALogout() {
+        startWithOrder(Versions.V4, InboundType.REJECTED);
+
+        answerLogon(LOGOUT, 1, 0);
+
+        assertThat(answerLogon(LOGOUT, 2, 0)).isEqualTo("1 LOGON");
+        assertThat(answerLogon(LOGON, 3, 0)).isEqualTo("1 LOGON");
+        assertThat(link.takeMessages()).containsExactly("2 RESEND_REQUEST 1");
+        assertThat(fixture.getActiveAlarms()).containsExactly(Alarm.Kind.RECONCILIATION_NEEDED);
+    }
+
+    @Test
+    void oldNumbersReturnIfALowLogoutWasNoReset() {
+        startWithOrder(Versions.V4, InboundType.REJECTED);
+        answerLogon(LOGOUT, 1, 0);
+
+        answerLogon(LOGOUT, 20, 4);
+
+        assertThat(answerLogon(LOGON, 21, 0)).isEqualTo("5 LOGON");
+        link.receive(RESEND_REQUEST, 4);
+        assertThat(link.takeMessages()).startsWith("6 RESEND_REQUEST 20", "4 GAP_FILL");
+        assertThat(fixture.getActiveAlarms()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Versions.V3, Versions.V4})
+    void lowLogoutWithAnOpenOrderResetsTheNumbersOnlyAtAResync(int version) {
+        startWithOrder(version, ACCEPTED);
+        answerLogon(LOGOUT, 1, 0);
+        assertThat(answerLogon(LOGOUT, 2, 0)).isEqualTo("5 LOGON");
+
+        fixture.applyCommand(new Command.ResyncSessions(1));
+
+        assertThat(connect()).isEqualTo(version == Versions.V3 ? "6 LOGON" : "1 LOGON 1");
+    }
+
+    @Test
+    void venuesResetOnTheOpenConnectionIsAnsweredWithoutAnAlarm() {
+        startWithOrder(Versions.V4, InboundType.REJECTED);
+
+        for (int count = 0; count < 2; count++) {
+            link.nextInboundNumber = 1;
+            link.receive(LOGON, 1);
+            assertThat(link.takeMessages()).containsExactly("1 LOGON 1", "2 TEST_REQUEST");
+            link.confirmSlots();
+        }
+
+        assertThat(link.queue.getPhase()).isEqualTo(Phase.OPEN);
+        assertThat(fixture.getActiveAlarms()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Versions.V3, Versions.V4})
+    void venueThatInsistsOnTheFlagGetsItAfterAColdStart(int version) {
+        startSecondDayAfterColdStart(version);
+
+        answerLogon(LOGOUT, 22, 0);
+
+        assertThat(connect()).isEqualTo(version == Versions.V3 ? "5 LOGON" : "1 LOGON 1");
+    }
+
+    @Test
+    void venueWithManyUnreadMessagesIsResetOnlyAfterTheJournalIsAccepted() {
+        startSecondDayAfterColdStart(Versions.V4);
+        answerLogon(LOGOUT, 500, 0);
+        fixture.applyCommand(new Command.AcceptJournal());
+
+        assertThat(answerLogon(LOGOUT, 501, 0)).isEqualTo("5 LOGON");
+        assertThat(connect()).isEqualTo("1 LOGON 1");
+    }
+
+    private void startWithOrder(int version, InboundType answer) {
+        fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), version);
+        link = new SequencedLink(fixture);
+        link.resetPolicy = SequenceResetPolicy.VENUE_SCHEDULE;
+        link.logOn();
+        fixture.submitOrder(buy(1, 10, 20));
+        link.receive(answer, 1);
+        link.receive(InboundType.GAP_FILL, 20);
+        link.nextInboundNumber = 20;
+        link.takeMessages();
+    }
+
+    private void startSecondDayAfterColdStart(int version) {
+        startWithOrder(version, InboundType.REJECTED);
+        link.resetPolicy = SequenceResetPolicy.LOGON_FLAG;
+        openNextDay();
+        fixture.startEpoch();
+        fixture.applyEntry(new ColdStartEntryEncoder().wrap(fixture.body, 0));
+    }
+
+    private void openNextDay() {
+        fixture.applyCommand(new Command.CloseDay());
+        IntStream.rangeClosed(2, 4).forEach(venueId -> fixture.getVenue(venueId).confirmRequests());
+        link.fireTimer(0);
+        fixture.applyCommand(new Command.OpenDay(20270111));
+    }
+
+    /** Returns the Logon. */
+    private String connect() {
+        link.connect();
+        return link.takeMessages().get(0);
+    }
+
+    /** Returns the Logon that the message answers. */
+    private String answerLogon(InboundType type, long number, long argument) {
+        String logon = connect();
+        link.nextInboundNumber = number;
+        link.receive(type, argument);
+        return logon;
+    }
+
+    /** Returns the last message of the next connection, whose Logon reveals a gap. */
+    private String receiveGarbledMessage(long number, long argument) {
+        link.receiveResent(number, InboundType.GARBLED, argument);
+        answerLogon(LOGON, 30, 0);
+        List<String> messages = link.takeMessages();
+        return messages.get(messages.size() - 1);
+    }
+}
