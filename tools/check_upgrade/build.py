@@ -63,6 +63,7 @@ class Build:
 
     checkout: Path
     directory: Path
+    venue_protocol: str = "simulated"
 
     def start_command(self, command: str) -> subprocess.Popen[str]:
         arguments = [word.replace("{directory}", str(self.directory)) for word in command.split()]
@@ -128,8 +129,9 @@ class Build:
         rows = "".join(f"SYM{number},100,0.01,1\n" for number in range(1, 21))
         self.directory.mkdir()
         self.directory.with_name("symbols.csv").write_text("symbol,reference_price,tick_size,lot_size\n" + rows)
+        protocol_option = "" if self.venue_protocol == "simulated" else f"--venue-protocol {self.venue_protocol}"
         self.run_command(
-            f"cluster start --dir {{directory}} --layout {layout} --strategies 6 "
+            f"cluster start --dir {{directory}} --layout {layout} --strategies 6 {protocol_option} "
             f"--venues {','.join(VENUES_BY_LAYOUT[layout])} --symbols-file {{directory}}/../symbols.csv "
             + " ".join(f"--set {setting}" for setting in SETTINGS)
         )
