@@ -557,6 +557,21 @@
     <sbe:message name="RestoreEntry" id="76">
     </sbe:message>
 
+    <!-- From version 4. What the event history has about the held execution with this number. -->
+    <sbe:message name="ExecutionLookupEntry" id="210">
+        <field name="number" id="1" type="int64"/>
+        <field name="orderId" id="2" type="int64" description="0, as is every later field, if the history lacks the order"/>
+        <field name="currentId" id="3" type="int64"/>
+        <field name="orderKey" id="4" type="int64" description="The account, symbol and side, as OrderKeys packs them"/>
+        <field name="filledQuantity" id="5" type="int64"/>
+        <field name="latestExecutionId" id="6" type="int64" description="The referenced execution or its last correction; 0 for none"/>
+        <field name="latestQuantity" id="7" type="int64"/>
+        <field name="latestPrice" id="8" type="int64"/>
+        <field name="strategyId" id="9" type="uint16"/>
+        <field name="isLatestBusted" id="10" type="uint8"/>
+        <field name="isBooked" id="11" type="uint8" description="The order has a fill with the held one's ID and terms"/>
+    </sbe:message>
+
     <!-- The highest client order ID that a venue has received from a strategy on tradingDay. -->
     <sbe:message name="UsedIdEntry" id="77">
         <field name="clientOrderId" id="1" type="int64"/>

@@ -11,6 +11,7 @@ import com.rakestone.engine.api.AllocationSummary;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.EngineOutput;
 import com.rakestone.engine.api.EngineSummary;
+import com.rakestone.engine.api.ExecutionLookup;
 import com.rakestone.engine.api.ImageSource;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.OutboundQueue;
@@ -24,6 +25,7 @@ import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.HeapEstimate;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.SnapshotCursor;
+import com.rakestone.engine.venue.HeldExecutions;
 import com.rakestone.engine.venue.SequencedQueue;
 import com.rakestone.engine.venue.SessionQueue;
 import com.rakestone.protocol.EventHistory;
@@ -178,6 +180,16 @@ public final class Engine {
         return Math.min(
                 disconnectTimerNs == 0 ? Long.MAX_VALUE : disconnectTimerNs,
                 Math.min(allocations.getNextTimerNs(), state.rateWindow.getNextTimerNs(context.journalTimeNs)));
+    }
+
+    /** Returns the number of the first execution that waits for a search of the event history, or 0. */
+    public long getHeldExecutionNumber() {
+        return state.heldExecutions.getFirstNumber();
+    }
+
+    /** An execution must be held. */
+    public ExecutionLookup createExecutionLookup() {
+        return new HeldExecutions(state).createLookup();
     }
 
     public ImageSource getImageSource() {

@@ -17,6 +17,7 @@ import com.rakestone.protocol.sbe.CommandEntryDecoder;
 import com.rakestone.protocol.sbe.DeadlineOrderEntryDecoder;
 import com.rakestone.protocol.sbe.DisconnectEntryDecoder;
 import com.rakestone.protocol.sbe.DiskSpaceEntryDecoder;
+import com.rakestone.protocol.sbe.ExecutionLookupEntryDecoder;
 import com.rakestone.protocol.sbe.ExecutionReportEntryDecoder;
 import com.rakestone.protocol.sbe.ExpiredOrderEntryDecoder;
 import com.rakestone.protocol.sbe.ExpiredReplaceEntryDecoder;
@@ -93,6 +94,7 @@ final class EntryDecoders {
     final SessionResetEntryDecoder sessionReset = registerDecoder(new SessionResetEntryDecoder());
     final OrderWithheldEntryDecoder orderWithheld = registerDecoder(new OrderWithheldEntryDecoder());
     final SessionControlEntryDecoder sessionControl = registerDecoder(new SessionControlEntryDecoder());
+    final ExecutionLookupEntryDecoder executionLookup = registerDecoder(new ExecutionLookupEntryDecoder());
     final UsedIdEntryDecoder usedId = registerDecoder(new UsedIdEntryDecoder());
     final PeerGenerationEntryDecoder peerGeneration = registerDecoder(new PeerGenerationEntryDecoder());
     final DiskSpaceEntryDecoder diskSpace = registerDecoder(new DiskSpaceEntryDecoder());

@@ -36,6 +36,7 @@ import com.rakestone.protocol.sbe.CommandEntryDecoder;
 import com.rakestone.protocol.sbe.DeadlineOrderEntryDecoder;
 import com.rakestone.protocol.sbe.DisconnectEntryDecoder;
 import com.rakestone.protocol.sbe.DiskSpaceEntryDecoder;
+import com.rakestone.protocol.sbe.ExecutionLookupEntryDecoder;
 import com.rakestone.protocol.sbe.ExecutionReportEntryDecoder;
 import com.rakestone.protocol.sbe.ExpiredOrderEntryDecoder;
 import com.rakestone.protocol.sbe.ExpiredReplaceEntryDecoder;
@@ -290,6 +291,7 @@ final class EntryDispatcher implements RequestProcessor {
                 versions.activateVersion(Versions.V3);
                 restore.applyRestore();
             }
+            case ExecutionLookupEntryDecoder.TEMPLATE_ID -> applyExecutionLookup(buffer, frameOffset);
             case UsedIdEntryDecoder.TEMPLATE_ID -> restore.applyUsedId(decoders.usedId);
             case PeerGenerationEntryDecoder.TEMPLATE_ID -> allocations.applyPeerGeneration(decoders.peerGeneration);
             case SessionDownEntryDecoder.TEMPLATE_ID -> sessions.applyDown(decoders.sessionDown.sessionId());
@@ -337,6 +339,14 @@ final class EntryDispatcher implements RequestProcessor {
             sequencedSessions.applyGapFill(entry.sessionId(), entry.requestNumber());
         } else {
             sessions.applyOrderWithheld(entry);
+        }
+    }
+
+    private void applyExecutionLookup(DirectBuffer buffer, int frameOffset) {
+        if (group.isActive(Rule.EXECUTIONS_BY_ORDER)) {
+            sequencedSessions.applyExecutionLookup(decoders.executionLookup);
+        } else {
+            handleUnknownEntry(EntryDecoders.describeHeader(buffer, frameOffset));
         }
     }
 

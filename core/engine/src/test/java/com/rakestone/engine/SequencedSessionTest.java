@@ -29,6 +29,7 @@ import com.rakestone.protocol.RequestRecord;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.ColdStartEntryEncoder;
 import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.ExecutionLookupEntryEncoder;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.RestoreEntryEncoder;
@@ -39,6 +40,7 @@ import com.rakestone.protocol.sbe.SessionReconciledEntryEncoder;
 import com.rakestone.protocol.sbe.Side;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -321,7 +323,7 @@ class SequencedSessionTest {
     @Test
     void reportsOfThePreviousDayAreRecoveredBeforeTheResetFlag() {
         link.resetPolicy = SequenceResetPolicy.LOGON_FLAG;
-        tradeOneOrder();
+        fillOneOrder();
         link.applyControl(SessionControlType.DISCONNECT);
         openNextDay();
         link.connect();
@@ -355,13 +357,13 @@ class SequencedSessionTest {
         TestOrder simulatedOrder = fixture.openOrder(buy(1, 10, 20).withVenue(2));
         link.tradingDay = EngineFixture.FIRST_DAY;
         // A fill with quantity 0 publishes no FILLED event.
-        link.receiveExecution(InboundType.FILLED, 1, 71, 0, 0);
+        link.receiveExecution(InboundType.FILLED, 1, 75, 0, 0);
         assertThat(link.queue.getPhase()).isEqualTo(Phase.RESET_SENT);
 
         fixture.getVenue(2).fillOrder(simulatedOrder, 1, 20);
 
         assertThat(fixture.output.events)
-                .filteredOn(event -> event.type == EventType.FILLED)
+                .filteredOn(event -> event.type == EventType.FILLED && event.quantity == 1)
                 .hasSize(1)
                 .allMatch(event -> event.venueDetails == null);
     }
@@ -687,7 +689,7 @@ class SequencedSessionTest {
 
     @ParameterizedTest
     @EnumSource(names = {"FILLED", "BUSTED"})
-    void possibleResendOfAnEvictedExecutionRaisesAnAlarm(InboundType type) {
+    void possibleResendOfAnEvictedExecutionThatTheHistoryLacksRaisesAnAlarm(InboundType type) {
         tradeOneOrder();
         receivePossibleResend(type, 1);
         IntStream.rangeClosed(2, RecentExecutionTable.MAX_ROW_COUNT + 1)
@@ -696,6 +698,9 @@ class SequencedSessionTest {
         assertThat(fixture.getActiveAlarms()).doesNotContain(Alarm.Kind.RECONCILIATION_NEEDED);
 
         receivePossibleResend(type, 1);
+        fixture.applyEntry(new ExecutionLookupEntryEncoder()
+                .wrap(new UnsafeBuffer(new byte[ExecutionLookupEntryEncoder.BLOCK_LENGTH]), 0)
+                .number(fixture.engine.getHeldExecutionNumber()));
         assertThat(fixture.getActiveAlarms()).contains(Alarm.Kind.RECONCILIATION_NEEDED);
     }
 
@@ -799,7 +804,7 @@ class SequencedSessionTest {
 
     private void startDailyReset() {
         link.resetPolicy = SequenceResetPolicy.LOGON_FLAG;
-        tradeOneOrder();
+        fillOneOrder();
         openNextDay();
         link.fireTimer(0);
         link.confirmSlots();
@@ -822,6 +827,13 @@ class SequencedSessionTest {
         link.logOn();
         fixture.submitOrder(buy(1, 10, 20));
         link.receive(InboundType.REJECTED, 1);
+    }
+
+    private void fillOneOrder() {
+        link.logOn();
+        fixture.submitOrder(buy(1, 10, 20));
+        link.receiveExecution(InboundType.FILLED, 1, 71, 0, 5);
+        link.receiveExecution(InboundType.FILLED, 1, 73, 0, 5);
     }
 
     /** The backup has a closed day whose inbound numbers 1 to 3 end with a fill. */

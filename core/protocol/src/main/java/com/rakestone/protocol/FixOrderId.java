@@ -34,6 +34,11 @@ public final class FixOrderId {
         return new String(bytes, StandardCharsets.US_ASCII);
     }
 
+    /** A gateway's own cancel has its session ID above its MsgSeqNum, since several sessions may share an ID space. */
+    public static long computeGatewayCancelId(int sessionId, long sequenceNumber) {
+        return (long) sessionId << Integer.SIZE | sequenceNumber;
+    }
+
     /** Writes {@value #LENGTH} bytes. {@code tradingDay} has the form YYYYMMDD. */
     public static void encode(byte[] bytes, int offset, int tradingDay, int strategyId, long clientOrderId) {
         int dayIndex = Math.floorMod(tradingDay / 10_000 - FIRST_YEAR, YEAR_COUNT) * DAYS_PER_YEAR

@@ -37,8 +37,18 @@ public final class OrderKeys {
 
     public static Event.ExecutedOrder resolveNames(long key, NameTable accounts, NameTable symbols) {
         return new Event.ExecutedOrder(
-                accounts.getNameOrEmpty((int) (key >>> ACCOUNT_SHIFT)),
-                symbols.getNameOrEmpty((int) (key >>> SYMBOL_SHIFT) & SYMBOL_MASK),
-                Side.get((short) (key & SIDE_MASK)));
+                accounts.getNameOrEmpty(getAccountId(key)), symbols.getNameOrEmpty(getSymbolId(key)), getSide(key));
+    }
+
+    public static int getAccountId(long key) {
+        return (int) (key >>> ACCOUNT_SHIFT);
+    }
+
+    public static int getSymbolId(long key) {
+        return (int) (key >>> SYMBOL_SHIFT) & SYMBOL_MASK;
+    }
+
+    public static Side getSide(long key) {
+        return Side.get((short) (key & SIDE_MASK));
     }
 }

@@ -305,6 +305,7 @@ public final class OrderLifecycle {
     }
 
     private void deleteOrder(int order) {
+        state.orderIdentities.recordOrder(order);
         if (orders.hasExtension(order)) {
             state.replaceChainIndex.deleteChain(order);
         }

@@ -128,6 +128,12 @@ public final class GroupTable extends ScalarTable {
     /** A row of the {@link RecentExecutionTable}. */
     static final Column LAST_EVICTED_EXECUTION = LAYOUT.addRowNumber("last_evicted_execution");
 
+    /** A row of the {@link OrderIdentityTable}. */
+    static final Column LAST_EVICTED_IDENTITY = LAYOUT.addRowNumber("last_evicted_identity");
+
+    /** A number of the {@link HeldExecutionTable}. */
+    static final Column LAST_HELD_EXECUTION = LAYOUT.addLong("last_held_execution");
+
     /** This group's share of the firm's max_open_notional; 0 without {@link #HAS_FIRM_OPEN_NOTIONAL_LIMIT}. */
     public static final Column FIRM_OPEN_NOTIONAL_SHARE = LAYOUT.addLong("firm_open_notional_share");
 

@@ -1,8 +1,8 @@
 package com.rakestone.engine.state;
 
 import com.rakestone.engine.table.Column;
+import com.rakestone.engine.table.EvictingTable;
 import com.rakestone.engine.table.Hashes;
-import com.rakestone.engine.table.KeyedTable;
 import com.rakestone.engine.table.RowLayout;
 import com.rakestone.protocol.VenueReport;
 
@@ -10,8 +10,8 @@ import com.rakestone.protocol.VenueReport;
  * The group's latest executions on sequenced sessions, whose venues may repeat one under a new number or correct it by
  * its ID. The key includes the day and the side: IDs may restart daily, and the two sides of a trade may share one.
  */
-public final class RecentExecutionTable extends KeyedTable {
-    /** The full table takes about 11 MiB. */
+public final class RecentExecutionTable extends EvictingTable {
+    /** The full table takes about 12 MiB. */
     public static final int MAX_ROW_COUNT = 1 << 17;
 
     private static final RowLayout LAYOUT = createKeyedLayout();
@@ -28,30 +28,28 @@ public final class RecentExecutionTable extends KeyedTable {
     /** The execution that has replaced this one; 0 if none. */
     public static final Column CORRECTION_ID = LAYOUT.addLong("correction_id");
 
-    private final GroupTable group;
+    /** 0 if the order was unknown, and before version 4. */
+    private static final Column ORDER_ID = LAYOUT.addLong("order_id");
+
+    /** The bust has preceded the fill, and is not booked yet. */
+    public static final Column AWAITS_FILL = LAYOUT.addFlag("awaits_fill");
 
     RecentExecutionTable(GroupTable group) {
-        super(LAYOUT, 0);
-        this.group = group;
+        super(LAYOUT, MAX_ROW_COUNT, group, GroupTable.LAST_EVICTED_EXECUTION);
     }
 
-    /** Returns the row with the session, day, side and execution ID of {@code report}, or {@code NO_ROW}. */
-    public int findExecution(VenueReport report) {
-        return findRow(report.sessionId, computeKey(report));
+    /**
+     * Returns the row with the session, day, side and execution ID of {@code report}, or {@code NO_ROW}. Unless {@code
+     * orderId} is 0, the row is of that order.
+     */
+    public int findExecution(VenueReport report, long orderId) {
+        return findRow(report.sessionId, selectKey(report, orderId));
     }
 
-    /** Returns the row of {@code report}, which replaces one with its key, or else the oldest of a full table. */
-    public int putExecution(VenueReport report) {
-        int row = findExecution(report);
-        if (row == NO_ROW && size() == MAX_ROW_COUNT) {
-            // Rows are allocated lowest first and freed only here, so they age in row order.
-            row = group.getInt(GroupTable.LAST_EVICTED_EXECUTION) % MAX_ROW_COUNT + 1;
-            group.set(GroupTable.LAST_EVICTED_EXECUTION, row);
-        }
-        if (row != NO_ROW) {
-            deleteRow(row);
-        }
-        row = insertRow(report.sessionId, computeKey(report));
+    /** Returns the row of {@code report}, which replaces the one that {@link #findExecution} returns. */
+    public int putExecution(VenueReport report, long orderId) {
+        int row = putRow(report.sessionId, selectKey(report, orderId));
+        set(row, ORDER_ID, orderId);
         set(row, STRATEGY_ID, report.strategyId);
         set(row, ACCOUNT_ID, report.accountId);
         set(row, SYMBOL_ID, report.symbolId);
@@ -60,8 +58,8 @@ public final class RecentExecutionTable extends KeyedTable {
         return row;
     }
 
-    public boolean hasEvictedRows() {
-        return group.isSet(GroupTable.LAST_EVICTED_EXECUTION);
+    public boolean isOfStrategy(int row, int strategyId) {
+        return row != NO_ROW && get(row, STRATEGY_ID) == strategyId;
     }
 
     public boolean hasTerms(int row, VenueReport report) {
@@ -80,6 +78,22 @@ public final class RecentExecutionTable extends KeyedTable {
         report.symbolId = getInt(row, SYMBOL_ID);
         report.quantity = get(row, QUANTITY);
         report.price = get(row, PRICE);
+    }
+
+    /** If a venue reuses an execution ID for another order, the key of that execution also has its order. */
+    private long selectKey(VenueReport report, long orderId) {
+        long key = computeKey(report);
+        if (orderId == 0) {
+            return key;
+        }
+        long orderSpecificKey = Hashes.combineHash(Hashes.combineHash(key, report.strategyId), orderId);
+        int row = findRow(report.sessionId, key);
+        boolean isUsable = row == NO_ROW
+                ? findRow(report.sessionId, orderSpecificKey) == NO_ROW
+                : isOfStrategy(row, report.strategyId)
+                        && !hasOtherSymbol(row, report)
+                        && (!isSet(row, ORDER_ID) || get(row, ORDER_ID) == orderId);
+        return isUsable ? key : orderSpecificKey;
     }
 
     private static long computeKey(VenueReport report) {

@@ -22,6 +22,8 @@ public final class State {
     public final SequencedSessionTable sequencedSessions = new SequencedSessionTable();
     public final OutboundSlotTable outboundSlots = new OutboundSlotTable();
     public final RecentExecutionTable recentExecutions = new RecentExecutionTable(group);
+    public final OrderIdentityTable orderIdentities = new OrderIdentityTable(this);
+    public final HeldExecutionTable heldExecutions = new HeldExecutionTable(group);
     public final DetachedOrderTable detachedOrders = new DetachedOrderTable();
     public final CarriedExposureTable carriedExposure = new CarriedExposureTable();
     public final RouteTable routes = new RouteTable();
@@ -125,6 +127,8 @@ public final class State {
                 .addTable("sequenced_sessions", sequencedSessions)
                 .addTable("outbound_slots", outboundSlots)
                 .addTable("sent_requests", sentRequests)
+                .addTable("order_identities", orderIdentities)
+                .addTable("held_executions", heldExecutions)
                 .addTable("detached_orders", detachedOrders)
                 .addTable("recent_executions", recentExecutions);
         shared.addTables(tables);

@@ -7,13 +7,19 @@ import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.RecentExecutionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.OrderKeys;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.BreakCause;
 import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.ExecutionLookupEntryDecoder;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Side;
 
-/** Books each fill, trade cancel and trade correction of a sequenced session once, by its execution ID. */
+/**
+ * Books each fill, trade cancel and trade correction of a sequenced session once, by its order and execution ID. One
+ * that the bounded tables cannot decide is held for a search of the event history.
+ */
 final class SequencedExecutions {
     private final VenueReport report = new VenueReport();
     private final EngineServices services;
@@ -21,6 +27,11 @@ final class SequencedExecutions {
     private final RecentExecutionTable executions;
     private final InboundMessage message;
     private final ReportEntries reports;
+    private final ExecutedOrders executedOrder;
+    private final HeldExecutions heldExecutions;
+
+    /** The order is known, and each of its executions that matters to the message is in the table. */
+    private boolean isHistoryComplete;
 
     SequencedExecutions(EngineServices services, InboundMessage message, ReportEntries reports) {
         this.services = services;
@@ -28,50 +39,152 @@ final class SequencedExecutions {
         this.reports = reports;
         state = services.state();
         executions = state.recentExecutions;
+        executedOrder = new ExecutedOrders(state);
+        heldExecutions = new HeldExecutions(state);
         report.isExecution = true;
         report.message = message;
     }
 
-    /** {@code order} is {@code NO_ROW} if the execution's order has been deleted. */
-    void applyExecution(int sessionId, int order) {
+    /** Makes the message name its order, if it has the ID of a cancel or of a deleted order's replace. */
+    void resolveOrderId(int sessionId) {
+        executedOrder.resolveOrderId(sessionId, message);
+    }
+
+    /**
+     * Returns false if the execution is a repetition, is held, or cannot be booked. {@code order} is {@code NO_ROW} if
+     * the execution's order has been deleted.
+     */
+    boolean applyExecution(int sessionId, int order) {
         prepareReport(sessionId, order);
+        isHistoryComplete = executedOrder.isKnown() && !executions.hasEvictedRows() && heldExecutions.isEmpty();
+        if (state.group.isActive(Rule.EXECUTIONS_BY_ORDER) && heldExecutions.maySearchFor(message) && isDoubtful()) {
+            if (heldExecutions.tryHoldMessage(sessionId, message)) {
+                return false;
+            }
+            raiseBreak("too many executions await a search, so " + message.type + " with executionId "
+                    + message.executionId + " may be booked twice or not at all");
+        }
+        return bookMessage(false);
+    }
+
+    /** Books the first held execution. A result for another one is ignored. */
+    void applyLookup(ExecutionLookupEntryDecoder result) {
+        int sessionId = heldExecutions.takeMessage(result, message);
+        if (!state.sessions.isSequenced(sessionId)) {
+            return;
+        }
+        int order = executedOrder.findLiveOrder(sessionId, message);
+        prepareReport(sessionId, order);
+        isHistoryComplete = result.orderId() != 0 && executedOrder.isKnown();
+        if (isHistoryComplete && result.latestExecutionId() != 0 && findReferencedExecution() == NO_ROW) {
+            restoreReferencedExecution(result);
+        }
+        prepareReport(sessionId, order);
+        bookMessage(isHistoryComplete && result.isBooked() != 0);
+    }
+
+    private void restoreReferencedExecution(ExecutionLookupEntryDecoder result) {
+        message.referencedExecutionId = result.latestExecutionId();
+        if (findReferencedExecution() == NO_ROW) {
+            report.quantity = result.latestQuantity();
+            report.price = result.latestPrice();
+            int row = executions.putExecution(report, executedOrder.orderId);
+            executions.setFlag(row, RecentExecutionTable.IS_BUSTED, result.isLatestBusted() != 0);
+        }
+    }
+
+    private boolean isDoubtful() {
+        int row = message.type == InboundType.FILLED ? findExecution() : findReferencedExecution();
+        report.executionId = message.executionId;
+        if (!executedOrder.isKnown()) {
+            return !isNamedByMessage(row) || (message.type == InboundType.FILLED && !executions.hasTerms(row, report));
+        }
+        if (message.type != InboundType.FILLED) {
+            return row == NO_ROW && !isHistoryComplete;
+        }
+        boolean mayRepeatEarlierFill = executedOrder.filledQuantity > 0
+                && message.cumulativeQuantity <= executedOrder.filledQuantity
+                && (message.isPossibleResend || message.cumulativeQuantity != InboundMessage.ABSENT);
+        return mayRepeatEarlierFill && (row == NO_ROW ? !isHistoryComplete : !executions.hasTerms(row, report));
+    }
+
+    private boolean isNamedByMessage(int row) {
+        return executions.isOfStrategy(row, message.strategyId)
+                && executions.get(row, RecentExecutionTable.CLIENT_ORDER_ID) == message.clientOrderId;
+    }
+
+    private boolean bookMessage(boolean isInHistory) {
+        if (!agreesWithOrder()) {
+            raiseBreak(message.type + " with executionId " + message.executionId + " has another symbol than order "
+                    + report.orderId + " of strategy " + report.strategyId);
+        }
         if (message.type == InboundType.FILLED) {
-            applyFill();
-        } else if (message.type == InboundType.BUSTED) {
-            applyBust();
-        } else {
-            applyCorrection();
+            return applyFill(isInHistory);
         }
+        boolean isCorrectionToZero = message.quantity == 0 && state.group.isActive(Rule.EXECUTIONS_BY_ORDER);
+        if (message.type == InboundType.BUSTED || isCorrectionToZero) {
+return applyBust();
+}
+return !isInHistory && applyCorrection();
     }
 
-    private void applyFill() {
-        int row = executions.findExecution(report);
+    private boolean applyFill(boolean isInHistory) {
+        int row = findExecution();
         checkPossibleResend(row);
-        if (row == NO_ROW
-                || !executions.hasTerms(row, report)
-                || executions.get(row, RecentExecutionTable.CLIENT_ORDER_ID) != message.clientOrderId) {
-            bookExecution(EventType.FILLED);
+        boolean followsItsBust = executions.isSet(row, RecentExecutionTable.AWAITS_FILL);
+        if (!followsItsBust && isRepetition(row, isInHistory)) {
+            return false;
         }
+        executedOrder.addLateFill(report.quantity);
+        bookExecution(EventType.FILLED);
+        if (followsItsBust) {
+            bookExecution(EventType.BUSTED);
+        }
+        return true;
     }
 
-    /** The trade cancel of an execution that is no longer recent is booked from its own fields. */
-    private void applyBust() {
+    /** An unflagged fill that advances its order's CumQty is new, even if the venue has reused its execution ID. */
+    private boolean isRepetition(int row, boolean isInHistory) {
+        boolean hasTerms = row != NO_ROW && executions.hasTerms(row, report);
+        if (!executedOrder.isKnown()) {
+            return hasTerms && executions.get(row, RecentExecutionTable.CLIENT_ORDER_ID) == message.clientOrderId;
+        }
+        return (hasTerms || isInHistory)
+                && (message.isPossibleResend
+                        || message.cumulativeQuantity != executedOrder.filledQuantity + message.quantity);
+    }
+
+    /** The trade cancel of an execution that may precede the stored history is booked from its own fields. */
+    private boolean applyBust() {
         int row = findReferencedExecution();
         checkPossibleResend(row);
         if (executions.isSet(row, RecentExecutionTable.IS_BUSTED)) {
-            return;
+            return false;
+        }
+        if (row == NO_ROW && isHistoryComplete) {
+            recordEarlyBust();
+            return false;
         }
         if (row != NO_ROW) {
             executions.copyTerms(row, report);
         }
         bookExecution(EventType.BUSTED);
+        return true;
+    }
+
+    private void recordEarlyBust() {
+        int row = executions.putExecution(report, executedOrder.orderId);
+        executions.setFlag(row, RecentExecutionTable.IS_BUSTED, true);
+        executions.setFlag(row, RecentExecutionTable.AWAITS_FILL, true);
+        raiseBreak("order " + report.orderId + " of strategy " + report.strategyId + " has no fill with executionId "
+                + report.executionId + ", so its bust is booked only if that fill follows");
     }
 
     /** A correction busts the execution and books another, which changes the position but not the order. */
-    private void applyCorrection() {
+    private boolean applyCorrection() {
         boolean hasOwnId = message.executionId != 0 && message.executionId != message.referencedExecutionId;
-        if (hasOwnId && executions.findExecution(report) != NO_ROW) {
-            return;
+        if (hasOwnId && findExecution() != NO_ROW) {
+            return false;
         }
         int row = findReferencedExecution();
         if (!hasOwnId
@@ -79,14 +192,9 @@ final class SequencedExecutions {
                 || executions.isSet(row, RecentExecutionTable.IS_BUSTED)
                 || message.quantity <= 0
                 || message.price <= 0) {
-            services.alarms()
-                    .raiseBreak(
-                            report.sessionId,
-                            BreakCause.CONTRADICTORY_REPORT,
-                            message.sequenceNumber,
-                            "the correction of executionId " + message.referencedExecutionId + " to quantity "
-                                    + message.quantity + " is not booked");
-            return;
+            raiseBreak("the correction of executionId " + message.referencedExecutionId + " to quantity "
+                    + message.quantity + " is not booked");
+            return false;
         }
         executions.copyTerms(row, report);
         executions.set(bookExecution(EventType.BUSTED), RecentExecutionTable.CORRECTION_ID, message.executionId);
@@ -95,11 +203,14 @@ final class SequencedExecutions {
         report.price = message.price;
         report.isCorrection = true;
         bookExecution(EventType.FILLED);
+        return true;
     }
 
     /** Once rows have been evicted, a missing {@code row} no longer proves that the execution is new. */
     private void checkPossibleResend(int row) {
-        if (message.isPossibleResend && row == NO_ROW && executions.hasEvictedRows()) {
+        boolean isProvenNew =
+                isHistoryComplete || (executedOrder.isKnown() && message.type == InboundType.FILLED && isNewFill());
+        if (message.isPossibleResend && row == NO_ROW && executions.hasEvictedRows() && !isProvenNew) {
             services.alarms()
                     .raiseReconciliationNeeded(
                             report.sessionId,
@@ -108,13 +219,21 @@ final class SequencedExecutions {
         }
     }
 
+    private boolean isNewFill() {
+        return executedOrder.filledQuantity == 0 || message.cumulativeQuantity > executedOrder.filledQuantity;
+    }
+
+    private int findExecution() {
+        return executions.findExecution(report, executedOrder.orderId);
+    }
+
     /** Follows the corrections to the execution's latest version, whose ID it leaves in the report. */
     private int findReferencedExecution() {
         report.executionId = message.referencedExecutionId;
-        int row = executions.findExecution(report);
+        int row = findExecution();
         while (executions.isSet(row, RecentExecutionTable.CORRECTION_ID)) {
             report.executionId = executions.get(row, RecentExecutionTable.CORRECTION_ID);
-            row = executions.findExecution(report);
+            row = findExecution();
         }
         return executions.hasOtherSymbol(row, report) ? NO_ROW : row;
     }
@@ -127,28 +246,53 @@ final class SequencedExecutions {
         if (report.executionId == 0 || report.accountId < 0 || report.symbolId < 0) {
             return NO_ROW;
         }
-        int fillRow = type == EventType.BUSTED ? executions.findExecution(report) : NO_ROW;
+        int fillRow = type == EventType.BUSTED ? findExecution() : NO_ROW;
         long clientOrderId = fillRow == NO_ROW
                 ? message.clientOrderId
                 : executions.get(fillRow, RecentExecutionTable.CLIENT_ORDER_ID);
-        int row = executions.putExecution(report);
+        int row = executions.putExecution(report, executedOrder.orderId);
         executions.set(row, RecentExecutionTable.CLIENT_ORDER_ID, clientOrderId);
         executions.setFlag(row, RecentExecutionTable.IS_BUSTED, type == EventType.BUSTED);
         return row;
     }
 
     private void prepareReport(int sessionId, int order) {
-        OrderTable orders = state.orders;
-        boolean hasOrder = order != NO_ROW;
         report.sessionId = sessionId;
         report.tradingDay = message.tradingDay;
         report.strategyId = message.strategyId;
-        report.orderId = hasOrder ? orders.get(order, OrderTable.ORDER_ID) : message.clientOrderId;
-        report.clientOrderId = hasOrder ? orders.getCurrentId(order) : message.clientOrderId;
         report.executionId = message.executionId;
         report.quantity = message.quantity;
         report.price = message.price;
         report.isCorrection = false;
+        executedOrder.identifyOrder(message, state.group.isActive(Rule.EXECUTIONS_BY_ORDER) ? order : NO_ROW);
+        if (executedOrder.isKnown()) {
+            copyOrderFields();
+        } else {
+            copyReportedFields(order);
+        }
+    }
+
+    /** A venue may omit or rewrite the account, and report a short sale as a sell. The opposite side is a break. */
+    private void copyOrderFields() {
+        Side side = OrderKeys.getSide(executedOrder.orderKey);
+        boolean isOpposite = message.side != Side.NULL_VAL && (message.side == Side.BUY) != (side == Side.BUY);
+        report.orderId = executedOrder.orderId;
+        report.clientOrderId = executedOrder.currentId;
+        report.sideCode = (isOpposite ? message.side : side).value();
+        report.accountId = OrderKeys.getAccountId(executedOrder.orderKey);
+        report.symbolId = OrderKeys.getSymbolId(executedOrder.orderKey);
+    }
+
+    private boolean agreesWithOrder() {
+        return !executedOrder.isKnown()
+                || selectId(message.symbolId, state.symbols.size(), report.symbolId) == report.symbolId;
+    }
+
+    private void copyReportedFields(int order) {
+        OrderTable orders = state.orders;
+        boolean hasOrder = order != NO_ROW;
+        report.orderId = hasOrder ? orders.get(order, OrderTable.ORDER_ID) : message.clientOrderId;
+        report.clientOrderId = hasOrder ? orders.getCurrentId(order) : message.clientOrderId;
         report.sideCode = (hasOrder && message.side == Side.NULL_VAL ? orders.getSide(order) : message.side).value();
         report.accountId = selectId(
                 message.accountId,
@@ -171,5 +315,10 @@ final class SequencedExecutions {
 
     private static int selectId(int reportedId, int idCount, int orderValue) {
         return reportedId >= 0 && reportedId < idCount ? reportedId : orderValue;
+    }
+
+    private void raiseBreak(String problem) {
+        services.alarms()
+                .raiseBreak(report.sessionId, BreakCause.CONTRADICTORY_REPORT, message.sequenceNumber, problem);
     }
 }

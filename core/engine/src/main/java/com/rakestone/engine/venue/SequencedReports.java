@@ -58,6 +58,9 @@ final class SequencedReports {
     }
 
     void applyReport(int sessionId) {
+        if (message.isExecution()) {
+            executions.resolveOrderId(sessionId);
+        }
         report.sessionId = sessionId;
         report.tradingDay = message.tradingDay;
         report.strategyId = message.strategyId;

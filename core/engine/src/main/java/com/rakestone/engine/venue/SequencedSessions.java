@@ -8,6 +8,7 @@ import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.InboundMessageCodec;
+import com.rakestone.protocol.sbe.ExecutionLookupEntryDecoder;
 import com.rakestone.protocol.sbe.SequenceResetPolicy;
 import com.rakestone.protocol.sbe.SessionControlEntryDecoder;
 import org.agrona.DirectBuffer;
@@ -31,6 +32,7 @@ public final class SequencedSessions {
     private final InboundSequence inbound;
     private final SequencedTimers timers;
     private final SpareSessions spares;
+    private final SequencedExecutions executions;
 
     public SequencedSessions(
             EngineServices services, SessionHandler sessionHandler, ReportEntries reports, JournalRestore restore) {
@@ -43,6 +45,7 @@ public final class SequencedSessions {
         lostRequests = new LostRequests(services, slots);
         connections = new Connections(services, sessionHandler, restore);
         inbound = new InboundSequence(services, message, reports, restore, connections);
+        executions = new SequencedExecutions(services, message, reports);
         spares = new SpareSessions(services, connections);
         timers = new SequencedTimers(services, sessionHandler, restore, connections);
     }
@@ -74,6 +77,11 @@ public final class SequencedSessions {
             events.discardVenueDetails();
             sendWaitingRequests(sessionId);
         }
+    }
+
+    public void applyExecutionLookup(ExecutionLookupEntryDecoder entry) {
+        executions.applyLookup(entry);
+        events.discardVenueDetails();
     }
 
     public void applyGapFill(int sessionId, long requestNumber) {

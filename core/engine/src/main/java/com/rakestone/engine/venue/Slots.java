@@ -217,6 +217,9 @@ final class Slots {
                     sentRequest, SentRequestTable.FOLLOWS_REPLACE, previousId != state.orders.getCurrentId(order));
         }
         sentRequests.set(sentRequest, SentRequestTable.LAST_SLOT, layers.get(sessionId, NEXT_SLOT));
+        if (type != OutboundMessage.Type.NEW_ORDER) {
+            state.orderIdentities.recordRequest(sentRequest, sessionId);
+        }
         int row = assignSlot(sessionId, type, previousId);
         rows.set(row, OutboundSlotTable.REQUEST_NUMBER, sentRequests.get(sentRequest, SentRequestTable.REQUEST_NUMBER));
         return row;

@@ -31,6 +31,7 @@ public final class EngineAgent implements Agent, AutoCloseable {
     private final CycleBudget budget;
     private final ColdStartGate coldStartGate;
     private final ImageProducer imageProducer;
+    private final ExecutionLookups executionLookups;
 
     /** Set while this replica is the elected primary. */
     private @Nullable Takeover takeover;
@@ -55,6 +56,7 @@ public final class EngineAgent implements Agent, AutoCloseable {
         imageProducer =
                 new ImageProducer(channels.strategies().list(), getEngine().getImageSource(), eventStage);
         coldStartGate = new ColdStartGate(channels.sequencer().engineEntries, outputQueue, state.getEngine());
+        executionLookups = new ExecutionLookups(channels);
         localInputs = new LocalInputs(state, context.storage(), channels.sequencer().engineEntries, clock.nanoTime());
     }
 
@@ -77,6 +79,7 @@ public final class EngineAgent implements Agent, AutoCloseable {
         long nowNs = clock.nanoTime();
         if (servingEpoch != 0) {
             localInputs.poll(nowNs);
+            executionLookups.poll(state.getEngine());
             workCount += imageProducer.pollRequests();
         }
         channels.sequencer().engineEntries.publish();
@@ -169,6 +172,7 @@ public final class EngineAgent implements Agent, AutoCloseable {
             }
             channels.engine().servingEpoch = epoch;
             earlyPrefetch.discardHints();
+            executionLookups.cancelSearch();
             getEngine().getImageSource().setEnabled(epoch != 0);
             channels.sequencer().engineEntries.setEpoch(epoch);
             outputQueue.appendMessage(

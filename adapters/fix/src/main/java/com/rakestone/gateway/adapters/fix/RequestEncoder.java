@@ -21,9 +21,6 @@ final class RequestEncoder {
     private static final char LIMIT_ORDER = '2';
     private static final char PARTICIPATE_DO_NOT_INITIATE = '6';
 
-    /** A gateway's own cancel has its session ID above its MsgSeqNum, since several sessions may share an ID space. */
-    private static final int SESSION_ID_SHIFT = Integer.SIZE;
-
     private final int sessionId;
     private final VenueNames names;
     private final PassThroughTags passThroughTags;
@@ -85,7 +82,7 @@ final class RequestEncoder {
         int strategyId = RequestRecord.getStrategyId(words, offset);
         long clientOrderId = RequestRecord.getClientOrderId(words, offset);
         if (clientOrderId == 0) {
-            long uniqueNumber = (long) sessionId << SESSION_ID_SHIFT | message.getSequenceNumber();
+            long uniqueNumber = FixOrderId.computeGatewayCancelId(sessionId, message.getSequenceNumber());
             FixOrderId.encode(id, 0, tradingDay, FixOrderId.GATEWAY_STRATEGY_ID, uniqueNumber);
         } else {
             FixOrderId.encode(id, 0, tradingDay, strategyId, clientOrderId);

@@ -1,0 +1,111 @@
+package com.rakestone.engine.state;
+
+import com.rakestone.engine.table.Column;
+import com.rakestone.engine.table.EvictingTable;
+import com.rakestone.engine.table.Hashes;
+import com.rakestone.engine.table.RowLayout;
+import com.rakestone.protocol.FixOrderId;
+import com.rakestone.protocol.OrderKeys;
+import com.rakestone.protocol.Rule;
+
+/**
+ * The orders behind the latest ClOrdIDs of sequenced sessions, keyed by strategy, day and client order ID. The ID of a
+ * replace or a cancel only refers to its order. The row of a deleted order's own ID also has its terms.
+ */
+public final class OrderIdentityTable extends EvictingTable {
+    /** The full table takes about 8 MiB. */
+    public static final int MAX_ROW_COUNT = 1 << 17;
+
+    private static final RowLayout LAYOUT = createKeyedLayout();
+
+    /** Differs from the owner in the row of a gateway's cancel. */
+    public static final Column STRATEGY_ID = LAYOUT.addBits("strategy_id", Short.SIZE);
+
+    public static final Column ORDER_ID = LAYOUT.addLong("order_id");
+    public static final Column CURRENT_ID = LAYOUT.addLong("current_id");
+
+    /** See {@link OrderKeys}. */
+    public static final Column ORDER_KEY = LAYOUT.addLong("order_key");
+
+    /** The sum of the order's fills, which no bust lowers. */
+    public static final Column FILLED_QUANTITY = LAYOUT.addLong("filled_quantity");
+
+    private final State state;
+
+    OrderIdentityTable(State state) {
+        super(LAYOUT, MAX_ROW_COUNT, state.group, GroupTable.LAST_EVICTED_IDENTITY);
+        this.state = state;
+    }
+
+    public int findId(int strategyId, int tradingDay, long clientOrderId) {
+        return findRow(strategyId, computeKey(tradingDay, clientOrderId));
+    }
+
+    /** Returns the row with the terms of a deleted order, or {@code NO_ROW}. */
+    public int findOrder(int strategyId, int tradingDay, long clientOrderId) {
+        int idRow = findId(strategyId, tradingDay, clientOrderId);
+        int row = idRow == NO_ROW ? NO_ROW : findId(getInt(idRow, STRATEGY_ID), tradingDay, get(idRow, ORDER_ID));
+        return isSet(row, ORDER_KEY) ? row : NO_ROW;
+    }
+
+    /** Records the ClOrdID in the last slot of a replace or a cancel. A repeated cancel has an ID of the gateway. */
+    public void recordRequest(int sentRequest, int sessionId) {
+        if (!state.group.isActive(Rule.EXECUTIONS_BY_ORDER)) {
+            return;
+        }
+        SentRequestTable sentRequests = state.sentRequests;
+        int order = sentRequests.getOrder(sentRequest);
+        long slot = sentRequests.get(sentRequest, SentRequestTable.LAST_SLOT);
+        long requestId = slot == sentRequests.get(sentRequest, SentRequestTable.FIRST_SLOT)
+                ? state.getRequestId(sentRequests.getRequest(sentRequest))
+                : 0;
+        int strategyId = state.orders.getInt(order, OrderTable.STRATEGY_ID);
+        putId(
+                requestId == 0 ? FixOrderId.GATEWAY_STRATEGY_ID : strategyId,
+                state.group.getTradingDay(),
+                requestId == 0 ? FixOrderId.computeGatewayCancelId(sessionId, slot) : requestId,
+                strategyId,
+                state.orders.get(order, OrderTable.ORDER_ID));
+    }
+
+    /** Must precede the deletion of {@code order}. */
+    public void recordOrder(int order) {
+        OrderTable orders = state.orders;
+        if (!state.sessions.isSequenced(orders.getInt(order, OrderTable.SESSION_ID))
+                || !state.group.isActive(Rule.EXECUTIONS_BY_ORDER)) {
+            return;
+        }
+        int row = putOrder(
+                orders.getInt(order, OrderTable.STRATEGY_ID),
+                state.group.getTradingDay(),
+                orders.get(order, OrderTable.ORDER_ID),
+                orders.getCurrentId(order));
+        set(
+                row,
+                ORDER_KEY,
+                OrderKeys.packKey(
+                        orders.getInt(order, OrderTable.ACCOUNT_ID), state.getSymbolId(order), orders.getSide(order)));
+        set(row, FILLED_QUANTITY, orders.getFilledQuantity(order));
+    }
+
+    /** Returns the row of a deleted order, whose {@link #ORDER_KEY} the caller sets. */
+    public int putOrder(int strategyId, int tradingDay, long orderId, long currentId) {
+        if (currentId != orderId) {
+            putId(strategyId, tradingDay, currentId, strategyId, orderId);
+        }
+        int row = putId(strategyId, tradingDay, orderId, strategyId, orderId);
+        set(row, CURRENT_ID, currentId);
+        return row;
+    }
+
+    private int putId(int owner, int tradingDay, long clientOrderId, int strategyId, long orderId) {
+        int row = putRow(owner, computeKey(tradingDay, clientOrderId));
+        set(row, STRATEGY_ID, strategyId);
+        set(row, ORDER_ID, orderId);
+        return row;
+    }
+
+    private static long computeKey(int tradingDay, long clientOrderId) {
+        return clientOrderId + Hashes.combineHash(0, tradingDay);
+    }
+}

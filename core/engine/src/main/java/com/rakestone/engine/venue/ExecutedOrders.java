@@ -1,0 +1,88 @@
+package com.rakestone.engine.venue;
+
+import static com.rakestone.engine.table.SlotTable.NO_ROW;
+
+import com.rakestone.engine.risk.Amounts;
+import com.rakestone.engine.state.OrderIdentityTable;
+import com.rakestone.engine.state.OrderTable;
+import com.rakestone.engine.state.State;
+import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.OrderKeys;
+
+/** Identifies the order of an execution by any of its ClOrdIDs, also after its deletion. It holds the last one found. */
+final class ExecutedOrders {
+    /** See {@link OrderKeys}; {@link OrderKeys#NONE} if the order is unknown, and the other fields are then 0. */
+    long orderKey;
+
+    long orderId;
+    long currentId;
+
+    /** The sum of the order's fills, which no bust lowers. */
+    long filledQuantity;
+
+    private final State state;
+    private final OrderIdentityTable identities;
+    private int identityRow;
+
+    ExecutedOrders(State state) {
+        this.state = state;
+        identities = state.orderIdentities;
+    }
+
+    /** Returns the row of the undeleted order that {@code message} names, or {@code NO_ROW}. */
+    int findLiveOrder(int sessionId, InboundMessage message) {
+        if (message.tradingDay != state.group.getTradingDay()) {
+            return NO_ROW;
+        }
+        int order = state.orders.findRow(message.strategyId, message.clientOrderId);
+        if (order == NO_ROW) {
+            order = state.replaceChainIndex.findOrder(message.strategyId, message.clientOrderId);
+        }
+        return state.orders.getInt(order, OrderTable.SESSION_ID) == sessionId ? order : NO_ROW;
+    }
+
+    /** Makes {@code message} name its order, if it has the ID of a cancel or of a deleted order's replace. */
+    void resolveOrderId(int sessionId, InboundMessage message) {
+        int idRow = identities.findId(message.strategyId, message.tradingDay, message.clientOrderId);
+        if (idRow == NO_ROW || findLiveOrder(sessionId, message) != NO_ROW) {
+            return;
+        }
+        message.strategyId = identities.getInt(idRow, OrderIdentityTable.STRATEGY_ID);
+        message.clientOrderId = identities.get(idRow, OrderIdentityTable.ORDER_ID);
+        identifyOrder(message, findLiveOrder(sessionId, message));
+        if (isKnown()) {
+            message.clientOrderId = currentId;
+        }
+    }
+
+    /** {@code order} is the result of {@link #findLiveOrder}. */
+    void identifyOrder(InboundMessage message, int order) {
+        OrderTable orders = state.orders;
+        if (order == NO_ROW) {
+            identityRow = identities.findOrder(message.strategyId, message.tradingDay, message.clientOrderId);
+            orderKey = identities.get(identityRow, OrderIdentityTable.ORDER_KEY);
+            orderId = identities.get(identityRow, OrderIdentityTable.ORDER_ID);
+            currentId = identities.get(identityRow, OrderIdentityTable.CURRENT_ID);
+            filledQuantity = identities.get(identityRow, OrderIdentityTable.FILLED_QUANTITY);
+        } else {
+            identityRow = NO_ROW;
+            orderKey = OrderKeys.packKey(
+                    orders.getInt(order, OrderTable.ACCOUNT_ID), state.getSymbolId(order), orders.getSide(order));
+            orderId = orders.get(order, OrderTable.ORDER_ID);
+            currentId = orders.getCurrentId(order);
+            filledQuantity = orders.getFilledQuantity(order);
+        }
+    }
+
+    boolean isKnown() {
+        return orderKey != OrderKeys.NONE;
+    }
+
+    /** Counts a fill toward the order, unless its own row does. */
+    void addLateFill(long quantity) {
+        if (identityRow != NO_ROW && quantity > 0) {
+            identities.set(
+                    identityRow, OrderIdentityTable.FILLED_QUANTITY, Amounts.addSaturated(filledQuantity, quantity));
+        }
+    }
+}

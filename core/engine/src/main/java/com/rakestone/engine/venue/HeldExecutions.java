@@ -1,0 +1,109 @@
+package com.rakestone.engine.venue;
+
+import static com.rakestone.engine.table.SlotTable.NO_ROW;
+
+import com.rakestone.engine.api.ExecutionLookup;
+import com.rakestone.engine.state.GroupTable;
+import com.rakestone.engine.state.HeldExecutionTable;
+import com.rakestone.engine.state.OrderIdentityTable;
+import com.rakestone.engine.state.SessionTable;
+import com.rakestone.engine.state.State;
+import com.rakestone.engine.state.StrategyTable;
+import com.rakestone.protocol.FixOrderId;
+import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.OrderKeys;
+import com.rakestone.protocol.sbe.ExecutionLookupEntryDecoder;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Queues the executions whose order or earlier versions have left the bounded tables. The state machine must not wait
+ * for the disk, so the primary searches the event history and journals the result, for one execution at a time.
+ */
+public final class HeldExecutions {
+    private final State state;
+    private final HeldExecutionTable queue;
+
+    public HeldExecutions(State state) {
+        this.state = state;
+        queue = state.heldExecutions;
+    }
+
+    /** The queue must not be empty. */
+    public ExecutionLookup createLookup() {
+        InboundMessage message = new InboundMessage();
+        int sessionId = queue.decodeFirstMessage(message);
+        SortedMap<Integer, Long> lastSequences = new TreeMap<>();
+        for (int strategyId = 1; strategyId < state.strategies.getRowLimit(); strategyId++) {
+            if (state.strategies.isConfigured(strategyId)
+                    && (message.strategyId == strategyId || message.strategyId == FixOrderId.GATEWAY_STRATEGY_ID)) {
+                lastSequences.put(strategyId, state.strategies.get(strategyId, StrategyTable.LAST_SEQUENCE));
+            }
+        }
+        return new ExecutionLookup(
+                queue.getFirstNumber(),
+                state.group.getTradingDay(),
+                state.sessions.getInt(sessionId, SessionTable.VENUE_ID),
+                message,
+                lastSequences);
+    }
+
+    boolean isEmpty() {
+        return queue.size() == 0;
+    }
+
+    /** Returns false while a restore replays the executions of orders that the history lacks, and for an unused ID. */
+    boolean maySearchFor(InboundMessage message) {
+        if (state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)) {
+            return false;
+        }
+        return message.strategyId == FixOrderId.GATEWAY_STRATEGY_ID
+                || message.tradingDay != state.group.getTradingDay()
+                || (state.strategies.isConfigured(message.strategyId)
+                        && message.clientOrderId
+                                <= state.strategies.get(message.strategyId, StrategyTable.HIGHEST_CLIENT_ORDER_ID));
+    }
+
+    boolean tryHoldMessage(int sessionId, InboundMessage message) {
+        if (queue.isFull()) {
+            return false;
+        }
+        queue.appendMessage(sessionId, message);
+        return true;
+    }
+
+    /**
+     * Moves the first message into {@code message}, which then names the order that the search has found. Returns its
+     * session ID, or 0 if {@code result} is for another message.
+     */
+    int takeMessage(ExecutionLookupEntryDecoder result, InboundMessage message) {
+        if (isEmpty() || result.number() != queue.getFirstNumber()) {
+            return 0;
+        }
+        int sessionId = queue.decodeFirstMessage(message);
+        queue.removeFirstMessage();
+        if (result.orderId() != 0 && hasKnownNames(result.orderKey())) {
+            message.strategyId = result.strategyId();
+            message.clientOrderId = result.orderId();
+            if (new ExecutedOrders(state).findLiveOrder(sessionId, message) == NO_ROW) {
+                restoreOrder(result, message.tradingDay);
+            }
+        }
+        return sessionId;
+    }
+
+    private boolean hasKnownNames(long orderKey) {
+        return OrderKeys.getAccountId(orderKey) < state.accounts.size()
+                && OrderKeys.getSymbolId(orderKey) < state.symbols.size();
+    }
+
+    /** A row that the table still has is at least as recent as the result. */
+    private void restoreOrder(ExecutionLookupEntryDecoder result, int tradingDay) {
+        OrderIdentityTable identities = state.orderIdentities;
+        if (identities.findOrder(result.strategyId(), tradingDay, result.orderId()) == NO_ROW) {
+            int row = identities.putOrder(result.strategyId(), tradingDay, result.orderId(), result.currentId());
+            identities.set(row, OrderIdentityTable.ORDER_KEY, result.orderKey());
+            identities.set(row, OrderIdentityTable.FILLED_QUANTITY, Math.max(0, result.filledQuantity()));
+        }
+    }
+}

@@ -1,0 +1,94 @@
+package com.rakestone.gateway.lookup;
+
+import com.rakestone.protocol.Event;
+import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.OrderKeys;
+import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.ExecutionLookupEntryEncoder;
+import com.rakestone.protocol.sbe.Reason;
+import org.agrona.collections.LongHashSet;
+
+/** Collects what a strategy's events say about one order, and about the execution that a held message names. */
+public final class OrderHistory {
+    private final LongHashSet clientOrderIds = new LongHashSet();
+    private final InboundMessage message;
+    private final int strategyId;
+    private final long orderId;
+    private final long orderKey;
+    private long currentId;
+    private long filledQuantity;
+    private boolean isBooked;
+
+    /** The referenced execution, or the correction that has replaced it. */
+    private long latestExecutionId;
+
+    /** 0 until an event has {@link #latestExecutionId}. */
+    private long latestQuantity;
+
+    private long latestPrice;
+
+    /** The journal index of the bust of {@link #latestExecutionId}; 0 if there is none. */
+    private long bustIndex;
+
+    OrderHistory(int strategyId, Event ack, InboundMessage message) {
+        this.strategyId = strategyId;
+        this.message = message;
+        orderId = ack.clientOrderId;
+        orderKey = ack.getOrderKey();
+        currentId = orderId;
+        latestExecutionId = message.referencedExecutionId;
+        clientOrderIds.add(orderId);
+    }
+
+    public void encodeResult(ExecutionLookupEntryEncoder entry) {
+        entry.strategyId(strategyId)
+                .orderId(orderId)
+                .currentId(currentId)
+                .orderKey(orderKey)
+                .filledQuantity(filledQuantity)
+                .latestExecutionId(latestQuantity == 0 ? 0 : latestExecutionId)
+                .latestQuantity(latestQuantity)
+                .latestPrice(latestPrice)
+                .isLatestBusted((short) (bustIndex == 0 ? 0 : 1))
+                .isBooked((short) (isBooked ? 1 : 0));
+    }
+
+    void applyEventOfOwnDay(Event event) {
+        if (event.type == EventType.ACKED && event.orderId == orderId) {
+            clientOrderIds.add(event.clientOrderId);
+        } else if (event.type == EventType.REPLACED && event.orderId == orderId) {
+            currentId = event.clientOrderId;
+        } else if (event.reason != Reason.PREVIOUS_DAY) {
+            applyExecution(event);
+        }
+    }
+
+    void applyEventOfLaterDay(Event event) {
+        if (event.reason == Reason.PREVIOUS_DAY) {
+            applyExecution(event);
+        }
+    }
+
+    /** An execution without an order key changed no position. A correction is a bust and a fill in one entry. */
+    private void applyExecution(Event event) {
+        boolean isFill = event.type == EventType.FILLED;
+        if ((!isFill && event.type != EventType.BUSTED)
+                || event.getOrderKey() == OrderKeys.NONE
+                || !clientOrderIds.contains(Math.abs(event.clientOrderId))) {
+            return;
+        }
+        boolean isCorrection = isFill && event.journalIndex == bustIndex;
+        if (isCorrection || event.executionId == latestExecutionId) {
+            latestExecutionId = event.executionId;
+            latestQuantity = event.quantity;
+            latestPrice = event.price;
+            bustIndex = isFill ? 0 : event.journalIndex;
+        }
+        if (isFill) {
+            filledQuantity += event.reason == Reason.CORRECTION ? 0 : event.quantity;
+            isBooked |= event.executionId == message.executionId
+                    && event.quantity == message.quantity
+                    && event.price == message.price;
+        }
+    }
+}

@@ -1,0 +1,209 @@
+package com.rakestone.gateway.lookup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rakestone.engine.api.ExecutionLookup;
+import com.rakestone.eventstore.EventStore;
+import com.rakestone.eventstore.EventStoreContext;
+import com.rakestone.eventstore.EventStoreOptions;
+import com.rakestone.protocol.Event;
+import com.rakestone.protocol.EventRecord;
+import com.rakestone.protocol.FixOrderId;
+import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.OrderKeys;
+import com.rakestone.protocol.VenueDetails;
+import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.ExecutionLookupEntryDecoder;
+import com.rakestone.protocol.sbe.ExecutionLookupEntryEncoder;
+import com.rakestone.protocol.sbe.InboundType;
+import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.protocol.sbe.Side;
+import com.rakestone.storage.memory.MemoryDisk;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.agrona.concurrent.CachedNanoClock;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Order 1 of strategy 2 fills 40, is replaced as 2, and has its fill corrected to 30. Many pages follow each event. */
+class ExecutionSearchTest {
+    private static final int DAY = 2027_01_07;
+    private static final int VENUE_ID = 1;
+    private static final int STRATEGY_ID = 2;
+    private static final long ORDER_KEY = OrderKeys.packKey(3, 4, Side.SELL);
+    private static final long FILL_ID = 71;
+    private static final long CORRECTION_ID = 72;
+
+    private final MemoryDisk disk = new MemoryDisk();
+    private final CachedNanoClock clock = new CachedNanoClock();
+    private final EventStore store = EventStore.openEmpty(
+            new EventStoreContext(disk, disk::delete, clock, new EventStoreOptions(4096, 16, 2, 16, 16, 1024)));
+    private final SortedMap<Integer, Long> lastSequences = new TreeMap<>();
+    private final InboundMessage message = new InboundMessage().reset(InboundType.FILLED, 1, false);
+    private int currentDay = DAY;
+    private long journalIndex;
+
+    @BeforeEach
+    void storeEvents() {
+        store.startDay(DAY);
+        appendOrder(1, VENUE_ID + 1);
+        appendOrder(STRATEGY_ID, VENUE_ID);
+        appendExecution(EventType.FILLED, 1, Reason.NONE, FILL_ID, 40);
+        appendOtherOrdersFills();
+        for (EventType type : new EventType[] {EventType.ACKED, EventType.REPLACED}) {
+            Event event = new Event().reset(type, 2);
+            event.orderId = 1;
+            appendEvent(STRATEGY_ID, event);
+        }
+        appendExecution(EventType.BUSTED, 2, Reason.NONE, FILL_ID, 40);
+        journalIndex--;
+        appendExecution(EventType.FILLED, -2, Reason.CORRECTION, CORRECTION_ID, 30);
+        appendOtherOrdersFills();
+        message.tradingDay = DAY;
+        message.strategyId = STRATEGY_ID;
+        message.clientOrderId = 2;
+        message.price = 20;
+    }
+
+    @AfterEach
+    void closeStore() {
+        store.close();
+    }
+
+    @Test
+    void repeatedFillIsFoundUnderTheIdOfALaterReplace() {
+        message.executionId = FILL_ID;
+        message.quantity = 40;
+
+        ExecutionLookupEntryDecoder result = runSearch();
+
+        assertOrder(result);
+        assertThat(result.isBooked()).isOne();
+        assertThat(result.filledQuantity()).isEqualTo(40);
+    }
+
+    @Test
+    void fillOfAnotherOrderIsNoRepetition() {
+        message.executionId = FILL_ID;
+        message.quantity = 1;
+
+        assertThat(runSearch().isBooked()).isZero();
+    }
+
+    @Test
+    void referenceFollowsTheCorrection() {
+        message.referencedExecutionId = FILL_ID;
+
+        ExecutionLookupEntryDecoder result = runSearch();
+
+        assertThat(result.latestExecutionId()).isEqualTo(CORRECTION_ID);
+        assertThat(result.latestQuantity()).isEqualTo(30);
+        assertThat(result.isLatestBusted()).isZero();
+    }
+
+    @Test
+    void bustOnTheNextDayIsFound() {
+        startNextDay();
+        appendExecution(EventType.BUSTED, -2, Reason.PREVIOUS_DAY, CORRECTION_ID, 30);
+        message.referencedExecutionId = FILL_ID;
+
+        ExecutionLookupEntryDecoder result = runSearch();
+
+        assertOrder(result);
+        assertThat(result.isLatestBusted()).isOne();
+    }
+
+    @Test
+    void gatewaysCancelIdIsResolvedByTheOrderIdOfItsVenue() {
+        message.strategyId = FixOrderId.GATEWAY_STRATEGY_ID;
+        message.venueOrderId = "V1";
+
+        assertOrder(runSearch());
+    }
+
+    @Test
+    void orderOfAnUnretainedDayIsAbsent() {
+        startNextDay();
+        startNextDay();
+
+        assertThat(runSearch().orderId()).isZero();
+    }
+
+    @Test
+    void searchWaitsForTheLastEvent() {
+        lastSequences.merge(STRATEGY_ID, 1L, Long::sum);
+
+        assertThat(createSearch().isStoreCurrent()).isFalse();
+    }
+
+    private static void assertOrder(ExecutionLookupEntryDecoder result) {
+        assertThat(result.strategyId()).isEqualTo(STRATEGY_ID);
+        assertThat(result.orderId()).isOne();
+        assertThat(result.currentId()).isEqualTo(2);
+        assertThat(result.orderKey()).isEqualTo(ORDER_KEY);
+    }
+
+    private ExecutionSearch createSearch() {
+        return new ExecutionSearch(store, new ExecutionLookup(1, currentDay, VENUE_ID, message, lastSequences));
+    }
+
+    private ExecutionLookupEntryDecoder runSearch() {
+        ExecutionSearch search = createSearch();
+        assertThat(search.isStoreCurrent()).isTrue();
+        while (search.runStep()) {}
+        UnsafeBuffer body = new UnsafeBuffer(new byte[ExecutionLookupEntryEncoder.BLOCK_LENGTH]);
+        if (search.getHistory() != null) {
+            search.getHistory().encodeResult(new ExecutionLookupEntryEncoder().wrap(body, 0));
+        }
+        return new ExecutionLookupEntryDecoder().wrap(body, 0, body.capacity(), 0);
+    }
+
+    private void startNextDay() {
+        store.retainDay();
+        store.startDay(++currentDay);
+        lastSequences.replaceAll((strategyId, sequence) -> 0L);
+    }
+
+    private void appendOrder(int strategyId, int venueId) {
+        Event ack = new Event().reset(EventType.ACKED, 1);
+        ack.quantity = 100;
+        ack.price = 20;
+        ack.venueId = venueId;
+        ack.setOrderKey(ORDER_KEY);
+        appendEvent(strategyId, ack);
+        Event accepted = new Event().reset(EventType.ACCEPTED, 1);
+        accepted.venueDetails = new VenueDetails().setValues("V1", "E1", 0, "");
+        appendEvent(strategyId, accepted);
+    }
+
+    private void appendOtherOrdersFills() {
+        for (int count = 0; count < 2000; count++) {
+            appendExecution(EventType.FILLED, 9, Reason.NONE, FILL_ID, 1);
+        }
+    }
+
+    private void appendExecution(EventType type, long clientOrderId, Reason reason, long executionId, long quantity) {
+        Event event = new Event().reset(type, clientOrderId, reason);
+        event.executionId = executionId;
+        event.quantity = quantity;
+        event.price = 20;
+        event.setOrderKey(ORDER_KEY);
+        appendEvent(STRATEGY_ID, event);
+    }
+
+    private void appendEvent(int strategyId, Event event) {
+        event.sequence = lastSequences.merge(strategyId, 1L, Long::sum);
+        event.journalIndex = ++journalIndex;
+        long[] words = new long[EventRecord.WORD_COUNT];
+        EventRecord.encodeEvent(strategyId, event, event.isOutcome() ? event.sequence : event.getOrderKey(), words, 0);
+        if (event.venueDetails == null) {
+            store.appendRecords(words, 0, words.length);
+        } else {
+            store.appendReport(words, 0, event.venueDetails);
+        }
+        clock.advance(2_000_000);
+        store.getAgent().doWork();
+    }
+}
