@@ -34,12 +34,21 @@ class GoldenClusterTest {
 
     @Test
     void killedClusterOfLatestReleaseGivesRecordedAnswers() throws IOException {
-        checkCluster("v2/shared-killed");
+        checkCluster("v3/shared-killed");
     }
 
     @ParameterizedTest
     @Tag("slow")
-    @ValueSource(strings = {"v1/shared-stopped", "v1/shared-killed", "v2/shared-stopped"})
+    @ValueSource(
+            strings = {
+                "v1/shared-stopped",
+                "v1/shared-killed",
+                "v2/shared-stopped",
+                "v2/shared-killed",
+                "v3/shared-stopped",
+                "v3/shared-fix-killed",
+                "v3/per-venue-stopped"
+            })
     void clusterOfReleaseGivesRecordedAnswers(String name) throws IOException {
         checkCluster(name);
     }

@@ -123,9 +123,9 @@ final class SequencedExecutions {
         }
         boolean isCorrectionToZero = message.quantity == 0 && state.group.isActive(Rule.EXECUTIONS_BY_ORDER);
         if (message.type == InboundType.BUSTED || isCorrectionToZero) {
-return applyBust();
-}
-return !isInHistory && applyCorrection();
+            return applyBust();
+        }
+        return !isInHistory && applyCorrection();
     }
 
     private boolean applyFill(boolean isInHistory) {
