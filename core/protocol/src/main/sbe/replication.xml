@@ -177,6 +177,10 @@
   </sbe:message>
 
   <!-- The sender's synced member table. It directly follows PeerHello, and is sent again after each change. -->
+  <sbe:message name="PeerHelloExtension" id="240" description="Follows a PeerHello in its frame. Builds before 0.4.0 omit it, and ignore it.">
+    <field name="maxHeapBytes" id="1" type="int64"/>
+  </sbe:message>
+
   <sbe:message name="MemberReport" id="75">
     <field name="values" id="1" type="MemberValues"/>
   </sbe:message>

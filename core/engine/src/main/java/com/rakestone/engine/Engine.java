@@ -82,8 +82,13 @@ public final class Engine {
 
     /** Returns the most heap that an engine created with {@code preallocation} needs under {@code capacities}. */
     public static long estimatePeakHeapBytes(
-            Capacities preallocation, Capacities capacities, int sessionCount, int sequencedSessionCount) {
-        return HeapEstimate.computePeakBytes(preallocation, capacities, sessionCount, sequencedSessionCount);
+            Capacities preallocation,
+            Capacities capacities,
+            int sessionCount,
+            int sequencedSessionCount,
+            int sharingGroupCount) {
+        return HeapEstimate.computePeakBytes(
+                preallocation, capacities, sessionCount, sequencedSessionCount, sharingGroupCount);
     }
 
     /** Passes the header of the batch whose entries are applied next. */

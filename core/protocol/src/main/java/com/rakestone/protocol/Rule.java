@@ -162,6 +162,10 @@ public enum Rule {
     // Version 4: trading days and restores.
 
     // Version 4: storage, memory and keys.
+    /** The positions of accounts that span groups have a lower capacity, because each can need rows for every group. */
+    SHARED_POSITION_CAPACITY(Versions.V4),
+    /** The interval between the recalls for a lasting deficit grows with the number of deficits. */
+    PACED_DEFICIT_POLLS(Versions.V4),
 
     // Version 4: strategies' requests and events.
 

@@ -5,6 +5,7 @@ import com.rakestone.protocol.sbe.HandoverRequestDecoder;
 import com.rakestone.protocol.sbe.MemberReportDecoder;
 import com.rakestone.protocol.sbe.PeerHeartbeatDecoder;
 import com.rakestone.protocol.sbe.PeerHelloDecoder;
+import com.rakestone.protocol.sbe.PeerHelloExtensionDecoder;
 import com.rakestone.protocol.sbe.PositionReplyDecoder;
 import com.rakestone.protocol.sbe.PositionRequestDecoder;
 import com.rakestone.protocol.sbe.PreVoteGrantDecoder;
@@ -90,7 +91,7 @@ final class PeerReader implements FrameHandler {
         if (message == null || isHello == peer.isConnected()) {
             connection.refuseFrame(type, length);
         } else if (isHello) {
-            onHello(connection, (PeerHelloDecoder) message);
+            onHello(connection, (PeerHelloDecoder) message, length - message.sbeBlockLength());
         } else if (!dispatchFrame(message, length - message.sbeBlockLength())) {
             connection.refuseFrame(type, length);
         } else if (type != PeerHeartbeatDecoder.TEMPLATE_ID && type != PreVoteRequestDecoder.TEMPLATE_ID) {
@@ -145,7 +146,7 @@ final class PeerReader implements FrameHandler {
         }
     }
 
-    private void onHello(Connection connection, PeerHelloDecoder hello) {
+    private void onHello(Connection connection, PeerHelloDecoder hello, int extensionLength) {
         String expected = describeMember(membership.groupId(), peer.id, options.memoryDurability());
         String actual =
                 describeMember(hello.groupId(), hello.replicaId(), hello.flags().memoryDurability());
@@ -159,6 +160,11 @@ final class PeerReader implements FrameHandler {
                     "replica %d supports versions %s, but replica %d supports %s"
                             .formatted(peer.id, versions, membership.replicaId(), options.versions()));
         } else if (members.admitPeer(peer)) {
+            peer.maxHeapBytes = extensionLength < PeerHelloExtensionDecoder.BLOCK_LENGTH
+                    ? Long.MAX_VALUE
+                    : new PeerHelloExtensionDecoder()
+                            .wrap(hello.buffer(), hello.limit(), extensionLength, 0)
+                            .maxHeapBytes();
             peer.onHello(hello.incarnation(), versions);
         }
     }

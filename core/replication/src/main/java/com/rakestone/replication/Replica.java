@@ -194,6 +194,11 @@ public final class Replica implements AutoCloseable {
         log.digests.onLocalDigest(index, digest);
     }
 
+    /** Returns the smallest heap that a peer last reported, or {@link Long#MAX_VALUE}. Any thread may call it. */
+    public long getMinPeerHeapBytes() {
+        return Math.min(peers.getFirst().maxHeapBytes, peers.getSecond().maxHeapBytes);
+    }
+
     /** Returns the highest index at which a peer had the same state digest, or 0. */
     public long getConfirmedIndex() {
         return log.digests.getConfirmedIndex();

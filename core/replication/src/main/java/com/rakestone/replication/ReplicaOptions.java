@@ -16,6 +16,7 @@ public final class ReplicaOptions {
     private long maxLagNs = TimeUnit.MILLISECONDS.toNanos(500);
     private long catchUpBytesPerSecond = 192L << 20;
     private int chunkLength = 64 * 1024;
+    private long maxHeapBytes = Long.MAX_VALUE;
 
     /**
      * Counts an entry as durable once it is in memory, which takes the sync off the order path. Off by default because
@@ -39,6 +40,16 @@ public final class ReplicaOptions {
 
     public VersionRange versions() {
         return versions;
+    }
+
+    /** The heap that this replica reports to its peers. */
+    public ReplicaOptions maxHeapBytes(long value) {
+        maxHeapBytes = value;
+        return this;
+    }
+
+    public long maxHeapBytes() {
+        return maxHeapBytes;
     }
 
     /** The time between heartbeats. */

@@ -2,6 +2,7 @@ package com.rakestone.replication;
 
 import com.rakestone.protocol.sbe.PeerHeartbeatEncoder;
 import com.rakestone.protocol.sbe.PeerHelloEncoder;
+import com.rakestone.protocol.sbe.PeerHelloExtensionEncoder;
 import com.rakestone.protocol.sbe.PositionReplyEncoder;
 import com.rakestone.protocol.sbe.ReplicaFlagsEncoder;
 import com.rakestone.replication.election.Health;
@@ -40,7 +41,11 @@ final class StateReporter {
                 .minVersion(options.versions().min())
                 .maxVersion(options.versions().max());
         encodeFlags(peerHello.flags());
-        peer.writer.sendControlFrame(peerHello);
+        int extensionLength = new PeerHelloExtensionEncoder()
+                .wrap(body, PeerHelloEncoder.BLOCK_LENGTH)
+                .maxHeapBytes(options.maxHeapBytes())
+                .encodedLength();
+        peer.writer.sendControlFrame(peerHello, PeerHelloEncoder.BLOCK_LENGTH + extensionLength);
     }
 
     void sendHeartbeat(Peer peer, RoleState role) {

@@ -114,6 +114,7 @@ public final class Gateway implements AutoCloseable {
                 options.replica().versions(),
                 options.state().heap(),
                 identity.listFixSessionIds(),
+                identity.countSharingGroups(),
                 environment.hostAlarms());
         control = new PipelineControl(channels, replica, statusCollector, createRecoveryAgents());
         adminAgent = createAdminStage();
@@ -130,7 +131,8 @@ public final class Gateway implements AutoCloseable {
         heap.findShortage(
                         heap.preallocation(),
                         identity.getSessionCount(),
-                        identity.listFixSessionIds().size())
+                        identity.listFixSessionIds().size(),
+                        identity.countSharingGroups())
                 .ifPresent(shortage -> {
                     throw new InvalidInputException(shortage);
                 });

@@ -1,5 +1,6 @@
 package com.rakestone.gateway;
 
+import com.rakestone.admin.GroupCommands;
 import com.rakestone.config.Address;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.GroupConfiguration;
@@ -9,6 +10,7 @@ import com.rakestone.config.SessionConfiguration;
 import com.rakestone.config.VenueConfiguration;
 import com.rakestone.gateway.allocation.PeerGroup;
 import com.rakestone.gateway.session.SessionEndpoints;
+import com.rakestone.gateway.state.HeapBudget;
 import com.rakestone.protocol.sbe.Role;
 import com.rakestone.replication.Membership;
 import com.rakestone.storage.ReplicaIdentity;
@@ -76,6 +78,10 @@ public record GatewayIdentity(ClusterConfiguration configuration, ClusterSecret 
 
     int getSessionCount() {
         return configuration.getSessionsOfGroup(groupId).size();
+    }
+
+    int countSharingGroups() {
+        return HeapBudget.countSharingGroups(new GroupCommands(configuration, groupId).buildTopology());
     }
 
     List<Integer> listFixSessionIds() {

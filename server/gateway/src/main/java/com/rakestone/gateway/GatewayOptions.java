@@ -41,6 +41,7 @@ public record GatewayOptions(
         long failureTimeoutNs = tuning.getFailureTimeout().toNanos();
         ReplicaOptions replica = new ReplicaOptions()
                 .memoryDurability(configuration.durability() == Durability.MEMORY)
+                .maxHeapBytes(Runtime.getRuntime().maxMemory())
                 .failureTimeoutNs(failureTimeoutNs)
                 .heartbeatIntervalNs(failureTimeoutNs / 10);
         StorageOptions storage = StorageOptions.defaults()

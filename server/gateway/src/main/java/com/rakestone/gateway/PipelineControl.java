@@ -47,6 +47,11 @@ final class PipelineControl implements GatewayControl {
     }
 
     @Override
+    public long getMinPeerHeapBytes() {
+        return replica.getMinPeerHeapBytes();
+    }
+
+    @Override
     public ReferenceSnapshot getReferenceData() {
         return channels.events().referenceData;
     }

@@ -40,6 +40,7 @@ record StatusCollector(
         VersionRange supportedVersions,
         HeapBudget heap,
         List<Integer> fixSessionIds,
+        int sharingGroupCount,
         Supplier<List<String>> hostAlarms) {
 
     private record EngineStatus(EngineSummary summary, int activeVersion, Capacities capacities) {}
@@ -131,7 +132,8 @@ record StatusCollector(
         heap.findShortage(
                         engineStatus.capacities(),
                         engineStatus.summary().sessions().size(),
-                        fixSessionIds.size())
+                        fixSessionIds.size(),
+                        sharingGroupCount)
                 .ifPresent(alarms::add);
         if (storage.isDiskSpaceLow()) {
             alarms.add("disk space is low: " + storage.getFreeDiskBytes() + " bytes are free");

@@ -7,6 +7,7 @@ import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
+import com.rakestone.engine.state.PositionCapacity;
 import com.rakestone.engine.state.StagingStatusTable;
 import com.rakestone.engine.state.StagingTable;
 import com.rakestone.engine.state.State;
@@ -148,6 +149,12 @@ public final class Staging {
                 state.positions.size(),
                 StagingStatusTable.NEW_POSITION_COUNT,
                 GroupTable.MAX_POSITIONS);
+        if (status.isSet(StagingStatusTable.NEW_POSITION_COUNT)) {
+            Validation.requireCapacity(
+                    "maxPositions, divided by the groups that share an account,",
+                    state.positions.size() + status.get(StagingStatusTable.NEW_POSITION_COUNT),
+                    PositionCapacity.findLowestCapacity(state));
+        }
     }
 
     private void requireCapacity(String capacityName, int currentCount, Column addedCount, Column capacity) {

@@ -1,7 +1,7 @@
 package com.rakestone.engine.admin;
 
-import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.NamedTable;
+import com.rakestone.engine.state.PositionCapacity;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.SlotTable;
 import com.rakestone.protocol.Names;
@@ -48,7 +48,8 @@ final class Validation {
     /** Returns the position, which is added if the capacity allows it: orders may have used it up since validation. */
     static int requirePosition(State state, int accountId, int symbolId) {
         if (state.positions.findRow(accountId, symbolId) == SlotTable.NO_ROW) {
-            requireCapacity("maxPositions", state.positions.size() + 1L, state.group.get(GroupTable.MAX_POSITIONS));
+            requireCapacity(
+                    "maxPositions", state.positions.size() + 1L, PositionCapacity.getCapacity(state, accountId));
         }
         return state.positions.findOrAddPosition(accountId, symbolId);
     }

@@ -16,6 +16,8 @@ import com.rakestone.engine.state.AnswerTable;
 import com.rakestone.engine.state.Candidate;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.OpenNotionalAnswerTable;
+import com.rakestone.engine.state.PositionCapacity;
+import com.rakestone.engine.state.State;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.sbe.AllocationKind;
 import com.rakestone.protocol.sbe.Reason;
@@ -25,6 +27,7 @@ import org.agrona.collections.Long2LongHashMap;
 
 /** Admits an order within this group's allocations. Otherwise it denies the order, or defers it and asks for more. */
 final class AllocationChecks implements SharedLimitChecks {
+    private final State state;
     private final GroupTable group;
     private final AllocationTable allocations;
     private final AnswerTable answers;
@@ -52,7 +55,8 @@ final class AllocationChecks implements SharedLimitChecks {
 
     AllocationChecks(AllocationContext shared, IntFunction<GroupRole> rolesByRow) {
         this.rolesByRow = rolesByRow;
-        group = shared.state().group;
+        state = shared.state();
+        group = state.group;
         allocations = shared.tables().allocations;
         answers = shared.tables().answers;
         capAnswers = shared.tables().openNotionalAnswers;
@@ -124,8 +128,8 @@ final class AllocationChecks implements SharedLimitChecks {
         if (fits && unused - requested >= allocations.get(watermarkRow, AllocationTable.LOW_WATERMARK)) {
             return true;
         }
-        if (row == NO_ROW && allocations.size() >= getRowCapacity()) {
-            return fits || outcome.deny(Reason.CAPACITY, getRowCapacity(), allocations.size(), 1);
+        if (row == NO_ROW && allocations.size() >= getRowCapacity(accountId)) {
+            return fits || outcome.deny(Reason.CAPACITY, getRowCapacity(accountId), allocations.size(), 1);
         }
         row = allocations.findOrAddAllocation(accountId, type, symbolId);
         if (fits) {
@@ -214,8 +218,8 @@ final class AllocationChecks implements SharedLimitChecks {
         return mailbox.isUnresponsive(accountGroups.getGroupId(accountId, AccountGroupTable.HOME_INDEX));
     }
 
-    private long getRowCapacity() {
-        return 2 * group.get(GroupTable.MAX_POSITIONS)
+    private long getRowCapacity(int accountId) {
+        return 2 * PositionCapacity.getCapacity(state, accountId)
                 + AllocationTable.TYPES.size() * group.get(GroupTable.MAX_ACCOUNTS);
     }
 

@@ -8,9 +8,11 @@ import static com.rakestone.engine.table.SlotTable.NO_ROW;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.AllocationTable;
 import com.rakestone.engine.state.HolderTable;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.sbe.AllocationKind;
 import java.util.concurrent.TimeUnit;
+import org.agrona.BitUtil;
 
 /**
  * Keeps the members frozen while the home group has a deficit. Withdrawing their unused allocation would not be enough:
@@ -19,6 +21,9 @@ import java.util.concurrent.TimeUnit;
 final class Deficits {
     /** How often a lasting deficit starts another round, to learn whether the members' usage has fallen. */
     private static final long POLL_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+
+    /** Beyond this many deficits the interval grows, which bounds the messages of an idle cluster. */
+    private static final int MAX_POLLS_PER_INTERVAL = 256;
 
     private final AllocationContext shared;
     private final AllocationTable allocations;
@@ -79,10 +84,25 @@ final class Deficits {
             setOverLimit(row, exceedsOwnLimit(row));
         }
         long nowNs = shared.entry().journalTimeNs;
-        if (round == 0 || nowNs - allocations.get(row, CUT_ROUND_TIME_NS) >= POLL_INTERVAL_NS) {
+        if (round == 0 || isPollDue(row, nowNs)) {
             allocations.set(row, CUT_ROUND, transfers.startRound(row));
             allocations.set(row, CUT_ROUND_TIME_NS, nowNs);
         }
+    }
+
+    private boolean isPollDue(int row, long nowNs) {
+        long pollTimeNs = allocations.get(row, CUT_ROUND_TIME_NS);
+        if (nowNs - pollTimeNs < POLL_INTERVAL_NS) {
+            return false;
+        }
+        int deficitCount = shared.tables().unsettled.size();
+        if (deficitCount <= MAX_POLLS_PER_INTERVAL || !shared.state().group.isActive(Rule.PACED_DEFICIT_POLLS)) {
+            return true;
+        }
+        // Each row has its own phase, so that the deficits of one cut are not polled in a burst.
+        int slotCount = BitUtil.findNextPositivePowerOfTwo(deficitCount);
+        long slotNs = POLL_INTERVAL_NS / MAX_POLLS_PER_INTERVAL;
+        return (nowNs / slotNs + row) / slotCount != (pollTimeNs / slotNs + row) / slotCount;
     }
 
     /** The reduce-only mode and the firm's limit cause deficits too. */

@@ -8,6 +8,7 @@ import static com.rakestone.engine.table.SlotTable.NO_ROW;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.Candidate;
 import com.rakestone.engine.state.GroupTable;
+import com.rakestone.engine.state.PositionCapacity;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
@@ -125,7 +126,7 @@ public final class AdmissionChecks {
                                 state.strategies.get(candidate.strategyId, StrategyTable.OPEN_ORDER_COUNT)))
                 && (candidate.position != NO_ROW
                         || checkShare(
-                                group.get(GroupTable.MAX_POSITIONS),
+                                PositionCapacity.getCapacity(state, candidate.accountId),
                                 state.positions.size(),
                                 state.strategies.get(candidate.strategyId, StrategyTable.ADDED_POSITION_COUNT)))
                 && (!CapacityShares.isScarce(maxRate, rate)

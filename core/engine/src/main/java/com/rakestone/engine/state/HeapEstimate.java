@@ -15,9 +15,16 @@ public final class HeapEstimate {
     /**
      * Returns the size of the full tables, plus that of the largest once more. The second copy covers whichever occurs:
      * a table that grows, the rows that a snapshot preserves, or the state images of all open orders.
+     * It also covers the allocations of {@link PositionCapacity#MIN_HOLDER_COUNT} holders.
+     *
+     * @param sharingGroupCount the most groups that an account spans
      */
     public static long computePeakBytes(
-            Capacities preallocation, Capacities capacities, int sessionCount, int sequencedSessionCount) {
+            Capacities preallocation,
+            Capacities capacities,
+            int sessionCount,
+            int sequencedSessionCount,
+            int sharingGroupCount) {
         long[] initialSizes = computeTableSizes(preallocation, State.PREALLOCATED_SESSION_COUNT);
         long[] fullSizes = computeTableSizes(capacities, sessionCount);
         long totalSize = 0;
@@ -27,7 +34,18 @@ public final class HeapEstimate {
             totalSize += fullSizes[index] > initialSizes[index] ? fullSizes[index] * 3 / 2 : initialSizes[index];
             largestSize = Math.max(largestSize, fullSizes[index]);
         }
-        return totalSize + largestSize + computeSessionLayerSize(sequencedSessionCount) * 3 / 2;
+        return totalSize
+                + addAllocations(largestSize, capacities, sharingGroupCount)
+                + computeSessionLayerSize(sequencedSessionCount) * 3 / 2;
+    }
+
+    /** Each position counts with a deficit: a holder, and an unconfirmed freeze and recall, for each group. */
+    private static long addAllocations(long secondCopySize, Capacities capacities, int groupCount) {
+        long holderCount = groupCount > 1 ? PositionCapacity.countHolders(capacities.maxPositions(), groupCount) : 0;
+        long coveredCount = Math.min(holderCount, PositionCapacity.MIN_HOLDER_COUNT);
+        // The home group gets no messages, which leaves space for the allocation's own rows.
+        long holderSize = SAMPLE.shared.holders.getBytesPerRow() + 2 * SAMPLE.shared.outbox.getBytesPerRow();
+        return Math.max(secondCopySize, coveredCount * holderSize) + 2 * (holderCount - coveredCount) * holderSize;
     }
 
     /** These tables are not preallocated. Each session counts with a full window of unanswered requests. */

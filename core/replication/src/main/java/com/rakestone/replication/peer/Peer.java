@@ -33,6 +33,8 @@ public final class Peer {
 
     public boolean hasDigestMismatch;
     public long addressHash;
+    /** Outlives the connection, because a paused peer returns with this heap. A build before 0.4.0 reports none. */
+    public volatile long maxHeapBytes = Long.MAX_VALUE;
 
     /** The peer's synced member table, or null until it has arrived. */
     public @Nullable MemberTable members;

@@ -219,10 +219,14 @@ public final class PeerWriter {
     }
 
     public void sendControlFrame(MessageEncoderFlyweight message) {
+        sendControlFrame(message, message.sbeBlockLength());
+    }
+
+    /** {@code length} includes the bytes that follow {@code message} in its buffer. */
+    public void sendControlFrame(MessageEncoderFlyweight message, int length) {
         Connection connection = peer.getConnection();
         if (connection != null
-                && !connection.offer(
-                        message.sbeTemplateId(), message.buffer(), message.offset(), message.sbeBlockLength())) {
+                && !connection.offer(message.sbeTemplateId(), message.buffer(), message.offset(), length)) {
             connection.close("the send buffer is full");
         }
     }

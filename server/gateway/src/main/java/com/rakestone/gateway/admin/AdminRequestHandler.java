@@ -15,6 +15,7 @@ import com.rakestone.engine.api.KeyIdentity;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.gateway.pipeline.TaskQueue;
 import com.rakestone.gateway.recovery.Finding;
+import com.rakestone.gateway.state.HeapBudget;
 import com.rakestone.protocol.Versions;
 import com.rakestone.replication.CommandReply;
 import java.util.List;
@@ -165,13 +166,20 @@ final class AdminRequestHandler {
         if (command instanceof Command.QueryTopologyChange query) {
             return findHeapShortage(new Command.ApplyTopology(query.topology()));
         }
-        return command instanceof Command.ApplyTopology apply
-                ? options.heap()
-                        .findShortage(
-                                apply.topology().capacities(),
-                                apply.topology().sessions().size(),
-                                countFixSessions(apply.topology()))
-                : Optional.empty();
+        if (!(command instanceof Command.ApplyTopology apply)) {
+            return Optional.empty();
+        }
+        return findHeapShortage(options.heap(), apply.topology())
+                .or(() -> findHeapShortage(options.heap().limitHeap(control.getMinPeerHeapBytes()), apply.topology())
+                        .map(shortage -> "on a standby of group " + options.groupId() + ", " + shortage));
+    }
+
+    private static Optional<String> findHeapShortage(HeapBudget heap, Topology topology) {
+        return heap.findShortage(
+                topology.capacities(),
+                topology.sessions().size(),
+                countFixSessions(topology),
+                HeapBudget.countSharingGroups(topology));
     }
 
     private static int countFixSessions(Topology topology) {

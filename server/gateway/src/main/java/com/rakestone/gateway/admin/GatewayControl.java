@@ -24,6 +24,9 @@ public interface GatewayControl {
      */
     long getPrimaryEpoch();
 
+    /** Returns the smallest heap that a peer last reported, or {@link Long#MAX_VALUE}. */
+    long getMinPeerHeapBytes();
+
     /** Returns the engine's reference data, at least as recent as the last returned epoch and command result. */
     ReferenceSnapshot getReferenceData();
 

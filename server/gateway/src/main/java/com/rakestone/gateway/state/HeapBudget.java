@@ -2,6 +2,7 @@ package com.rakestone.gateway.state;
 
 import com.rakestone.engine.Engine;
 import com.rakestone.engine.api.Capacities;
+import com.rakestone.engine.api.Topology;
 import java.util.Optional;
 
 /**
@@ -18,10 +19,25 @@ public record HeapBudget(Capacities preallocation, long maxHeapBytes) {
     /** For gateways that share a JVM and stay far below their capacities, such as simulated ones. */
     public static final HeapBudget UNCHECKED = new HeapBudget(Capacities.MINIMAL, Long.MAX_VALUE);
 
+    /** Returns the budget of a replica with the same preallocation and at most {@code heapBytes}. */
+    public HeapBudget limitHeap(long heapBytes) {
+        return new HeapBudget(preallocation, Math.min(maxHeapBytes, heapBytes));
+    }
+
+    /** Returns the most groups that an account spans, or 0. */
+    public static int countSharingGroups(Topology topology) {
+        return topology.sharing().accounts().stream()
+                .mapToInt(account -> account.groupIds().size())
+                .max()
+                .orElse(0);
+    }
+
     /** Returns a message unless a group with {@code sessionCount} venue sessions can fill {@code capacities}. */
-    public Optional<String> findShortage(Capacities capacities, int sessionCount, int fixSessionCount) {
-        long requiredBytes =
-                RESERVED_BYTES + Engine.estimatePeakHeapBytes(preallocation, capacities, sessionCount, fixSessionCount);
+    public Optional<String> findShortage(
+            Capacities capacities, int sessionCount, int fixSessionCount, int sharingGroupCount) {
+        long requiredBytes = RESERVED_BYTES
+                + Engine.estimatePeakHeapBytes(
+                        preallocation, capacities, sessionCount, fixSessionCount, sharingGroupCount);
         if (requiredBytes <= maxHeapBytes) {
             return Optional.empty();
         }

@@ -56,6 +56,22 @@ class AdminAgentTest {
     }
 
     @Test
+    void capacitiesBeyondTheHeapOfAStandbyAreRefused() {
+        gateway.minPeerHeapBytes = 1000L << 20;
+
+        AdminReply reply = operator.executeCommand(new Command.ApplyTopology(new Topology(
+                Topology.RULES_VERSION,
+                Capacities.DEFAULTS,
+                List.of(),
+                List.of(),
+                List.of(),
+                Topology.Sharing.SINGLE_GROUP)));
+
+        assertThat(reply.outcome()).isEqualTo(Outcome.REFUSED);
+        assertThat(reply.message()).contains("on a standby", "1000 MiB");
+    }
+
+    @Test
     void capacitiesBeyondTheHeapAreRefusedWithoutBeingJournaled() {
         long appliedIndex = gateway.engine.getAppliedIndex();
         Capacities capacities = new Capacities(Capacities.MAX_VALUE, 64, 4, 4, 4, 16, 64, 16, 500);

@@ -38,6 +38,7 @@ final class FakeGateway implements GatewayControl, DecodedOutput {
     final Engine engine;
     final List<String> replicaCalls = new ArrayList<>();
     String lastEntry = "";
+    long minPeerHeapBytes = Long.MAX_VALUE;
     CommandReply replicaReply = new CommandReply(true, "accepted");
     private final Queue<byte[]> entries = new ArrayDeque<>();
     private final Queue<CommandResult> results = new ArrayDeque<>();
@@ -86,6 +87,11 @@ final class FakeGateway implements GatewayControl, DecodedOutput {
     @Override
     public long getPrimaryEpoch() {
         return primaryEpoch;
+    }
+
+    @Override
+    public long getMinPeerHeapBytes() {
+        return minPeerHeapBytes;
     }
 
     @Override

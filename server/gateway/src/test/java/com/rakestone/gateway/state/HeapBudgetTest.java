@@ -16,25 +16,36 @@ class HeapBudgetTest {
     void defaultCapacitiesFitTheDefaultHeapWithAnySessionCount() {
         HeapBudget budget = new HeapBudget(Capacities.DEFAULTS, 1600L << 20);
 
-        assertThat(budget.findShortage(Capacities.DEFAULTS, 65_535, 0)).isEmpty();
+        assertThat(budget.findShortage(Capacities.DEFAULTS, 65_535, 0, 0)).isEmpty();
     }
 
     @Test
     void fixSessionsNeedFurtherHeap() {
         HeapBudget budget = new HeapBudget(Capacities.DEFAULTS, 1664L << 20);
 
-        assertThat(budget.findShortage(Capacities.DEFAULTS, 100, 40)).isEmpty();
-        assertThat(budget.findShortage(Capacities.DEFAULTS, 100, 100)).isPresent();
+        assertThat(budget.findShortage(Capacities.DEFAULTS, 100, 40, 0)).isEmpty();
+        assertThat(budget.findShortage(Capacities.DEFAULTS, 100, 100, 0)).isPresent();
+    }
+
+    @Test
+    void sharedAccountsFitTheDefaultHeapOnlyWithTheDefaultPositions() {
+        Capacities manyPositions = new Capacities(64, 64, 4, 4, 4, 4_000_000, 64, 16, 500);
+        HeapBudget budget = new HeapBudget(manyPositions, 1664L << 20);
+
+        assertThat(new HeapBudget(Capacities.DEFAULTS, 1664L << 20).findShortage(Capacities.DEFAULTS, 4, 4, 8))
+                .isEmpty();
+        assertThat(budget.findShortage(manyPositions, 4, 0, 0)).isEmpty();
+        assertThat(budget.findShortage(manyPositions, 4, 0, 4)).isPresent();
     }
 
     @Test
     void growingATableNeedsMoreHeapThanPreallocatingIt() {
         long heapBytes = 3456L << 20;
 
-        assertThat(new HeapBudget(MANY_ORDERS, heapBytes).findShortage(MANY_ORDERS, 4, 0))
+        assertThat(new HeapBudget(MANY_ORDERS, heapBytes).findShortage(MANY_ORDERS, 4, 0, 0))
                 .isEmpty();
         assertThat(new HeapBudget(Capacities.MINIMAL, heapBytes)
-                        .findShortage(MANY_ORDERS, 4, 0)
+                        .findShortage(MANY_ORDERS, 4, 0, 0)
                         .orElseThrow())
                 .contains("this gateway has 3456 MiB");
     }
@@ -42,7 +53,7 @@ class HeapBudgetTest {
     @Test
     void estimateCoversWhatTheTablesAllocate() {
         Capacities capacities = new Capacities(100_000, 100_000, 1_000, 5_000, 200, 50_000, 150_000, 10_000, 500);
-        long estimatedBytes = Engine.estimatePeakHeapBytes(capacities, capacities, 4, 0);
+        long estimatedBytes = Engine.estimatePeakHeapBytes(capacities, capacities, 4, 0, 0);
         ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
         long startBytes = threads.getCurrentThreadAllocatedBytes();
 

@@ -1,0 +1,19 @@
+# A limit cut over 960,000 shared positions exhausted the home group's heap
+
+**Found by:** independent testing of limits and allocations.
+
+**Symptom:** In `per-venue`, setting the firm's open notional stopped all three replicas of the home group, and again after a restart.
+
+**Cause:** Each position in deficit gets an allocation row, a holder for each group and two messages for each member: about 1.2 KB with four
+groups. Nothing bounded them or counted them in the heap estimate.
+
+**Fix:** With version 4, the position capacity of a shared account is divided by its groups, at admission and in commands. So a cut itself
+is never refused. The estimate counts those rows.
+
+**Rejected:** Counting every row in full: no `per-venue` gateway would start with the default heap. Omitting the rows of symbols that no
+member holds: a member's short position is negative long usage, so every later grant would need a freeze of the other side first.
+
+**Cost:** 250,000 positions for four groups by default, instead of 1,000,000. The first million holders share the estimate's second copy of
+the largest table. A journal of version 3 with such a cut still needs a larger heap, because its rows are replicated state.
+
+**Test:** `SharedMemoryBoundsTest` and `HeapBudgetTest`.
