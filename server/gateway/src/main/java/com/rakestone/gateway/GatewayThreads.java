@@ -80,6 +80,8 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
         if (!tuning.getSpinDuration().isZero()) {
             allAgents.add(enableMerging(monitor));
         }
+        // A stage that has neither a wakeup nor a transport has no worker yet.
+        allAgents.forEach(agent -> getWorker(agent.stage(), agent.instanceIndex()));
         Map<String, Agent> pinningAgents = createPinningAgents(channels);
         workers.forEach((name, worker) -> {
             Stream<Agent> stageAgents = allAgents.stream()
