@@ -129,7 +129,6 @@ The session layer's tables count as 24 MiB, plus 1.3 MiB for each session. The d
 - Once that table has evicted a row, an unknown fill or bust with PossResend is booked, and raises `RECONCILIATION_NEEDED`. An old one that the venue
   repeats without a flag, against the documented requirement, is booked twice.
 - While a venue confirms nothing, only the last 16,384 slots keep a session message. Earlier ones become gap fills.
-- If a venue rejects a cancel as unknown and then accepts its order, against the documented requirement, that is a venue break, and an operator must cancel the order at the venue.
 - Where ExecIDs repeat within one session, day, side and symbol, a bust or correction takes the terms of the latest fill with that ID. If the venue
   also repeats the earlier fill under a new MsgSeqNum, it is booked twice. Both break the documented requirement of unique ExecIDs.
 

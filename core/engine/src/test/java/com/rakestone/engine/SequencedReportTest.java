@@ -186,8 +186,9 @@ class SequencedReportTest {
     void filledOrderWithALostReplaceDoesNotExpireAtTheClose() {
         fixture.replaceOrder(buy(2, 30, 20), 1);
         link.receiveExecution(FILLED, 1, 71, 0, 10);
-        fixture.applyCommand(new Command.CloseDay());
         expireRequests();
+        fixture.applyCommand(new Command.CloseDay());
+        link.fireTimer(0);
         assertEvents(link.receive(CANCEL_REJECTED, 1, Reason.TOO_LATE), "REPLACE_REJECTED 2 UNANSWERED_REQUEST");
         assertThat(getWorkingNotional()).isZero();
     }

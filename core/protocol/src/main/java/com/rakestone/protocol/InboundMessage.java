@@ -147,6 +147,42 @@ public final class InboundMessage {
                 || (type == InboundType.STATUS && hasOrderState);
     }
 
+    /** Returns whether {@link #orderStatus} says that the order can still fill. */
+    public boolean hasOpenStatus() {
+        return switch (orderStatus) {
+            case PENDING_NEW, WORKING, PENDING_CANCEL, PENDING_REPLACE -> true;
+            default -> false;
+        };
+    }
+
+    /** Rejected does not count, because some venues put it in every reject of a cancel. */
+    public boolean hasFinishedStatus() {
+        return switch (orderStatus) {
+            case FILLED, CANCELED, EXPIRED -> true;
+            default -> false;
+        };
+    }
+
+    /** Returns whether both the status and the quantity say that the order can still fill. */
+    public boolean hasWorkingQuantity() {
+        return hasOpenStatus() && leavesQuantity > 0;
+    }
+
+    /** Returns whether the venue made this report before its order had fills of {@code filledQuantity}. */
+    public boolean precedesFills(long filledQuantity) {
+        return cumulativeQuantity != ABSENT && cumulativeQuantity < filledQuantity;
+    }
+
+    /** Returns whether a cancel reject says that the venue has no such open order, and its status does not deny that. */
+    public boolean claimsOrderEnd() {
+        return !hasOpenStatus() && (hasFinishedStatus() || reason == Reason.UNKNOWN_ORDER || reason == Reason.TOO_LATE);
+    }
+
+    /** As {@link #claimsOrderEnd}, but "too late" needs a status, because it also describes an order in an auction. */
+    public boolean provesOrderEnd() {
+        return claimsOrderEnd() && !(reason == Reason.TOO_LATE && orderStatus == VenueOrderStatus.REJECTED);
+    }
+
     public boolean isExecution() {
         return type == InboundType.FILLED || type == InboundType.BUSTED || type == InboundType.CORRECTED;
     }

@@ -139,6 +139,12 @@ public enum Rule {
     // Version 4: order reports and cancels.
     /** A sequenced session's report is journaled with both of its IDs, and with the order's state at the venue. */
     ORDER_STATE_ENTRIES(Versions.V4),
+    /** A cancel of the gateway lasts until its order ends, with backoff. Only the venue's proof in a reject ends it. */
+    PERSISTENT_CANCELS(Versions.V4),
+    /** Each report is compared with its order, and a contradiction keeps the larger exposure. */
+    ORDER_STATE_CHECKS(Versions.V4),
+    /** A detached session's orders count as unconfirmed after a kill, and follow a rise of a band or a valuation. */
+    DETACHED_ORDER_TRACKING(Versions.V4),
 
     // Version 4: FIX sessions.
 

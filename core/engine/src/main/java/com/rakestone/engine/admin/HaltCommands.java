@@ -10,9 +10,11 @@ import com.rakestone.engine.state.HaltTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.SlotTable;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.CommandEntryDecoder;
 import com.rakestone.protocol.sbe.HaltScope;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Halt, kill and resume, and the query for what a kill has left open. */
 final class HaltCommands {
@@ -61,8 +63,16 @@ final class HaltCommands {
         int orderCount = state.orderScopes.countOpenOrders(entry.scope(), targetId);
         int[] sample = new int[Math.min(orderCount, OpenOrders.MAX_SAMPLE_SIZE)];
         state.orderScopes.findOpenOrders(entry.scope(), targetId, SlotTable.NO_ROW, sample);
+        Stream<ResultData.OpenOrder> openOrders = IntStream.of(sample).mapToObj(this::describeOrder);
+        if (!state.group.isActive(Rule.DETACHED_ORDER_TRACKING)) {
+            return new OpenOrders(orderCount, openOrders.toList());
+        }
+        DetachedOrderQuery detached = new DetachedOrderQuery(state, entry.scope(), targetId);
         return new OpenOrders(
-                orderCount, IntStream.of(sample).mapToObj(this::describeOrder).toList());
+                orderCount + detached.countOrders(),
+                Stream.concat(openOrders, detached.streamOrders())
+                        .limit(OpenOrders.MAX_SAMPLE_SIZE)
+                        .toList());
     }
 
     private int storeHalt(CommandEntryDecoder entry, Attribution attribution) {

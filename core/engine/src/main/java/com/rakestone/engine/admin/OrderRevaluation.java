@@ -11,6 +11,7 @@ import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.SymbolTable;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.reference.Valuation;
 import com.rakestone.protocol.sbe.HaltScope;
 import java.util.BitSet;
@@ -42,6 +43,9 @@ final class OrderRevaluation {
     void startRevaluation(long[] sellPrices, long[] buyFactors) {
         if (mayOverflow(sellPrices, buyFactors)) {
             validateNotionals(sellPrices, buyFactors);
+        }
+        if (state.group.isActive(Rule.DETACHED_ORDER_TRACKING)) {
+            new CarriedRevaluation(state, sellPrices, buyFactors).revalueRows();
         }
         for (int symbolId = 0; symbolId < sellPrices.length; symbolId++) {
             if (sellPrices[symbolId] != 0) {

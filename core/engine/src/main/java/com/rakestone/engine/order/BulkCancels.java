@@ -56,6 +56,9 @@ public final class BulkCancels {
     /** Takes the first step. It replaces an unfinished bulk cancel of the strategy, whose reason version 2 keeps. */
     public void startCancel(int strategyId, Reason reason) {
         boolean wasPending = isPending(strategyId);
+        if (group.isActive(Rule.PERSISTENT_CANCELS)) {
+            strategies.set(strategyId, StrategyTable.LAST_BULK_CANCEL_REASON, reason.value());
+        }
         if (group.isActive(Rule.CONCURRENT_BULK_CANCEL)) {
             strategies.set(strategyId, BULK_CANCEL_REASON, reason.value());
             strategies.add(strategyId, BULK_CANCEL_NUMBER, 1);
@@ -90,7 +93,8 @@ public final class BulkCancels {
         if (reason == Reason.NONE) {
             return CancelableOrderIndex.SKIPPED;
         }
-        return lifecycle.tryCancelOrder(order, reason) ? cost : 0;
+        // The index is not replicated, so replicas visit different orders with a pending cancel, and must change none.
+        return orders.isCancelable(order) && lifecycle.tryCancelOrder(order, reason) ? cost : 0;
     }
 
     private void takeStep(int strategyId, IntUnaryOperator cancelAction) {

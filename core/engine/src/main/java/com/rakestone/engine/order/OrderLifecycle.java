@@ -10,6 +10,7 @@ import com.rakestone.engine.risk.Amounts;
 import com.rakestone.engine.risk.Exposure;
 import com.rakestone.engine.state.Candidate;
 import com.rakestone.engine.state.GroupTable;
+import com.rakestone.engine.state.OrderExtensionTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.RequestTable;
 import com.rakestone.engine.state.SessionTable;
@@ -103,6 +104,10 @@ public final class OrderLifecycle {
     /** Releases the filled part of an open order's reservation, and finishes the order if nothing remains. */
     public void fillOrder(int order, long quantity) {
         images.preserveOrder(order);
+        if (orders.isDisputed(order)) {
+            long remainingQuantity = Math.max(0, orders.get(order, OrderTable.RESERVED_QUANTITY) - quantity);
+            setReservation(order, remainingQuantity, orders.get(order, OrderTable.VALUATION_PRICE));
+        }
         orders.setFilledQuantity(order, Amounts.addSaturated(orders.getFilledQuantity(order), quantity));
         refreshOrder(order);
     }
@@ -125,6 +130,9 @@ public final class OrderLifecycle {
 
     /** The order must be cancelable. {@code clientOrderId} is 0 for a cancel that the gateway makes itself. */
     public void queueCancel(int order, long clientOrderId, Reason reason) {
+        if (clientOrderId != 0 && hasPersistentCancels(order)) {
+            recordFirstBulkCancel(order);
+        }
         killCancelCount += reason == Reason.KILL_SWITCH ? 1 : 0;
         orders.addPendingCancel(order, reason.value());
         queueRequest(order, RequestTable.CANCEL, clientOrderId);
@@ -151,13 +159,70 @@ public final class OrderLifecycle {
         return killCancelCount;
     }
 
-    /** Queues a cancel that the gateway makes itself. Returns false if the order is finished or already has one. */
+    /**
+     * Queues a cancel that the gateway makes itself. Returns false if the order is finished or already has one. If that
+     * is the strategy's, which the venue may refuse, {@link #getCancelIntent} keeps {@code reason}.
+     */
     public boolean tryCancelOrder(int order, Reason reason) {
         boolean isCancelable = orders.isCancelable(order);
         if (isCancelable) {
             queueCancel(order, 0, reason);
+        } else if (orders.isSet(order, OrderTable.IS_OPEN)
+                && orders.getCancelReason(order) == Reason.CANCEL_REQUESTED
+                && hasPersistentCancels(order)
+                && getCancelIntent(order) == Reason.NONE) {
+            orders.addExtension(order);
+            orders.extensions.set(order, OrderExtensionTable.CANCEL_INTENT, reason.value());
         }
         return isCancelable;
+    }
+
+    /** Returns why an order must end even if the venue refuses its strategy's pending cancel, or NONE. */
+    public Reason getCancelIntent(int order) {
+        long reasonCode = orders.extensions.get(orders.getExtension(order), OrderExtensionTable.CANCEL_INTENT);
+        int strategyId = orders.getInt(order, OrderTable.STRATEGY_ID);
+        if (reasonCode == 0 && isCoveredByLatestBulkCancel(strategyId, order)) {
+            reasonCode = strategies.get(strategyId, StrategyTable.LAST_BULK_CANCEL_REASON);
+        }
+        return Reason.get((short) reasonCode);
+    }
+
+    /** Only the venue of a sequenced session can refuse the cancel of an open order. */
+    private boolean hasPersistentCancels(int order) {
+        return state.sessions.isSequenced(orders.getInt(order, OrderTable.SESSION_ID))
+                && group.isActive(Rule.PERSISTENT_CANCELS);
+    }
+
+    /** A bulk cancel passes over an order with a pending cancel, so the order records which ones cover it. */
+    private void recordFirstBulkCancel(int order) {
+        int strategyId = orders.getInt(order, OrderTable.STRATEGY_ID);
+        if (!strategies.hasBulkCancel(strategyId)) {
+            orders.setFirstBulkCancelNumber(order, 1 + strategies.get(strategyId, StrategyTable.BULK_CANCEL_NUMBER));
+        }
+    }
+
+    private boolean isCoveredByLatestBulkCancel(int strategyId, int order) {
+        return orders.getFirstBulkCancelNumber(order) <= strategies.get(strategyId, StrategyTable.BULK_CANCEL_NUMBER);
+    }
+
+    /**
+     * Reserves at least {@code quantity} at {@code price} until the open order fills or ends. Terms that would overflow
+     * the working notional are not reserved.
+     */
+    public void disputeOrder(int order, long quantity, long price) {
+        orders.addExtension(order);
+        orders.extensions.setFlag(order, OrderExtensionTable.IS_DISPUTED, true);
+        long buyValue = orders.isSell(order)
+                ? 0
+                : state.symbols.convertPrice(state.getSymbolId(order), SymbolTable.BUY_FACTOR, price);
+        long valuationPrice = Math.max(buyValue, orders.get(order, OrderTable.VALUATION_PRICE));
+        long reservedQuantity = Math.max(quantity, orders.get(order, OrderTable.RESERVED_QUANTITY));
+        int accountId = orders.getInt(order, OrderTable.ACCOUNT_ID);
+        if (exposure.canAddReservation(accountId, reservedQuantity, valuationPrice)) {
+            setReservation(order, reservedQuantity, valuationPrice);
+            exposure.reviewPosition(orders.getInt(order, OrderTable.POSITION));
+            exposure.reviewAccount(accountId);
+        }
     }
 
     /** The order must have a pending cancel. */
@@ -256,6 +321,9 @@ public final class OrderLifecycle {
 
     /** Reserves the largest remaining quantity at the highest valuation price among the versions of an open order. */
     private void updateReservation(int order) {
+        if (orders.isDisputed(order)) {
+            return;
+        }
         long quantity = orders.get(order, OrderTable.QUANTITY);
         if (orders.getPendingReplaceCount(order) > 0) {
             quantity = Math.max(quantity, state.replaceChainIndex.pending.getMaxQuantity(order));

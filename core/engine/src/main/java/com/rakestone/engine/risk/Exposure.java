@@ -70,6 +70,12 @@ public final class Exposure {
         return addSaturated(workingQuantity, PositionTable.NET_QUANTITY.get(words, offset) * (sellMask | 1));
     }
 
+    /** Returns whether the account's working notional can take {@code quantity} at {@code valuationPrice}. */
+    public boolean canAddReservation(int accountId, long quantity, long valuationPrice) {
+        long notional = Amounts.multiplySaturated(quantity, valuationPrice);
+        return addSaturated(accounts.get(accountId, WORKING_NOTIONAL), notional) != Amounts.SATURATED;
+    }
+
     /** Changes the working totals. The caller has checked that an increase does not overflow the working notional. */
     public void addReservation(int accountId, int position, long attributes, long quantity, long notional) {
         accounts.addWorkingNotional(accountId, notional);

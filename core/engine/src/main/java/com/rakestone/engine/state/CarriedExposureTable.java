@@ -16,6 +16,9 @@ public final class CarriedExposureTable extends KeyedTable {
     public static final Column QUANTITY = LAYOUT.addLong("quantity");
     public static final Column NOTIONAL = LAYOUT.addLong("notional");
 
+    /** The factor to which a revaluation has raised NOTIONAL; 0 if none has since an order was added. */
+    public static final Column FACTOR = LAYOUT.addLong("factor");
+
     CarriedExposureTable() {
         super(LAYOUT, 0);
     }

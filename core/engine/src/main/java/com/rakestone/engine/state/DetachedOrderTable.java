@@ -16,9 +16,9 @@ public final class DetachedOrderTable extends KeyedTable {
 
     public static final Column SESSION_ID = LAYOUT.addBits("session_id", Short.SIZE);
     public static final Column TRADING_DAY = LAYOUT.addBits("trading_day", Integer.SIZE);
-    private static final Column ACCOUNT_ID = LAYOUT.addRowNumber("account_id");
-    private static final Column QUANTITY = LAYOUT.addLong("quantity");
-    private static final Column ATTRIBUTES = LAYOUT.addLong("attributes");
+    public static final Column ACCOUNT_ID = LAYOUT.addRowNumber("account_id");
+    public static final Column QUANTITY = LAYOUT.addLong("quantity");
+    public static final Column ATTRIBUTES = LAYOUT.addLong("attributes");
 
     /** The slot of the latest cancel; 0 if a cancel is due. */
     public static final Column SLOT = LAYOUT.addLong("slot");
@@ -37,6 +37,14 @@ public final class DetachedOrderTable extends KeyedTable {
         set(row, ACCOUNT_ID, orders.get(order, OrderTable.ACCOUNT_ID));
         set(row, QUANTITY, orders.get(order, OrderTable.QUANTITY));
         set(row, ATTRIBUTES, orders.get(order, OrderTable.ATTRIBUTES));
+    }
+
+    /** Adds an order that the venue reports as open after its end. The caller sets its terms. */
+    public int addReopenedOrder(int sessionId, int strategyId, int tradingDay, long clientOrderId) {
+        int row = findOrInsertRow(strategyId, computeKey(tradingDay, clientOrderId));
+        set(row, SESSION_ID, sessionId);
+        set(row, TRADING_DAY, tradingDay);
+        return row;
     }
 
     public int findOrder(int strategyId, int tradingDay, long clientOrderId) {

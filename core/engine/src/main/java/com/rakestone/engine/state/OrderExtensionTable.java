@@ -24,6 +24,12 @@ public final class OrderExtensionTable extends RowTable {
     /** The first of its strategy's bulk cancels that covers the order; 0 if all do. */
     static final Column FIRST_BULK_CANCEL_NUMBER = LAYOUT.addLong("first_bulk_cancel_number");
 
+    /** The reason of the gateway's cancel that follows if the venue refuses the strategy's pending one; otherwise 0. */
+    public static final Column CANCEL_INTENT = LAYOUT.addBits("cancel_intent", Byte.SIZE);
+
+    /** A report has contradicted the order, so only a fill lowers its reservation before it ends. */
+    public static final Column IS_DISPUTED = LAYOUT.addFlag("is_disputed");
+
     /** Set only between the load of a format 8 snapshot and {@link OrderTable#migrateFormat8Order}. */
     static final Column IS_SELL = LAYOUT.addFlag("is_sell");
 
@@ -42,6 +48,8 @@ public final class OrderExtensionTable extends RowTable {
                 CURRENT_ID.set(words, offset, 0)
                         + FILLED_QUANTITY.set(words, offset, 0)
                         + FIRST_BULK_CANCEL_NUMBER.set(words, offset, 0)
+                        + CANCEL_INTENT.set(words, offset, 0)
+                        + IS_DISPUTED.set(words, offset, 0)
                         + SETTLED_ALIASES.set(words, offset, 0));
     }
 }

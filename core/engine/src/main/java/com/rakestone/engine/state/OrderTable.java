@@ -200,6 +200,10 @@ public final class OrderTable extends KeyedTable {
         return isSet(order, IS_OPEN) && !isSet(order, CANCEL_REASON);
     }
 
+    public boolean isDisputed(int order) {
+        return extensions.isSet(getExtension(order), OrderExtensionTable.IS_DISPUTED);
+    }
+
     public long getOpenQuantity(int order) {
         return Math.max(0, get(order, QUANTITY) - getFilledQuantity(order));
     }

@@ -15,17 +15,28 @@ public final class SentRequestTable extends KeyedTable {
     /** The kind of the row of an order that has ended because the venue did not know it. It stays until the next day. */
     private static final int ABSENT_ORDER = 5;
 
+    /** The kind of the row that has, as its PREVIOUS_ID, the net change of an order's fills by busts and corrections. */
+    private static final int FILL_ADJUSTMENT = 6;
+
     static final int MAX_SIZE_FOR_ABSENT_ORDERS = 1 << 17;
 
     private static final RowLayout LAYOUT = createKeyedLayout();
     private static final Column SESSION_ID = LAYOUT.addBits("session_id", Short.SIZE);
 
-    /** The venue has reported the new order as pending. */
+    /** The venue has reported the new order or the replace as pending. */
     public static final Column HAS_REPORT = LAYOUT.addFlag("has_report");
     /** The request was gap-filled or has timed out, so the venue probably lacks it. */
     public static final Column IS_PRESUMED_LOST = LAYOUT.addFlag("is_presumed_lost");
     /** The cancel followed a replace that was unanswered. */
     public static final Column FOLLOWS_REPLACE = LAYOUT.addFlag("follows_replace");
+    /** The venue has rejected the cancel's last slot. */
+    public static final Column IS_REFUSED = LAYOUT.addFlag("is_refused");
+    /** The cancel's latest reject suggested that the order has ended. */
+    public static final Column HAS_END_CLAIM = LAYOUT.addFlag("has_end_claim");
+    /** The cancel's repetitions after a timeout, up to 7. */
+    public static final Column REPEAT_COUNT = LAYOUT.addBits("repeat_count", 3);
+    /** The report timeouts that the cancel's next repetition skips, up to 127. */
+    public static final Column BACKOFF_COUNT = LAYOUT.addBits("backoff_count", 7);
 
     public static final Column REQUEST_NUMBER = LAYOUT.addLong("request_number");
     /** 0 if the request has no slot in the current numbering, and yet may have been sent. */
@@ -93,6 +104,17 @@ public final class SentRequestTable extends KeyedTable {
 
     public boolean isAbsentOrder(int strategyId, long orderId) {
         return findRow(packOwner(ABSENT_ORDER, strategyId), orderId) != NO_ROW;
+    }
+
+    public void addFillAdjustment(int strategyId, long orderId, long quantity) {
+        if (size() < MAX_SIZE_FOR_ABSENT_ORDERS) {
+            add(findOrInsertRow(packOwner(FILL_ADJUSTMENT, strategyId), orderId), PREVIOUS_ID, quantity);
+        }
+    }
+
+    /** Returns what busts and corrections have added to the sum of an order's fills. */
+    public long getFillAdjustment(int strategyId, long orderId) {
+        return get(findRow(packOwner(FILL_ADJUSTMENT, strategyId), orderId), PREVIOUS_ID);
     }
 
     public int findNewOrder(int order) {

@@ -9,7 +9,9 @@ import com.rakestone.engine.state.CarriedExposureTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.State;
+import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.engine.table.SlotTable;
+import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.sbe.Side;
 import java.util.stream.IntStream;
 
@@ -34,7 +36,27 @@ final class CarriedExposure {
         long quantity = orders.get(order, OrderTable.RESERVED_QUANTITY);
         long notional = quantity * orders.get(order, OrderTable.VALUATION_PRICE);
         services.lifecycle().finishOrder(order);
+        rows.set(row, CarriedExposureTable.FACTOR, 0);
         addAmounts(row, quantity, notional);
+    }
+
+    /**
+     * Reserves the quantity of a deleted order, unless the working notional would overflow. A sell, and a buy without a
+     * positive {@code price}, is valued at the top of the band.
+     */
+    void addOrder(int sessionId, int accountId, long attributes, long quantity, long price) {
+        int symbolId = OrderTerms.getSymbolId(attributes);
+        long valuationPrice = price > 0 && !OrderTerms.isSell(attributes)
+                ? state.symbols.convertPrice(symbolId, SymbolTable.BUY_FACTOR, price)
+                : Math.max(1, state.symbols.get(symbolId, SymbolTable.SELL_VALUATION_PRICE));
+        if (services.exposure().canAddReservation(accountId, quantity, valuationPrice)) {
+            int position = state.positions.findOrAddPosition(accountId, symbolId);
+            int row = rows.findOrInsertRow(
+                    sessionId, CarriedExposureTable.toKey(position, OrderTerms.getSide(attributes)));
+            rows.set(row, CarriedExposureTable.FACTOR, 0);
+            addAmounts(row, quantity, quantity * valuationPrice);
+            services.allocations().reviewPosition(position);
+        }
     }
 
     /** Releases the quantity of a fill, which its position is about to count, at the average valuation price. */

@@ -17,7 +17,6 @@ import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.sbe.BreakCause;
 import com.rakestone.protocol.sbe.InboundType;
-import com.rakestone.protocol.sbe.Reason;
 
 /**
  * Cancels the deleted orders of a detached sequenced session when its venue returns. The venue does not learn that the
@@ -76,13 +75,20 @@ final class DetachedOrders {
         }
     }
 
+    /** Cancels the {@link ReopenedOrders} of an open session that is not detached, and then releases their exposure. */
+    void releaseReopenedOrders(int sessionId) {
+        sendCancels(sessionId);
+        if (!hasOrders(sessionId)) {
+            new CarriedExposure(services).releaseSession(sessionId, Integer.MAX_VALUE);
+            state.sequencedSessions.setFlag(sessionId, SequencedSessionTable.HAS_REOPENED_ORDERS, false);
+        }
+    }
+
     /** Deletes the row that {@code message} names, if it shows that the venue has no open order with that ID. */
     void applyReport(int sessionId, InboundMessage message) {
         int row = rows.findOrder(message.strategyId, message.tradingDay, message.clientOrderId);
-        boolean isFinished = message.type == InboundType.CANCELED
-                || (message.type == InboundType.CANCEL_REJECTED
-                        && rows.isSet(row, SLOT)
-                        && (message.reason == Reason.UNKNOWN_ORDER || message.reason == Reason.TOO_LATE));
+        boolean isFinished = (message.type == InboundType.CANCELED && !message.hasWorkingQuantity())
+                || (message.type == InboundType.CANCEL_REJECTED && rows.isSet(row, SLOT) && message.provesOrderEnd());
         if (isFinished && rows.get(row, DetachedOrderTable.SESSION_ID) == sessionId) {
             rows.deleteRow(row);
         }

@@ -1,5 +1,7 @@
 package com.rakestone.engine.venue;
 
+import static com.rakestone.engine.table.SlotTable.NO_ROW;
+
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.risk.Amounts;
@@ -51,10 +53,16 @@ public final class ExecutionHandler {
         boolean isCurrentDay = report.tradingDay == state.group.getTradingDay();
         // The reservation is released first, so that the fill is never counted twice in the over-limit review.
         boolean isConsistent = !isFill || !isCurrentDay || report.isCorrection || fillOrder(report, position);
-        if (isFill && !report.isCorrection && state.sessions.isSet(report.sessionId, SessionTable.IS_DETACHED)) {
+        if (isFill && !report.isCorrection && hasCarriedExposure(report)) {
             carriedExposure.releaseFill(report.sessionId, position, report.getSide(), report.quantity);
         }
         long sign = isFill ? 1 : -1;
+        if (report.message != null
+                && isCurrentDay
+                && (!isFill || report.isCorrection)
+                && state.group.isActive(Rule.ORDER_STATE_CHECKS)) {
+            state.sentRequests.addFillAdjustment(report.strategyId, report.orderId, sign * report.quantity);
+        }
         long quantity = report.getSide() == Side.BUY ? report.quantity : -report.quantity;
         long unitValue = state.symbols.convertPrice(
                 report.symbolId, isFill ? SymbolTable.FACTOR : SymbolTable.BUST_FACTOR, report.price);
@@ -83,6 +91,13 @@ public final class ExecutionHandler {
             services.alarms().raiseMovedAccountExecution(report.accountId, report.symbolId, sign * quantity);
         }
         return isConsistent && isKnownDay(report);
+    }
+
+    /** A FIX venue may also report a late fill of a finished order, which must not release that of the detached ones. */
+    private boolean hasCarriedExposure(VenueReport report) {
+        return (report.message != null && state.group.isActive(Rule.DETACHED_ORDER_TRACKING))
+                ? state.detachedOrders.findOrder(report.strategyId, report.tradingDay, report.clientOrderId) != NO_ROW
+                : state.sessions.isSet(report.sessionId, SessionTable.IS_DETACHED);
     }
 
     private boolean hasRoute(int accountId) {

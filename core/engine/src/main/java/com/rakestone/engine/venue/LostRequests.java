@@ -11,6 +11,7 @@ import com.rakestone.engine.state.RequestTable;
 import com.rakestone.engine.state.SentRequestTable;
 import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.state.State;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 
@@ -26,6 +27,7 @@ final class LostRequests {
     private final OrderLifecycle lifecycle;
     private final UnsentRequests unsentRequests;
     private final Slots slots;
+    private final CancelRetries retries;
 
     LostRequests(EngineServices services, Slots slots) {
         this.services = services;
@@ -35,6 +37,7 @@ final class LostRequests {
         sentRequests = state.sentRequests;
         lifecycle = services.lifecycle();
         unsentRequests = new UnsentRequests(services);
+        retries = new CancelRetries(state, slots);
     }
 
     /** The primary has written a gap fill in the slot of a request. */
@@ -78,15 +81,31 @@ final class LostRequests {
 
     /** Acts on each request that is still unanswered, although its slot is at most {@code lastSlot}. */
     void expireRequests(int sessionId, long lastSlot) {
+        boolean hasProbe = false;
         long lastNumber = state.sequencedSessions.get(sessionId, SequencedSessionTable.LAST_ASSIGNED_NUMBER);
         for (long number = state.requests.findNextNumber(sessionId, 0);
                 number != VenueQueue.NO_REQUEST && number <= lastNumber;
                 number = state.requests.findNextNumber(sessionId, number)) {
             int sentRequest = sentRequests.findByNumber(sessionId, number);
             if (sentRequest != NO_ROW && sentRequests.get(sentRequest, SentRequestTable.LAST_SLOT) <= lastSlot) {
-                expireRequest(sessionId, sentRequest);
+                hasProbe |= expireRequest(sessionId, sentRequest, !hasProbe);
             }
         }
+    }
+
+    /** Returns the unanswered request whose first slot is {@code slot}, or {@code NO_ROW}. */
+    int findByFirstSlot(int sessionId, long slot) {
+        long lastNumber = state.sequencedSessions.get(sessionId, SequencedSessionTable.LAST_ASSIGNED_NUMBER);
+        for (long number = state.requests.findNextNumber(sessionId, 0);
+                number != VenueQueue.NO_REQUEST && number <= lastNumber;
+                number = state.requests.findNextNumber(sessionId, number)) {
+            int sentRequest = sentRequests.findByNumber(sessionId, number);
+            long firstSlot = sentRequests.get(sentRequest, SentRequestTable.FIRST_SLOT);
+            if (firstSlot > 0 && firstSlot >= slot) {
+                return firstSlot == slot ? sentRequest : NO_ROW;
+            }
+        }
+        return NO_ROW;
     }
 
     /**
@@ -114,14 +133,20 @@ final class LostRequests {
         lifecycle.retireRequest(request);
     }
 
-    private void expireRequest(int sessionId, int sentRequest) {
+    /** Returns whether it has sent a probe; see {@link CancelRetries#expireCancel}. */
+    private boolean expireRequest(int sessionId, int sentRequest, boolean mayProbe) {
+        boolean hasPersistentCancels = state.group.isActive(Rule.PERSISTENT_CANCELS);
         if (!orders.isSet(sentRequests.getOrder(sentRequest), OrderTable.IS_OPEN)) {
             rejectRequest(sentRequest);
         } else if (sentRequests.getKind(sentRequest) == RequestTable.CANCEL) {
+            if (hasPersistentCancels) {
+                return retries.expireCancel(sessionId, sentRequest, mayProbe);
+            }
             slots.repeatCancel(sessionId, sentRequest);
-        } else {
+        } else if (!hasPersistentCancels || !sentRequests.isSet(sentRequest, SentRequestTable.HAS_REPORT)) {
             cancelOrder(sentRequest);
         }
+        return false;
     }
 
     /** The order of the request has finished at the venue. */

@@ -177,7 +177,7 @@ public final class OrderReportHandler {
     }
 
     private boolean confirmReplace(int alias, int order) {
-        if (!orders.isSet(order, IS_OPEN)) {
+        if (!orders.isSet(order, IS_OPEN) && !isFilledBeforeConfirmation(alias, order)) {
             return false;
         }
         long clientOrderId = state.replaceChains.get(alias, ReplaceChainTable.CLIENT_ORDER_ID);
@@ -186,6 +186,14 @@ public final class OrderReportHandler {
         lifecycle.confirmReplace(order, clientOrderId, quantity, price);
 
         return true;
+    }
+
+    /** A FIX venue may report the fills that a replace causes before it confirms the replace. */
+    private boolean isFilledBeforeConfirmation(int alias, int order) {
+        return state.group.isActive(Rule.ORDER_STATE_CHECKS)
+                && state.sessions.isSequenced(orders.getInt(order, OrderTable.SESSION_ID))
+                && orders.getOpenQuantity(order) == 0
+                && orders.getFilledQuantity(order) >= state.replaceChains.get(alias, ReplaceChainTable.QUANTITY);
     }
 
     /** The venue has nothing left of the day, so orders and requests that it left unreported end here. */

@@ -12,23 +12,29 @@ import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
+import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.VenueReport;
-import com.rakestone.protocol.sbe.BreakCause;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.protocol.sbe.VenueOrderStatus;
 
 /** Matches the in-sequence reports and rejects of sequenced sessions with their orders and requests, and books them. */
 final class SequencedReports {
     private final VenueReport report = new VenueReport();
+    private final ReportBooking booking;
+    private final CancelRejects cancelRejects;
+    private final OrderStateChecks stateChecks;
+    private final ReopenedOrders reopenedOrders;
+    private final ExecutedOrders executedOrders;
     private final EngineServices services;
     private final State state;
     private final OrderTable orders;
     private final SentRequestTable sentRequests;
     private final OrderLifecycle lifecycle;
     private final InboundMessage message;
-    private final ReportEntries reports;
     private final JournalRestore restore;
     private final Slots slots;
     private final LostRequests lostRequests;
@@ -44,7 +50,6 @@ final class SequencedReports {
             Slots slots) {
         this.services = services;
         this.message = message;
-        this.reports = reports;
         this.restore = restore;
         this.slots = slots;
         state = services.state();
@@ -55,18 +60,23 @@ final class SequencedReports {
         detachedOrders = new DetachedOrders(services);
         executions = new SequencedExecutions(services, message, reports);
         report.message = message;
+        booking = new ReportBooking(services, message, report, reports, slots);
+        cancelRejects = new CancelRejects(services, message, booking, slots);
+        stateChecks = new OrderStateChecks(services, message, booking);
+        executedOrders = new ExecutedOrders(state);
+        reopenedOrders = new ReopenedOrders(services, message, booking);
     }
 
     void applyReport(int sessionId) {
-        if (message.isExecution()) {
+        if (message.isExecution() || mayNameOnlyCancel()) {
             executions.resolveOrderId(sessionId);
         }
+        int order = findOrder(sessionId);
         report.sessionId = sessionId;
         report.tradingDay = message.tradingDay;
         report.strategyId = message.strategyId;
         report.orderId = message.clientOrderId;
         report.typeCode = EventType.ACCEPTED.value();
-        int order = findOrder();
         if (isUnknownRequest(order)) {
             restore.checkSession(sessionId, Long.MAX_VALUE);
         }
@@ -79,42 +89,56 @@ final class SequencedReports {
             acceptOrder(order);
         }
         if (order == NO_ROW && isReportOfAbsentOrder()) {
-            raiseBreak("order " + message.clientOrderId + " of strategy " + message.strategyId
+            booking.raiseBreak("order " + message.clientOrderId + " of strategy " + message.strategyId
                     + " is live, after its cancel was rejected as unknown");
         }
         if (order == NO_ROW) {
             detachedOrders.applyReport(sessionId, message);
         }
+        long orderId = orders.get(order, OrderTable.ORDER_ID);
+        boolean wasOpen = orders.isSet(order, OrderTable.IS_OPEN);
+        boolean isRepeated = message.isPossibleResend;
         if (message.isExecution()) {
-            executions.applyExecution(sessionId, order);
+            isRepeated = !executions.applyExecution(sessionId, order);
         } else if (order != NO_ROW) {
             applyOrderReport(order);
         } else if (message.tradingDay >= state.group.getTradingDay() && !isUsedId()) {
-            raiseBreak("it names client order ID " + message.clientOrderId + " of strategy " + message.strategyId
-                    + ", which the journal lacks");
+            booking.raiseBreak("it names client order ID " + message.clientOrderId + " of strategy "
+                    + message.strategyId + ", which the journal lacks");
+        }
+        if (hasStateChecks() && !isRepeated) {
+            int bookedOrder = order == NO_ROW ? NO_ROW : orders.findRow(message.strategyId, orderId);
+            reopenedOrders.checkReport(bookedOrder, wasOpen);
+            stateChecks.checkOrder(bookedOrder);
         }
     }
 
-    /** Returns false unless the rejected slot is unconfirmed and has a request. */
+    /** Returns false unless the rejected slot has an unanswered request. */
     boolean tryApplyMessageReject(int sessionId) {
         int row = state.outboundSlots.findRow(sessionId, message.argument);
         int sentRequest =
                 sentRequests.findByNumber(sessionId, state.outboundSlots.get(row, OutboundSlotTable.REQUEST_NUMBER));
+        if (row == NO_ROW && hasPersistentCancels()) {
+            // The answer to a later request has confirmed the slot.
+            sentRequest = lostRequests.findByFirstSlot(sessionId, message.argument);
+        }
         if (sentRequest == NO_ROW) {
             return false;
         }
         report.sessionId = sessionId;
         int kind = sentRequests.getKind(sentRequest);
         int order = sentRequests.getOrder(sentRequest);
-        if (kind == RequestTable.CANCEL) {
+        if (kind == RequestTable.CANCEL && hasPersistentCancels()) {
+            cancelRejects.applyMessageReject(sentRequest);
+        } else if (kind == RequestTable.CANCEL) {
             applyCancelRefusal(sentRequest, Reason.VENUE_REJECTED);
         } else if (message.argument < state.sequencedSessions.get(sessionId, SequencedSessionTable.RESEND_END_SLOT)) {
             // The venue may have rejected only the second copy.
             lostRequests.cancelOrder(sentRequest);
         } else if (kind == RequestTable.REPLACE) {
-            bookAnswer(sentRequest, EventType.REPLACE_REJECTED, Reason.VENUE_REJECTED);
+            answerReplace(sentRequest, EventType.REPLACE_REJECTED, Reason.VENUE_REJECTED);
         } else if (orders.isSet(order, OrderTable.IS_OPEN)) {
-            bookAnswer(sentRequest, EventType.REJECTED, Reason.VENUE_REJECTED);
+            booking.bookAnswer(sentRequest, EventType.REJECTED, Reason.VENUE_REJECTED);
         }
         return true;
     }
@@ -131,15 +155,28 @@ final class SequencedReports {
                 }
             }
             case CANCELED -> cancelOrder(order);
-            case CANCEL_REJECTED -> rejectCancel(order, newOrder);
+            case CANCEL_REJECTED -> {
+                if (hasPersistentCancels()) {
+                    cancelRejects.applyReject(order);
+                } else {
+                    rejectCancel(order, newOrder);
+                }
+            }
+            case STATUS -> applyPendingStatus(order);
             case REPLACED ->
-                bookAnswer(sentRequests.findReplace(order, message.clientOrderId), EventType.REPLACED, Reason.NONE);
+                answerReplace(sentRequests.findReplace(order, message.clientOrderId), EventType.REPLACED, Reason.NONE);
             case REPLACE_REJECTED ->
-                bookAnswer(
+                answerReplace(
                         sentRequests.findReplace(order, message.clientOrderId),
                         EventType.REPLACE_REJECTED,
-                        getReason(Reason.VENUE_REJECTED));
-            case RESTATED -> restateOrder(order);
+                        booking.getReason(Reason.VENUE_REJECTED));
+            case RESTATED -> {
+                if (hasStateChecks()) {
+                    stateChecks.restateOrder(order);
+                } else {
+                    restateOrder(order);
+                }
+            }
             default -> {}
         }
     }
@@ -154,14 +191,38 @@ final class SequencedReports {
 
     private void acceptOrder(int order) {
         if (orders.isSet(order, OrderTable.IS_OPEN)) {
-            bookAnswer(sentRequests.findNewOrder(order), EventType.ACCEPTED, Reason.NONE);
+            booking.bookAnswer(sentRequests.findNewOrder(order), EventType.ACCEPTED, Reason.NONE);
         }
     }
 
-    private void markPending(int newOrder) {
-        if (newOrder != NO_ROW) {
-            sentRequests.setFlag(newOrder, SentRequestTable.HAS_REPORT, true);
-            slots.confirmSlot(report.sessionId, sentRequests.get(newOrder, SentRequestTable.FIRST_SLOT));
+    private void markPending(int sentRequest) {
+        if (sentRequest != NO_ROW) {
+            sentRequests.setFlag(sentRequest, SentRequestTable.HAS_REPORT, true);
+            booking.confirmRequest(sentRequest);
+        }
+    }
+
+    private void applyPendingStatus(int order) {
+        if (!hasPersistentCancels() || !message.requestId.isPresent()) {
+            return;
+        }
+        if (message.orderStatus == VenueOrderStatus.PENDING_REPLACE && message.requestId.isStrategyId()) {
+            markPending(sentRequests.findReplace(order, message.requestId.getClientOrderId()));
+        } else if (message.orderStatus == VenueOrderStatus.PENDING_CANCEL) {
+            cancelRejects.applyPendingCancel(order);
+        }
+    }
+
+    /** Does nothing for {@code NO_ROW}. */
+    private void answerReplace(int replace, EventType type, Reason reason) {
+        if (replace == NO_ROW) {
+            return;
+        }
+        int order = sentRequests.getOrder(replace);
+        int cancel = sentRequests.findCancel(order);
+        booking.bookAnswer(replace, type, reason);
+        if (cancel != NO_ROW && hasPersistentCancels()) {
+            cancelRejects.repeatAfterReplaces(cancel);
         }
     }
 
@@ -169,15 +230,19 @@ final class SequencedReports {
         if (!orders.isSet(order, OrderTable.IS_OPEN)) {
             return;
         }
-        if (newOrder != NO_ROW) {
-            bookAnswer(newOrder, EventType.REJECTED, getReason(Reason.VENUE_REJECTED));
-        } else if (message.clientOrderId == orders.get(order, OrderTable.ORDER_ID)) {
-            bookReport(order, 0, EventType.CANCELED, getReason(Reason.VENUE_REJECTED));
+        boolean namesOrder = message.clientOrderId == orders.get(order, OrderTable.ORDER_ID)
+                || (hasStateChecks() && message.clientOrderId == orders.getCurrentId(order));
+        if (namesOrder && hasStateChecks() && !stateChecks.checkReject(order)) {
+            markPending(message.hasOpenStatus() ? newOrder : NO_ROW);
+        } else if (newOrder != NO_ROW && (namesOrder || !hasStateChecks())) {
+            booking.bookAnswer(newOrder, EventType.REJECTED, booking.getReason(Reason.VENUE_REJECTED));
+        } else if (namesOrder) {
+            booking.bookReport(order, 0, EventType.CANCELED, booking.getReason(Reason.VENUE_REJECTED));
         } else {
-            bookAnswer(
+            answerReplace(
                     sentRequests.findReplace(order, message.clientOrderId),
                     EventType.REPLACE_REJECTED,
-                    getReason(Reason.VENUE_REJECTED));
+                    booking.getReason(Reason.VENUE_REJECTED));
         }
     }
 
@@ -186,8 +251,19 @@ final class SequencedReports {
             return;
         }
         int cancel = sentRequests.findCancel(order);
-        if (cancel == NO_ROW || message.reason != Reason.NONE) {
-            bookReport(order, 0, EventType.CANCELED, getReason(Reason.VENUE_UNSOLICITED));
+        boolean isAnswer = cancel != NO_ROW
+                && ((hasStateChecks() && message.requestId.isPresent())
+                        ? booking.namesCancel(cancel)
+                        : message.reason == Reason.NONE);
+        if (hasStateChecks() && !stateChecks.checkCancel(order, isAnswer)) {
+            return;
+        }
+        if (!isAnswer) {
+            booking.bookReport(
+                    order,
+                    0,
+                    EventType.CANCELED,
+                    hasStateChecks() ? stateChecks.getEndReason(order) : booking.getReason(Reason.VENUE_UNSOLICITED));
             return;
         }
         Reason reason = orders.getCancelReason(order);
@@ -198,12 +274,13 @@ final class SequencedReports {
         lostRequests.rejectReplaces(report.sessionId, cancel);
         // Without its replaces, the order may have no quantity left.
         boolean isOpen = orders.isSet(order, OrderTable.IS_OPEN);
-        bookAnswer(
+        booking.bookAnswer(
                 cancel,
                 isOpen ? EventType.CANCELED : EventType.CANCEL_REJECTED,
                 isOpen ? Reason.NONE : Reason.TOO_LATE);
     }
 
+    /** Before version 4. */
     private void rejectCancel(int order, int newOrder) {
         int cancel = sentRequests.findCancel(order);
         if (cancel == NO_ROW) {
@@ -213,27 +290,21 @@ final class SequencedReports {
         boolean isUnknown = message.reason == Reason.UNKNOWN_ORDER;
         boolean isFinishedAtVenue = isUnknown || message.reason == Reason.TOO_LATE;
         if (isOpen && isUnknown && newOrder != NO_ROW && !sentRequests.isSet(newOrder, SentRequestTable.HAS_REPORT)) {
-            endAbsentOrder(order, cancel, true);
-        } else if (isOpen && mayNameWrongVersion(cancel, order)) {
+            booking.endAbsentOrder(order, cancel, true);
+        } else if (isOpen && booking.mayNameWrongVersion(cancel, order)) {
             slots.repeatCancel(report.sessionId, cancel);
-        } else if (!isFinishedAtVenue || (isUnknown && newOrder != NO_ROW && !isEndingOrders())) {
+        } else if (!isFinishedAtVenue || (isUnknown && newOrder != NO_ROW && !booking.isEndingOrders())) {
             // A venue may not know an order that it has reported as pending.
-            applyCancelRefusal(cancel, getReason(Reason.VENUE_REJECTED));
+            applyCancelRefusal(cancel, booking.getReason(Reason.VENUE_REJECTED));
         } else {
             lostRequests.rejectReplaces(report.sessionId, cancel);
             // Without its replaces, the order may be filled.
-            if (isEndingOrders() && orders.isSet(order, OrderTable.IS_OPEN)) {
-                endAbsentOrder(order, cancel, false);
+            if (booking.isEndingOrders() && orders.isSet(order, OrderTable.IS_OPEN)) {
+                booking.endAbsentOrder(order, cancel, false);
             } else {
-                bookAnswer(cancel, EventType.CANCEL_REJECTED, message.reason);
+                booking.bookAnswer(cancel, EventType.CANCEL_REJECTED, message.reason);
             }
         }
-    }
-
-    /** The venue may have rejected or delayed the replace that {@code cancel} named, or applied one presumed lost. */
-    private boolean mayNameWrongVersion(int cancel, int order) {
-        return sentRequests.isSet(cancel, SentRequestTable.FOLLOWS_REPLACE)
-                || sentRequests.get(cancel, SentRequestTable.PREVIOUS_ID) != orders.getCurrentId(order);
     }
 
     /**
@@ -242,37 +313,15 @@ final class SequencedReports {
      */
     private void applyCancelRefusal(int cancel, Reason reason) {
         int order = sentRequests.getOrder(cancel);
-        if (!orders.isSet(order, OrderTable.IS_OPEN) || isEndingOrders()) {
-            bookAnswer(cancel, EventType.CANCEL_REJECTED, reason);
+        if (!orders.isSet(order, OrderTable.IS_OPEN) || booking.isEndingOrders()) {
+            booking.bookAnswer(cancel, EventType.CANCEL_REJECTED, reason);
         } else if (state.getRequestId(sentRequests.getRequest(cancel)) != 0) {
-            bookAnswer(cancel, EventType.CANCEL_REJECTED, reason);
+            booking.bookAnswer(cancel, EventType.CANCEL_REJECTED, reason);
             services.kills().cancelIfKilled(order);
         }
     }
 
-    /** The venue has consumed the order's slot before that of its cancel, and every earlier report is booked. */
-    private void endAbsentOrder(int order, int cancel, boolean isUnsent) {
-        slots.confirmSlot(report.sessionId, sentRequests.get(cancel, SentRequestTable.FIRST_SLOT));
-        prepareReport(order, 0, EventType.CANCELED, message.reason);
-        reports.observeReport(report);
-        if (state.sessions.isSet(report.sessionId, SessionTable.HAS_BREAK)) {
-            lifecycle.endOrder(order, EventType.CANCELED, Reason.VENUE_BREAK);
-        } else if (isUnsent) {
-            Reason reason = orders.getCancelReason(order);
-            sentRequests.recordAbsentOrder(order);
-            lifecycle.endUnsentOrder(order, reason == Reason.UNANSWERED_REQUEST ? Reason.UNSENT : reason);
-        } else {
-            lifecycle.endOrder(order, EventType.CANCELED, Reason.DAY_EXPIRED);
-        }
-        lostRequests.rejectReplaces(report.sessionId, cancel);
-        int newOrder = sentRequests.findNewOrder(order);
-        if (newOrder != NO_ROW) {
-            lostRequests.retireRequest(newOrder);
-        }
-        lostRequests.retireRequest(cancel);
-    }
-
-    /** No limit has checked terms that raise the exposure, so such an order is canceled instead. */
+    /** Before version 4. No limit has checked terms that raise the exposure, so such an order is canceled instead. */
     private void restateOrder(int order) {
         long oldQuantity = orders.get(order, OrderTable.QUANTITY);
         long oldPrice = orders.get(order, OrderTable.PRICE);
@@ -282,54 +331,38 @@ final class SequencedReports {
             return;
         }
         if (quantity > oldQuantity || (orders.isSell(order) ? price < oldPrice : price > oldPrice)) {
-            raiseBreak("it restates client order ID " + message.clientOrderId + " of strategy " + message.strategyId
-                    + " to a higher quantity or a more aggressive price");
+            booking.raiseBreak("it restates client order ID " + message.clientOrderId + " of strategy "
+                    + message.strategyId + " to a higher quantity or a more aggressive price");
             lifecycle.tryCancelOrder(order, Reason.VENUE_BREAK);
             return;
         }
-        prepareReport(order, 0, EventType.REPLACED, Reason.NONE);
-        reports.observeReport(report);
-        lifecycle.restateOrder(order, quantity, price);
+        booking.restateOrder(order, quantity, price);
     }
 
-    /** Does nothing for {@code NO_ROW}. */
-    private void bookAnswer(int sentRequest, EventType type, Reason reason) {
-        if (sentRequest == NO_ROW) {
-            return;
+    private boolean mayNameOnlyCancel() {
+        return (message.type == InboundType.CANCELED || message.type == InboundType.CANCEL_REJECTED)
+                && message.hasOrderState
+                && !message.originalId.isStrategyId()
+                && state.detachedOrders.findOrder(message.strategyId, message.tradingDay, message.clientOrderId)
+                        == NO_ROW;
+    }
+
+    /** Some venues put the ID of a pending cancel in the ClOrdID of every report. */
+    private int findOrder(int sessionId) {
+        int order = executedOrders.findLiveOrder(sessionId, message);
+        FixOrderId originalId = message.originalId;
+        if (order != NO_ROW
+                || !originalId.isStrategyId()
+                || originalId.getStrategyId() != message.strategyId
+                || message.type == InboundType.REPLACED
+                || message.type == InboundType.REPLACE_REJECTED) {
+            return order;
         }
-        int order = sentRequests.getOrder(sentRequest);
-        long number = sentRequests.get(sentRequest, SentRequestTable.REQUEST_NUMBER);
-        slots.confirmSlot(report.sessionId, sentRequests.get(sentRequest, SentRequestTable.FIRST_SLOT));
-        sentRequests.removeRequest(sentRequest);
-        bookReport(order, number, type, reason);
-    }
-
-    private void bookReport(int order, long requestNumber, EventType type, Reason reason) {
-        prepareReport(order, requestNumber, type, reason);
-        reports.applyNextReport(report);
-    }
-
-    private void prepareReport(int order, long requestNumber, EventType type, Reason reason) {
-        report.tradingDay = state.group.getTradingDay();
-        report.strategyId = orders.getInt(order, OrderTable.STRATEGY_ID);
-        report.orderId = orders.get(order, OrderTable.ORDER_ID);
-        report.requestNumber = requestNumber;
-        report.typeCode = type.value();
-        report.reasonCode = reason.value();
-        // Without this flag, a report without a request number would be matched with a request that has no slot yet.
-        report.hasOrderedAnswers = requestNumber == 0;
-        services.events().attachVenueDetails(type, message);
-    }
-
-    private int findOrder() {
-        if (message.tradingDay != state.group.getTradingDay()) {
-            return NO_ROW;
-        }
-        int order = orders.findRow(message.strategyId, message.clientOrderId);
-        if (order == NO_ROW) {
-            order = state.replaceChainIndex.findOrder(message.strategyId, message.clientOrderId);
-        }
-        return orders.getInt(order, OrderTable.SESSION_ID) == report.sessionId ? order : NO_ROW;
+        long clientOrderId = message.clientOrderId;
+        message.clientOrderId = originalId.getClientOrderId();
+        order = executedOrders.findLiveOrder(sessionId, message);
+        message.clientOrderId = order == NO_ROW ? clientOrderId : message.clientOrderId;
+        return order;
     }
 
     /** Returns whether the venue answers a new order to which this journal has given no slot. */
@@ -347,23 +380,17 @@ final class SequencedReports {
                 && sentRequests.isAbsentOrder(message.strategyId, message.clientOrderId);
     }
 
+    private boolean hasPersistentCancels() {
+        return state.group.isActive(Rule.PERSISTENT_CANCELS);
+    }
+
+    private boolean hasStateChecks() {
+        return state.group.isActive(Rule.ORDER_STATE_CHECKS);
+    }
+
     private boolean isUsedId() {
         return state.strategies.isConfigured(message.strategyId)
                 && message.clientOrderId
                         <= state.strategies.get(message.strategyId, StrategyTable.HIGHEST_CLIENT_ORDER_ID);
-    }
-
-    private boolean isEndingOrders() {
-        return state.sessions.isSet(report.sessionId, SessionTable.IS_CLOSING)
-                || state.sessions.isSet(report.sessionId, SessionTable.IS_RESYNC_REQUESTED);
-    }
-
-    private Reason getReason(Reason defaultReason) {
-        return message.reason == Reason.NONE ? defaultReason : message.reason;
-    }
-
-    private void raiseBreak(String problem) {
-        services.alarms()
-                .raiseBreak(report.sessionId, BreakCause.CONTRADICTORY_REPORT, message.sequenceNumber, problem);
     }
 }

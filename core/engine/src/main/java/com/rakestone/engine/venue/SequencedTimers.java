@@ -12,6 +12,7 @@ import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.Column;
 import com.rakestone.protocol.OutboundMessage;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.Reason;
 import java.util.concurrent.TimeUnit;
 
@@ -72,6 +73,8 @@ final class SequencedTimers {
             expireRequests(sessionId);
             if (sessions.isSet(sessionId, SessionTable.IS_DETACHED)) {
                 releaseDetachedSession(sessionId);
+            } else if (layers.isSet(sessionId, SequencedSessionTable.HAS_REOPENED_ORDERS)) {
+                detachedOrders.releaseReopenedOrders(sessionId);
             }
         }
         if (sessions.isSet(sessionId, IS_CLOSING) || sessions.isSet(sessionId, IS_RESYNC_REQUESTED)) {
@@ -116,21 +119,23 @@ final class SequencedTimers {
         }
     }
 
-    /** The venue has no message for the end of a day, so each order is canceled, in rounds that do not overlap. */
+    /** The venue has no message for the end of a day, so each order is canceled. Before version 4, rounds do not overlap. */
     private void endOrders(int sessionId) {
         boolean isResync = sessions.isSet(sessionId, IS_RESYNC_REQUESTED);
         long endOfDayCount = sessions.get(sessionId, IS_CLOSING);
         boolean isOpen = layers.getPhase(sessionId) == Phase.OPEN;
-        if (sessions.get(sessionId, UNANSWERED_COUNT) > endOfDayCount
-                || (isResync && (!isOpen || detachedOrders.hasOrders(sessionId)))) {
+        boolean isWaiting = sessions.get(sessionId, UNANSWERED_COUNT) > endOfDayCount
+                || ((isResync || state.group.isActive(Rule.ORDER_STATE_CHECKS)) && detachedOrders.hasOrders(sessionId));
+        if ((isResync && !isOpen) || (isWaiting && !state.group.isActive(Rule.PERSISTENT_CANCELS))) {
             return;
         }
         Reason reason = isResync ? Reason.VENUE_BREAK : Reason.DAY_EXPIRED;
         if (sessionOrders.finishOrders(
-                        sessionId,
-                        Integer.MAX_VALUE,
-                        order -> services.lifecycle().tryCancelOrder(order, reason))
-                > 0) {
+                                sessionId,
+                                Integer.MAX_VALUE,
+                                order -> services.lifecycle().tryCancelOrder(order, reason))
+                        > 0
+                || isWaiting) {
             return;
         }
         if (isResync) {

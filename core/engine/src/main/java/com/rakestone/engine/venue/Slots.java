@@ -130,6 +130,11 @@ final class Slots {
         return layers.get(sessionId, NEXT_SLOT) - layers.get(sessionId, CONFIRMED_SLOT) - 1;
     }
 
+    /** New requests can keep a throttle's window full, so repeated cancels have a second one. */
+    boolean hasSlotForRepeat(int sessionId) {
+        return getUnconfirmedCount(sessionId) < Math.min(MAX_UNCONFIRMED_COUNT, 2 * computeWindow(sessionId));
+    }
+
     long countFreeSlots(int sessionId) {
         return Math.max(0, computeWindow(sessionId) - getUnconfirmedCount(sessionId));
     }

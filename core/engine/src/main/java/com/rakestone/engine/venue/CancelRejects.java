@@ -1,0 +1,185 @@
+package com.rakestone.engine.venue;
+
+import static com.rakestone.engine.state.SentRequestTable.HAS_END_CLAIM;
+import static com.rakestone.engine.state.SentRequestTable.IS_REFUSED;
+import static com.rakestone.engine.state.SentRequestTable.LAST_SLOT;
+import static com.rakestone.engine.table.SlotTable.NO_ROW;
+
+import com.rakestone.engine.order.EngineServices;
+import com.rakestone.engine.state.OrderTable;
+import com.rakestone.engine.state.SentRequestTable;
+import com.rakestone.engine.state.State;
+import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.protocol.sbe.VenueOrderStatus;
+
+/**
+ * Applies a sequenced session's answers to a cancel that has not succeeded, from version 4. The gateway's own cancel
+ * stays unanswered until its order ends, and {@link CancelRetries} repeats it.
+ */
+final class CancelRejects {
+    /** The CxlRejReason "Order already in Pending Cancel or Pending Replace status". */
+    private static final int ALREADY_PENDING = 3;
+
+    private final EngineServices services;
+    private final State state;
+    private final OrderTable orders;
+    private final SentRequestTable sentRequests;
+    private final InboundMessage message;
+    private final ReportBooking booking;
+    private final LostRequests lostRequests;
+    private final CancelRetries retries;
+
+    CancelRejects(EngineServices services, InboundMessage message, ReportBooking booking, Slots slots) {
+        this.services = services;
+        this.message = message;
+        this.booking = booking;
+        state = services.state();
+        orders = state.orders;
+        sentRequests = state.sentRequests;
+        lostRequests = new LostRequests(services, slots);
+        retries = new CancelRetries(state, slots);
+    }
+
+    void applyReject(int order) {
+        int cancel = sentRequests.findCancel(order);
+        // Some venues put the order's ID in both fields.
+        boolean lacksCancelId =
+                message.requestId.isStrategyId() && isVersionId(order, message.requestId.getClientOrderId());
+        if (cancel == NO_ROW || !(lacksCancelId || booking.namesCancel(cancel))) {
+            return;
+        }
+        boolean answersLastSlot =
+                (lacksCancelId || booking.findNamedSlot(cancel) == sentRequests.get(cancel, LAST_SLOT))
+                        && !sentRequests.isSet(cancel, IS_REFUSED);
+        boolean isRepeatedClaim = answersLastSlot && sentRequests.isSet(cancel, HAS_END_CLAIM);
+        if (!orders.isSet(order, OrderTable.IS_OPEN)) {
+            rejectLateCancel(cancel);
+        } else if (isUnreported(order) && showsAbsence(isRepeatedClaim)) {
+            booking.endAbsentOrder(order, cancel, true);
+        } else if (answersLastSlot) {
+            applyLastReject(order, cancel, isRepeatedClaim);
+        }
+    }
+
+    /** A session or business reject says nothing about the order. */
+    void applyMessageReject(int cancel) {
+        if (message.argument == sentRequests.get(cancel, LAST_SLOT)) {
+            booking.confirmRequest(cancel);
+            sentRequests.setFlag(cancel, IS_REFUSED, true);
+            applyRefusal(sentRequests.getOrder(cancel), cancel);
+        }
+    }
+
+    void applyPendingCancel(int order) {
+        int cancel = sentRequests.findCancel(order);
+        if (cancel != NO_ROW && booking.namesCancel(cancel)) {
+            booking.confirmRequest(cancel);
+            retries.postponeCancel(booking.getSessionId(), cancel);
+        }
+    }
+
+    /** Repeats a refused cancel at once if the venue has answered every replace, since it may have named the wrong version. */
+    void repeatAfterReplaces(int cancel) {
+        int order = sentRequests.getOrder(cancel);
+        if (sentRequests.isSet(cancel, IS_REFUSED)
+                && orders.isSet(order, OrderTable.IS_OPEN)
+                && sentRequests.findLatestId(order) == orders.getCurrentId(order)) {
+            sentRequests.setFlag(cancel, HAS_END_CLAIM, false);
+            retries.repeatCancel(booking.getSessionId(), cancel);
+        }
+    }
+
+    private void applyLastReject(int order, int cancel, boolean isRepeatedClaim) {
+        booking.confirmRequest(cancel);
+        sentRequests.setFlag(cancel, IS_REFUSED, true);
+        sentRequests.setFlag(
+                cancel, HAS_END_CLAIM, message.claimsOrderEnd() || message.orderStatus == VenueOrderStatus.REJECTED);
+        if (booking.mayNameWrongVersion(cancel, order)) {
+            repeatAfterReplaces(cancel);
+        } else if (isEndProven(order, isRepeatedClaim)) {
+            applyEndAtVenue(order, cancel, isRepeatedClaim);
+        } else if (!isEarlierSlotPending(cancel)) {
+            applyRefusal(order, cancel);
+        }
+    }
+
+    /** The venue lacks the open order, although no report has ended it. */
+    private void applyEndAtVenue(int order, int cancel, boolean isRepeatedClaim) {
+        lostRequests.rejectReplaces(booking.getSessionId(), cancel);
+        boolean lacksFills = message.orderStatus == VenueOrderStatus.FILLED;
+        boolean isEndExpected = booking.isEndingOrders() || orders.getCancelReason(order) == Reason.VENUE_UNSOLICITED;
+        if (!orders.isSet(order, OrderTable.IS_OPEN)) {
+            // Without its replaces, the order is filled.
+            applyRefusal(order, cancel);
+        } else if (booking.isResynchronizing() || (isEndExpected && !lacksFills && !orders.isDisputed(order))) {
+            if (lacksFills) {
+                booking.reportMissingFills(order);
+            }
+            booking.endAbsentOrder(order, cancel, false);
+        } else {
+            // The report may follow the first reject.
+            if (isRepeatedClaim) {
+                booking.disputeOrder(order, 0, 0, "has ended at the venue without a report");
+            }
+            applyRefusal(order, cancel);
+        }
+    }
+
+    /** A venue may not know an order that it has reported as pending, so that takes a second reject, as does a mere claim. */
+    private boolean isEndProven(int order, boolean isRepeatedClaim) {
+        boolean isPendingNew = sentRequests.findNewOrder(order) != NO_ROW && !message.hasFinishedStatus();
+        if (message.provesOrderEnd() && !isPendingNew) {
+            return true;
+        }
+        return isRepeatedClaim
+                && message.claimsOrderEnd()
+                && (booking.isResynchronizing()
+                        || orders.getOpenQuantity(order) == 0
+                        || (booking.isEndingOrders() && message.provesOrderEnd()));
+    }
+
+    /** The reason is optional, and some venues put the status Rejected in every reject, so it must come twice. */
+    private boolean showsAbsence(boolean isRepeatedClaim) {
+        return (message.reason == Reason.UNKNOWN_ORDER && !message.hasOpenStatus())
+                || (isRepeatedClaim && message.orderStatus == VenueOrderStatus.REJECTED);
+    }
+
+    private boolean isEarlierSlotPending(int cancel) {
+        return sentRequests.get(cancel, LAST_SLOT) != sentRequests.get(cancel, SentRequestTable.FIRST_SLOT)
+                && (message.orderStatus == VenueOrderStatus.PENDING_CANCEL || message.rejectCode == ALREADY_PENDING);
+    }
+
+    private void rejectLateCancel(int cancel) {
+        if (message.claimsOrderEnd()) {
+            lostRequests.rejectReplaces(booking.getSessionId(), cancel);
+        }
+        booking.bookAnswer(cancel, EventType.CANCEL_REJECTED, booking.getReason(Reason.VENUE_REJECTED));
+    }
+
+    private void applyRefusal(int order, int cancel) {
+        boolean isOpen = orders.isSet(order, OrderTable.IS_OPEN);
+        if (isOpen && state.getRequestId(sentRequests.getRequest(cancel)) == 0) {
+            return;
+        }
+        Reason intent = isOpen ? services.lifecycle().getCancelIntent(order) : Reason.NONE;
+        booking.bookAnswer(cancel, EventType.CANCEL_REJECTED, booking.getReason(Reason.VENUE_REJECTED));
+        if (intent != Reason.NONE) {
+            services.lifecycle().tryCancelOrder(order, intent);
+        } else if (isOpen) {
+            // A kill that preceded version 4 has left no intent.
+            services.kills().cancelIfKilled(order);
+        }
+    }
+
+    private boolean isUnreported(int order) {
+        int newOrder = sentRequests.findNewOrder(order);
+        return newOrder != NO_ROW && !sentRequests.isSet(newOrder, SentRequestTable.HAS_REPORT);
+    }
+
+    private boolean isVersionId(int order, long clientOrderId) {
+        return clientOrderId == orders.get(order, OrderTable.ORDER_ID)
+                || state.replaceChainIndex.findOrder(message.strategyId, clientOrderId) == order;
+    }
+}

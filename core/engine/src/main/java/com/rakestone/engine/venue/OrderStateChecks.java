@@ -1,0 +1,228 @@
+package com.rakestone.engine.venue;
+
+import static com.rakestone.engine.table.SlotTable.NO_ROW;
+import static com.rakestone.protocol.InboundMessage.ABSENT;
+
+import com.rakestone.engine.order.EngineServices;
+import com.rakestone.engine.order.OrderLifecycle;
+import com.rakestone.engine.risk.Amounts;
+import com.rakestone.engine.state.OrderTable;
+import com.rakestone.engine.state.SentRequestTable;
+import com.rakestone.protocol.FixOrderId;
+import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.OrderTerms;
+import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.InboundType;
+import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.protocol.sbe.TimeInForce;
+import com.rakestone.protocol.sbe.VenueOrderStatus;
+
+/**
+ * Compares the status and the quantities in a sequenced session's report with its order, from version 4. A report
+ * releases exposure only if it names the current version and its CumQty matches the booked fills.
+ */
+final class OrderStateChecks {
+    private final OrderTable orders;
+    private final SentRequestTable sentRequests;
+    private final OrderLifecycle lifecycle;
+    private final InboundMessage message;
+    private final ReportBooking booking;
+
+    OrderStateChecks(EngineServices services, InboundMessage message, ReportBooking booking) {
+        this.message = message;
+        this.booking = booking;
+        orders = services.state().orders;
+        sentRequests = services.state().sentRequests;
+        lifecycle = services.lifecycle();
+    }
+
+    /** Follows the booking of a report that is no repetition. {@code order} may have ended, or be {@code NO_ROW}. */
+    void checkOrder(int order) {
+        if (!describesOrder() || !orders.isSet(order, OrderTable.IS_OPEN) || isOutdated(order)) {
+            return;
+        }
+        if (message.hasFinishedStatus()) {
+            applyFinishedStatus(order);
+        } else if (message.leavesQuantity > orders.get(order, OrderTable.RESERVED_QUANTITY)) {
+            booking.disputeOrder(
+                    order,
+                    message.leavesQuantity,
+                    0,
+                    "has LeavesQty " + message.leavesQuantity + " at the venue, above the expected "
+                            + orders.get(order, OrderTable.RESERVED_QUANTITY));
+        } else if ((message.type == InboundType.REPLACED || message.type == InboundType.CORRECTED)
+                && message.hasWorkingQuantity()
+                && message.leavesQuantity < orders.getOpenQuantity(order)
+                && provesQuantity(order)) {
+            booking.restateOrder(
+                    order,
+                    orders.getFilledQuantity(order) + message.leavesQuantity,
+                    orders.get(order, OrderTable.PRICE));
+        }
+    }
+
+    /** Returns whether a report of a cancel or an expiry ends its open order. If not, it has been applied. */
+    boolean checkCancel(int order, boolean answersCancel) {
+        if (message.hasWorkingQuantity()) {
+            restateOrder(order);
+            return false;
+        }
+        return checkFills(order) && (answersCancel || checkVersion(order));
+    }
+
+    /** As {@link #checkCancel}, for a reject. One with an open status refuses a second copy of the order. */
+    boolean checkReject(int order) {
+        if (message.hasOpenStatus()) {
+            lifecycle.tryCancelOrder(order, Reason.UNANSWERED_REQUEST);
+            return false;
+        }
+        return checkFills(order) && checkVersion(order);
+    }
+
+    /** No limit has checked terms that raise the exposure, so they are a contradiction. */
+    void restateOrder(int order) {
+        if (!orders.isSet(order, OrderTable.IS_OPEN) || message.isPossibleResend) {
+            return;
+        }
+        long oldQuantity = orders.get(order, OrderTable.QUANTITY);
+        long oldPrice = orders.get(order, OrderTable.PRICE);
+        long quantity = computeRestatedQuantity(order);
+        long price = message.price > 0 ? message.price : oldPrice;
+        if (quantity > oldQuantity || (orders.isSell(order) ? price < oldPrice : price > oldPrice)) {
+            booking.disputeOrder(
+                    order,
+                    quantity - orders.getFilledQuantity(order),
+                    price,
+                    "is restated to a higher quantity or a more aggressive price");
+        } else if ((quantity != oldQuantity || price != oldPrice) && checkVersion(order)) {
+            reduceOrder(order, quantity, price);
+        }
+    }
+
+    /** Returns the reason of a cancel that the venue has made itself. TimeInForce is optional in its report. */
+    Reason getEndReason(int order) {
+        long attributes = OrderTerms.removeInstructionsFlag(orders.getAttributes(order));
+        return OrderTerms.getTimeInForceCode(attributes) == TimeInForce.DAY.value()
+                        || message.reason == Reason.VENUE_DISCONNECT
+                ? booking.getReason(Reason.VENUE_UNSOLICITED)
+                : Reason.IOC_EXPIRED;
+    }
+
+    /** A venue may send no further report. If it has only sent this one before the fills, the cancel is too late. */
+    private void applyFinishedStatus(int order) {
+        if ((!message.isExecution() && message.type != InboundType.STATUS)
+                || orders.getPendingReplaceCount(order) > 0) {
+            return;
+        }
+        if (!provesQuantity(order)) {
+            lifecycle.tryCancelOrder(order, Reason.UNANSWERED_REQUEST);
+        } else if (message.orderStatus == VenueOrderStatus.FILLED) {
+            reduceOrder(order, orders.getFilledQuantity(order), orders.get(order, OrderTable.PRICE));
+        } else if (orders.isCancelable(order)) {
+            booking.bookReport(order, 0, EventType.CANCELED, getEndReason(order));
+        }
+    }
+
+    private void reduceOrder(int order, long quantity, long price) {
+        if (quantity == 0) {
+            booking.bookReport(order, 0, EventType.CANCELED, getEndReason(order));
+        } else {
+            booking.restateOrder(order, quantity, price);
+        }
+    }
+
+    /** Some venues lower LeavesQty and keep OrderQty. The result counts busted fills, as the order's quantity does. */
+    private long computeRestatedQuantity(int order) {
+        if (message.leavesQuantity > 0 || (message.leavesQuantity == 0 && message.hasFinishedStatus())) {
+            long filledQuantity = hasBookedFills(order) ? orders.getFilledQuantity(order) : message.cumulativeQuantity;
+            return Amounts.addSaturated(filledQuantity, message.leavesQuantity);
+        }
+        return message.quantity > 0 ? message.quantity : orders.get(order, OrderTable.QUANTITY);
+    }
+
+    /** Returns false if the order must keep its reservation for fills that the venue has not reported. */
+    private boolean checkFills(int order) {
+        if (hasBookedFills(order) || precedesFill(order)) {
+            return true;
+        }
+        if (booking.isResynchronizing()) {
+            booking.reportMissingFills(order);
+            return true;
+        }
+        booking.disputeOrder(
+                order,
+                0,
+                0,
+                "has ended with CumQty " + message.cumulativeQuantity + ", but its reported fills are "
+                        + getNetFilledQuantity(order));
+        return false;
+    }
+
+    /** A report of a superseded version may mean that version or the order, so the answer to a cancel must decide. */
+    private boolean checkVersion(int order) {
+        boolean isCurrent = namesCurrentVersion(order);
+        if (!isCurrent) {
+            lifecycle.tryCancelOrder(order, Reason.VENUE_UNSOLICITED);
+        }
+        return isCurrent;
+    }
+
+    /** A reject's fields describe the rejected request at some venues, and the other types have checks of their own. */
+    private boolean describesOrder() {
+        return switch (message.type) {
+            case PENDING, ACCEPTED, REPLACED, STATUS, FILLED, BUSTED, CORRECTED -> message.hasOrderState;
+            default -> false;
+        };
+    }
+
+    /** A venue may send a report after a later one. A bust or a correction has the order's latest state under any ID. */
+    private boolean isOutdated(int order) {
+        return precedesFill(order)
+                || (!namesCurrentVersion(order)
+                        && message.type != InboundType.BUSTED
+                        && message.type != InboundType.CORRECTED);
+    }
+
+    private boolean provesQuantity(int order) {
+        return message.cumulativeQuantity != ABSENT
+                && hasBookedFills(order)
+                && namesCurrentVersion(order)
+                && orders.getPendingReplaceCount(order) == 0;
+    }
+
+    /** Venues differ in whether a bust or a correction changes CumQty. */
+    private boolean hasBookedFills(int order) {
+        return message.cumulativeQuantity == ABSENT
+                || message.cumulativeQuantity == orders.getFilledQuantity(order)
+                || message.cumulativeQuantity == getNetFilledQuantity(order);
+    }
+
+    private boolean precedesFill(int order) {
+        return message.cumulativeQuantity < orders.getFilledQuantity(order)
+                && message.precedesFills(getNetFilledQuantity(order));
+    }
+
+    private long getNetFilledQuantity(int order) {
+        return orders.getFilledQuantity(order)
+                + sentRequests.getFillAdjustment(message.strategyId, orders.get(order, OrderTable.ORDER_ID));
+    }
+
+    /** A pending replace counts, because it may have taken effect. */
+    private boolean namesCurrentVersion(int order) {
+        return !message.hasOrderState
+                || isCurrentId(order, message.requestId)
+                || isCurrentId(order, message.originalId)
+                || namesPendingCancel(order);
+    }
+
+    private boolean namesPendingCancel(int order) {
+        int cancel = sentRequests.findCancel(order);
+        return cancel != NO_ROW && message.requestId.isPresent() && booking.namesCancel(cancel);
+    }
+
+    private boolean isCurrentId(int order, FixOrderId id) {
+        return id.isStrategyId()
+                && (id.getClientOrderId() == orders.getCurrentId(order)
+                        || sentRequests.findReplace(order, id.getClientOrderId()) != NO_ROW);
+    }
+}
