@@ -120,6 +120,20 @@ class TopologyRemovalTest {
         assertThat(listConnectedSessionIds()).containsExactly(2, 3, 4);
     }
 
+    @Test
+    void retiredSessionThatIsDownOutlastsClearedAlarmsAndEndsWithADetach() {
+        removeSessionAndOpenDay(Versions.V4);
+        fixture.getVenue(1).markDown();
+
+        fixture.applyCommand(new Command.ClearBreaks());
+        assertThat(listConnectedSessionIds()).containsExactly(1, 2, 3, 4);
+        assertThat(bustFill()).hasSize(1);
+
+        fixture.applyCommand(new Command.DetachSessions(1));
+        assertThat(fixture.getActiveAlarms()).doesNotContain(Alarm.Kind.SESSION_DOWN);
+        assertThat(listConnectedSessionIds()).containsExactly(2, 3, 4);
+    }
+
     private void fillAndCloseDay(int version) {
         fixture = new EngineFixture(BASE, version);
         fixture.getVenue(1).fillOrder(fixture.openOrder(order), 10, 20);

@@ -178,6 +178,8 @@ public enum Rule {
     // Version 4: executions.
     /** A FIX execution is booked to the order behind any of its ClOrdIDs, after a search of the history if necessary. */
     EXECUTIONS_BY_ORDER(Versions.V4),
+    /** A removed session that has failed ends with a detach of its venue, instead of with any clearing of the alarms. */
+    EXPLICIT_END_OF_RETIRED_SESSION(Versions.V4),
     ;
 
     private final int version;

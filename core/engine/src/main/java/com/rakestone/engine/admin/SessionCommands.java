@@ -12,6 +12,7 @@ import com.rakestone.engine.venue.SessionResets;
 final class SessionCommands {
     private final State state;
     private final SessionResets resets;
+    private final SessionRetirement retirement;
     private final Allocations allocations;
     private final ColdStartCheck coldStartCheck;
 
@@ -24,6 +25,7 @@ final class SessionCommands {
                 services.alarms());
         state = services.state();
         resets = new SessionResets(services);
+        retirement = new SessionRetirement(services);
         allocations = services.allocations();
     }
 
@@ -56,6 +58,10 @@ final class SessionCommands {
     }
 
     long detachSessions(int venueId) {
+        int removedCount = retirement.removeFailedSessions(venueId);
+        if (removedCount > 0) {
+            return removedCount;
+        }
         if (state.group.isSet(GroupTable.IS_DAY_OPEN)) {
             throw new CommandRefusal(
                     "trading day " + state.group.getTradingDay() + " is open; close it before detaching a venue");

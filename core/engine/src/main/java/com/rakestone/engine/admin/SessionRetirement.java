@@ -4,6 +4,8 @@ import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.Rule;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * Keeps a session that the topology omits logged on while its venue accepts it, because a venue reports a bust only
@@ -37,9 +39,30 @@ final class SessionRetirement {
         }
     }
 
-    /** Removes the retired sessions that have an alarm, and returns their number. */
+    /** Follows a clearing of the alarms. Returns the number of removed sessions. */
     int removeFailedSessions() {
-        int[] sessionIds = sessions.streamRetiredIds()
+        return state.group.isActive(Rule.EXPLICIT_END_OF_RETIRED_SESSION)
+                ? 0
+                : removeFailedSessions(sessions.streamRetiredIds());
+    }
+
+    /**
+     * Removes the venue's retired sessions that have an alarm, and returns their number. While another of its sessions
+     * is down or closing, the venue may merely have an outage, so none is removed.
+     */
+    int removeFailedSessions(int venueId) {
+        IntPredicate isOfVenue = sessionId -> sessions.getInt(sessionId, SessionTable.VENUE_ID) == venueId;
+        boolean mayHaveOutage = sessions.streamTopologyIds()
+                .filter(isOfVenue)
+                .anyMatch(sessionId -> sessions.isSet(sessionId, SessionTable.IS_DOWN)
+                        || sessions.isSet(sessionId, SessionTable.IS_CLOSING));
+        return mayHaveOutage || !state.group.isActive(Rule.EXPLICIT_END_OF_RETIRED_SESSION)
+                ? 0
+                : removeFailedSessions(sessions.streamRetiredIds().filter(isOfVenue));
+    }
+
+    private int removeFailedSessions(IntStream retiredIds) {
+        int[] sessionIds = retiredIds
                 .filter(sessionId -> sessions.isSet(sessionId, SessionTable.IS_DOWN)
                         || sessions.isSet(sessionId, SessionTable.HAS_BREAK))
                 .toArray();

@@ -205,10 +205,13 @@ public final class Alarms {
 
     private Alarm createSessionDownAlarm(int sessionId) {
         if (state.sessions.isRetired(sessionId)) {
+            String command =
+                    state.group.isActive(Rule.EXPLICIT_END_OF_RETIRED_SESSION) ? "session detach" : "clear-breaks";
             return new Alarm(
                     Alarm.Kind.SESSION_DOWN,
                     state.sessions.describeSession(sessionId)
-                            + " was removed and is down, so its busts are not booked; 'clear-breaks' stops waiting for them");
+                            + " was removed and is down, so its busts are not booked; '" + command
+                            + "' stops waiting for them");
         }
         String condition = state.sessions.isSet(sessionId, SessionTable.IS_DETACHED)
                 ? " is detached; its exposure stays reserved until the venue answers"

@@ -10,6 +10,7 @@ import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.supervisor.Polling;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntFunction;
 import picocli.CommandLine;
 
@@ -38,8 +39,23 @@ public final class SessionCommand {
         }
 
         final GroupResults executeForVenue(AdminSession session, IntFunction<Command> commandFactory, Report report) {
-            int venueId = configuration.get().getVenue(venue).id();
+            int venueId = findRemovedVenueId(session)
+                    .orElseGet(() -> configuration.get().getVenue(venue).id());
             return session.execute(HaltTarget.ofVenue(venueId), createOrigin(report), commandFactory.apply(venueId));
+        }
+
+        /** A removed session can outlast its venue's table in the configuration file. */
+        private Optional<Integer> findRemovedVenueId(AdminSession session) {
+            if (configuration.get().venues().stream()
+                    .anyMatch(known -> known.name().equals(venue))) {
+                return Optional.empty();
+            }
+            return session.getStatus()
+                    .streamPrimaryEngines()
+                    .flatMap(engine -> engine.sessions().stream())
+                    .filter(journaled -> journaled.venue().equals(venue))
+                    .map(EngineSummary.Session::venueId)
+                    .findFirst();
         }
     }
 
@@ -94,7 +110,8 @@ public final class SessionCommand {
 
     @CommandLine.Command(
             name = "detach",
-            description = "Finish 'day close' without a venue. Its exposure stays reserved until it answers.")
+            description = "Finish 'day close' without a venue. Its exposure stays reserved until it answers."
+                    + " If only a removed session of the venue is down, stop waiting for its busts.")
     static final class Detach extends VenueChange {
         @Override
         protected int runRequests(AdminSession session, Report report) {

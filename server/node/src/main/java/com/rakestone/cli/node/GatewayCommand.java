@@ -5,9 +5,11 @@ import com.rakestone.config.Address;
 import com.rakestone.config.GroupConfiguration;
 import com.rakestone.gateway.GatewayProcess;
 import com.rakestone.gateway.adapters.fix.FixProtocol;
+import com.rakestone.gateway.adapters.fix.SavedSessions;
 import com.rakestone.gateway.adapters.simulated.SimulatedAdapter;
 import com.rakestone.gateway.session.VenueProtocol;
 import com.rakestone.warmup.LoadDetector;
+import java.nio.file.Path;
 import org.agrona.concurrent.SystemNanoClock;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -38,7 +40,10 @@ public final class GatewayCommand extends NodeCommand {
     @Override
     RunningNode startNode() {
         int groupId = groupOption.selectGroup(configuration.get()).id();
-        VenueProtocol fixProtocol = FixProtocol.create(configuration.get(), groupId);
+        Path dataDirectory =
+                configuration.get().getGroup(groupId).getReplica(replicaId).dataDirectory();
+        SavedSessions savedSessions = new SavedSessions(configuration.get(), groupId, dataDirectory);
+        VenueProtocol fixProtocol = FixProtocol.create(configuration.get(), groupId, savedSessions);
         GatewayProcess gateway = GatewayProcess.start(
                 configuration.get(),
                 groupId,
@@ -47,6 +52,7 @@ public final class GatewayCommand extends NodeCommand {
                     case SIMULATED -> SimulatedAdapter.PROTOCOL;
                     case FIX -> fixProtocol;
                 });
+        savedSessions.saveSessions();
         LoadDetector load = new LoadDetector(gateway::isPrimary, gateway::getAppliedIndex, SystemNanoClock.INSTANCE);
         return new RunningNode(gateway::awaitCatchUp, load::isUnderLoad, gateway::awaitTermination, gateway::close);
     }

@@ -87,14 +87,17 @@ final class VenueOperations {
         }
     }
 
-    /** A removed session keeps its venue's old address. Its alarm asks for this command, which ends no break. */
+    /** A removed session keeps its venue's old address. Its alarm asks for this command. */
     private void releaseRetiredSessions() {
-        if (cluster.getGroups().stream()
-                .flatMap(group -> group.findPrimary().stream())
-                .anyMatch(primary ->
-                        !primary.getEngine().getSummary().retiredSessionIds().isEmpty())) {
-            operator.executeInEveryGroup(new Command.ClearBreaks());
-        }
+        cluster.getGroups()
+                .forEach(group -> group.findPrimary().ifPresent(primary -> {
+                    EngineSummary summary = primary.getEngine().getSummary();
+                    summary.sessions().stream()
+                            .filter(session -> summary.retiredSessionIds().contains(session.sessionId()))
+                            .filter(session -> session.isDown() || session.hasBreak())
+                            .forEach(session ->
+                                    operator.executeCommand(group.id(), new Command.DetachSessions(session.venueId())));
+                }));
     }
 
     /** Returns whether a venue can still execute an order that its gateway has ended, without a break to show that. */

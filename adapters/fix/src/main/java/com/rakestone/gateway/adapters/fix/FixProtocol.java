@@ -1,12 +1,11 @@
 package com.rakestone.gateway.adapters.fix;
 
 import com.rakestone.config.ClusterConfiguration;
-import com.rakestone.config.SessionConfiguration;
 import com.rakestone.gateway.session.FencingModel;
 import com.rakestone.gateway.session.SessionProbe;
 import com.rakestone.gateway.session.VenueProtocol;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the {@link VenueProtocol} of a group's FIX sessions. */
@@ -15,10 +14,20 @@ public final class FixProtocol {
 
     /** Reads the sessions' credentials and certificates, or throws an exception that names the file. */
     public static VenueProtocol create(ClusterConfiguration configuration, int groupId) {
-        Map<Integer, SessionProfile> profilesBySession = configuration.getSessionsOfGroup(groupId).stream()
+        return create(configuration, groupId, Map.of());
+    }
+
+    /** Also serves the removed sessions in {@code savedSessions}. */
+    public static VenueProtocol create(ClusterConfiguration configuration, int groupId, SavedSessions savedSessions) {
+        return create(configuration, groupId, savedSessions.loadRemovedSessions());
+    }
+
+    private static VenueProtocol create(
+            ClusterConfiguration configuration, int groupId, Map<Integer, SessionProfile> removedProfiles) {
+        Map<Integer, SessionProfile> profilesBySession = new HashMap<>(removedProfiles);
+        configuration.getSessionsOfGroup(groupId).stream()
                 .filter(session -> session.fix().isPresent())
-                .collect(Collectors.toMap(
-                        SessionConfiguration::id, session -> SessionProfile.load(configuration, session)));
+                .forEach(session -> profilesBySession.put(session.id(), SessionProfile.load(configuration, session)));
         return new VenueProtocol(
                 FencingModel.SEQUENCE_NUMBER,
                 false,

@@ -1,0 +1,79 @@
+package com.rakestone.gateway.adapters.fix;
+
+import com.rakestone.config.ClusterConfiguration;
+import com.rakestone.config.InvalidInputException;
+import com.rakestone.config.SessionConfiguration;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps, in a replica's data directory, the last configuration that had each FIX session. A removed session must still
+ * log on to receive busts, and its removal deletes its CompID from the configuration file.
+ */
+public final class SavedSessions {
+    private static final Logger LOG = LoggerFactory.getLogger(SavedSessions.class);
+
+    private final ClusterConfiguration configuration;
+    private final int groupId;
+    private final Path directory;
+
+    public SavedSessions(ClusterConfiguration configuration, int groupId, Path directory) {
+        this.configuration = configuration;
+        this.groupId = groupId;
+        this.directory = directory;
+    }
+
+    /** The replica must hold the lock of its data directory. A full disk must not keep it from starting. */
+    public void saveSessions() {
+        try {
+            listFixSessions(configuration).forEach(session -> configuration.write(getFile(session)));
+        } catch (UncheckedIOException failure) {
+            LOG.warn("The settings of the FIX sessions are not saved: {}", failure.getMessage());
+        }
+    }
+
+    /** Returns the saved sessions that the configuration lacks, by session ID. */
+    Map<Integer, SessionProfile> loadRemovedSessions() {
+        Map<Integer, SessionProfile> profilesBySession = new HashMap<>();
+        if (Files.isDirectory(directory)) {
+            try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "fix-session-*.toml")) {
+                files.forEach(file -> loadFile(file, profilesBySession));
+            } catch (IOException cause) {
+                throw new InvalidInputException(directory, cause);
+            }
+        }
+        return profilesBySession;
+    }
+
+    private void loadFile(Path file, Map<Integer, SessionProfile> profilesBySession) {
+        if (configuration.sessions().stream().anyMatch(session -> file.equals(getFile(session)))) {
+            return;
+        }
+        try {
+            ClusterConfiguration saved = ClusterConfiguration.read(file);
+            listFixSessions(saved).stream()
+                    .filter(session -> saved.clusterId() == configuration.clusterId() && file.equals(getFile(session)))
+                    .forEach(session -> profilesBySession.put(session.id(), SessionProfile.load(saved, session)));
+        } catch (InvalidInputException failure) {
+            LOG.warn("The removed FIX session of {} cannot log on: {}", file, failure.getMessage());
+        }
+    }
+
+    private List<SessionConfiguration> listFixSessions(ClusterConfiguration source) {
+        return source.getSessionsOfGroup(groupId).stream()
+                .filter(session -> session.fix().isPresent())
+                .toList();
+    }
+
+    private Path getFile(SessionConfiguration session) {
+        return directory.resolve("fix-session-" + session.id() + ".toml");
+    }
+}

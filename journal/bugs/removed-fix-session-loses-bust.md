@@ -1,0 +1,14 @@
+# A removed FIX session books no bust after a rolling restart
+
+Found by independent testing of the FIX session layer.
+
+**Symptom.** `config apply` removed a session, and the gateways restarted one at a time. The session never logged on again, so a bust was not booked and an order over the position limit was acked.
+
+**Cause.** The removal deleted the only copy of the CompID, in `cluster.toml`.
+
+**Fix.** At each start, a gateway saves the configuration of each FIX session in its data directory, and serves removed sessions from there (`SavedSessions`).
+Journaling the CompID was rejected: the logon also needs the venue's table, credentials and certificates, and a change of venue removes those too.
+
+**Remaining.** A replica with a new disk lacks the file, and hands over to one that has it. A session that was removed before the upgrade has no file.
+
+**Cost.** One small synced file for each FIX session at a start. **Test.** `SavedSessionsTest`.
