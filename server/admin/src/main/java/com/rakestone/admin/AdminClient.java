@@ -1,5 +1,6 @@
 package com.rakestone.admin;
 
+import com.rakestone.transport.tls.TlsClient;
 import com.rakestone.admin.status.ClusterStatus;
 import com.rakestone.admin.status.GroupStatus;
 import com.rakestone.admin.status.ReplicaStatus;
@@ -34,6 +35,7 @@ public final class AdminClient implements AutoCloseable {
     private final ClusterConfiguration configuration;
     private final TransportContext context;
     private final Principal principal;
+private final boolean usesTls;
     private final Supplier<Optional<ClusterSecret>> secretSource;
     private final Map<Integer, List<AdminLink>> linksByGroupId = new LinkedHashMap<>();
 
@@ -52,6 +54,7 @@ public final class AdminClient implements AutoCloseable {
         this.secretSource = secretSource;
         this.configuration = configuration;
         this.context = context;
+usesTls = configuration.listReplicaAddresses(ReplicaConfiguration::adminAddress).stream().anyMatch(configuration::usesTls);
         // Building the codecs takes hundreds of milliseconds in a new JVM, which must not count against a timeout.
         AdminJson.MAPPER.writeValueAsBytes(new AdminRequest.GetStatus());
         AdminJson.MAPPER.readerFor(AdminReply.class);
@@ -207,13 +210,13 @@ public final class AdminClient implements AutoCloseable {
     }
 
     private void awaitCalls(Collection<Call> calls, Duration timeout) {
-        long deadlineNs = context.clock().nanoTime() + timeout.toNanos();
+        CallTimeout callTimeout = new CallTimeout(context.clock().nanoTime(), timeout);
         List<Call> pendingCalls = new ArrayList<>(calls);
         context.poller().poll();
         while (true) {
             long nowNs = context.clock().nanoTime();
             pendingCalls.removeIf(call -> call.poll(nowNs));
-            if (pendingCalls.isEmpty() || nowNs - deadlineNs >= 0) {
+            if (pendingCalls.isEmpty() || callTimeout.pollExpiry(nowNs, usesTls && TlsClient.isComputingHandshake())) {
                 break;
             }
             // An idle connection that the replica closed stays readable until it is polled.

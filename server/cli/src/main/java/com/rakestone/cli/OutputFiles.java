@@ -1,5 +1,6 @@
 package com.rakestone.cli;
 
+import com.rakestone.config.DurableFiles;
 import com.rakestone.bench.support.Cleanup;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.supervisor.FileTrees;
@@ -40,7 +41,7 @@ public final class OutputFiles {
             Path partialFile = cleanup.acquire(
                     () -> Path.of(file + "." + ProcessHandle.current().pid() + ".tmp"), FileTrees::delete);
             writer.accept(partialFile);
-            Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
+            DurableFiles.replaceFile(partialFile, file);
         } catch (IOException cause) {
             throw new UncheckedIOException("cannot write " + file, cause);
         }

@@ -59,7 +59,7 @@ public final class NodeTls {
         requireFiles(tlsAddresses.stream(), files.getCaFile(), certificateFile, keyFile);
         requireFiles(peerAddresses.stream().filter(configuration::usesTls), files.getCaFile());
 
-        authorities = new TrustedAuthorities(files.getCaFile(), warningHandler);
+        authorities = TrustedAuthorities.createForNode(files.getCaFile(), warningHandler);
         List<String> hosts = tlsAddresses.stream().map(Address::host).distinct().toList();
         certificate = hosts.isEmpty()
                 ? Optional.empty()

@@ -57,9 +57,8 @@ public final class SymbolsFile {
                 } else {
                     writer.addText(valuation.currency()).addText(valuation.formatRate());
                 }
-                writer.endRow();
-            }
-        }
+                writer.endRow(); } }
+DurableFiles.syncFile(file);
     }
 
     private static Valuation readValuation(CsvReader reader, Map<String, Long> ratesByCurrency) {

@@ -32,14 +32,14 @@ public final class TextFiles {
 
     private static void replace(Path file, String text, String permissions) {
         try {
-            Path directory = Files.createDirectories(file.toAbsolutePath().resolveSibling(""));
+            Path directory = DurableFiles.createDirectories(file.toAbsolutePath().resolveSibling(""));
             Path temporaryFile = Files.createTempFile(
                     directory,
                     ".",
                     ".tmp",
                     PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions)));
-            Files.writeString(temporaryFile, text, StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
-            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+            Files.writeString(temporaryFile, text);
+            DurableFiles.replaceFile(temporaryFile, file);
         } catch (IOException cause) {
             throw new UncheckedIOException("cannot write " + file, cause);
         }

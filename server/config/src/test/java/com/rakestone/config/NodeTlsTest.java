@@ -1,5 +1,8 @@
 package com.rakestone.config;
 
+import java.util.function.UnaryOperator;
+import com.rakestone.transport.tls.TlsMode;
+import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -74,7 +77,15 @@ class NodeTlsTest {
                 .hasMessageContaining("ca.crt: no such file");
     }
 
-    private NodeTls loadTls(Address address, Optional<String> bindHost, Address peerAddress, String... overrides) {
+    @Test
+void hostNameWithAnUnderscoreIsRefusedOnlyWithTls() {
+UnaryOperator<Address> renameHost = address -> new Address("gateway_a", address.port());
+
+assertThatThrownBy(() -> buildConfiguration().mapAddresses(renameHost)).hasMessageContaining("'gateway_a', which has an underscore");
+assertThat(buildConfiguration("tls=off").mapAddresses(renameHost).tls()).isEqualTo(TlsMode.OFF);
+}
+
+private NodeTls loadTls(Address address, Optional<String> bindHost, Address peerAddress, String... overrides) {
         return new NodeTls(
                 buildConfiguration(overrides),
                 new NodeTls.Node("node", List.of(address), bindHost),

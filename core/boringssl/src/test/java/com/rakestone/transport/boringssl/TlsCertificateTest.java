@@ -1,5 +1,10 @@
 package com.rakestone.transport.boringssl;
 
+import com.rakestone.transport.tls.TrustedAuthorities;
+import com.rakestone.transport.tls.TlsServer;
+import com.rakestone.transport.Dialer;
+import com.rakestone.transport.Connection;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static com.rakestone.transport.boringssl.TlsFixture.AUTHORITY;
 import static com.rakestone.transport.boringssl.TlsFixture.HOST;
 import static com.rakestone.transport.boringssl.TlsFixture.NOW;
@@ -35,7 +40,34 @@ import org.junit.jupiter.params.provider.MethodSource;
 class TlsCertificateTest {
     private static final String PROVIDERS = "com.rakestone.transport.boringssl.TlsStreamTest#listProviders";
 
-    private TlsFixture fixture;
+    /** Self-signed and for this test only, because the generator has no other curve than P-256. */
+private static final PemPair P521_PAIR = new PemPair("""
+-----BEGIN CERTIFICATE-----
+MIICEjCCAXOgAwIBAgIUIbdZUumMbSIvZZWj4CvXq0WeZggwCgYIKoZIzj0EAwIw
+ETEPMA0GA1UEAwwGc2VydmVyMCAXDTI3MDEwOTE3NDIyNloYDzIxMjYxMjE2MTc0
+MjI2WjARMQ8wDQYDVQQDDAZzZXJ2ZXIwgZswEAYHKoZIzj0CAQYFK4EEACMDgYYA
+BAFQmaZgNCNpqjYTF5GFbWIHVFW0q2pB2AdTS4vLGrpweb+189bSj71usc2YkBa2
+UHh5NN1dB246sZr8yIXUxLQZsgELLYir7bBgxFFtLYmcRm9KgKnrEMPsKv9SbiWj
+PTATdfR7BiFGwDgBpYScgpnlg3JrYq0Drps6mLgJ4zoXk/YOrKNkMGIwHQYDVR0O
+BBYEFIAzsqHkFol0oPuEmcmXdGU0Xhp6MB8GA1UdIwQYMBaAFIAzsqHkFol0oPuE
+mcmXdGU0Xhp6MA8GA1UdEwEB/wQFMAMBAf8wDwYDVR0RBAgwBocEfwAAATAKBggq
+hkjOPQQDAgOBjAAwgYgCQgF2Yh60V8vOLvIZL/lLBzM2R4IHDOSSYP9UCHYMrENK
+unP7gNU5m+cqwF6p/vwqeCT9iTAz01mLVdOKLMHZmUX/CwJCAW9J4D23hQZsrrsm
+1QfxK5r4cnJ+n/VsI/EnR4bgHLcAhmsEdy4kuWWTV01w0Q2+TPRttgJ7MRVhVlLg
+P8Si+cMi
+-----END CERTIFICATE-----
+""", """
+-----BEGIN PRIVATE KEY-----
+MIHuAgEAMBAGByqGSM49AgEGBSuBBAAjBIHWMIHTAgEBBEIAIzLbcbbqCJMfbxU2
+UyaWVLDt2yytS8i8zK7emTSANWvUMlANUwgsMvV7yoivGcrFGyhmG6lnV/Oo/kh9
+HP8AEIyhgYkDgYYABAFQmaZgNCNpqjYTF5GFbWIHVFW0q2pB2AdTS4vLGrpweb+1
+89bSj71usc2YkBa2UHh5NN1dB246sZr8yIXUxLQZsgELLYir7bBgxFFtLYmcRm9K
+gKnrEMPsKv9SbiWjPTATdfR7BiFGwDgBpYScgpnlg3JrYq0Drps6mLgJ4zoXk/YO
+rA==
+-----END PRIVATE KEY-----
+""");
+
+private TlsFixture fixture;
 
     static Stream<Arguments> listBadPairs() {
         PemPair valid = AUTHORITY.issueCertificate("server", List.of(HOST), NOW);
@@ -60,7 +92,8 @@ class TlsCertificateTest {
                 Arguments.of(
                         "server.crt: CERTIFICATE block 1 is truncated.*",
                         new PemPair(valid.certificate().substring(0, 200), valid.privateKey())),
-                Arguments.of("server.crt: expected PEM.*", new PemPair("", valid.privateKey())));
+                Arguments.of("server.crt: .* has an EC key of 521 bits; expected P-256.*", P521_PAIR),
+Arguments.of("server.crt: expected PEM.*", new PemPair("", valid.privateKey())));
     }
 
     @BeforeEach
@@ -73,8 +106,30 @@ class TlsCertificateTest {
         fixture.close();
     }
 
-    @ParameterizedTest(name = "{0}")
-    @MethodSource("listBadPairs")
+    @Test
+void nodesWhoseClocksAreBehindStartAndConnect() {
+fixture.writePair(AUTHORITY.issueCertificate("server", List.of(HOST), NOW.plus(Duration.ofDays(30))));
+TrustedAuthorities authorities = TrustedAuthorities.createForNode(fixture.caFile, fixture.warnings::add);
+TlsCertificate certificate = TlsCertificate.loadForServer(fixture.certificateFile, fixture.keyFile, List.of(HOST), authorities, fixture.warnings::add);
+fixture.listen(fixture.createServerContext(certificate, TlsServer.Requirement.REQUIRED, BoringSsl.PROVIDER), fixture.address);
+
+assertThat(fixture.connect(new TlsClient(TlsMode.ON, authorities, BoringSsl.PROVIDER)).initiated().isOpen()).isTrue();
+}
+
+@Test
+@ExpectedToFail(value = "A connection outlives the retirement of its CA", withExceptions = AssertionError.class)
+void connectionEndsWhenItsCaIsRetired() {
+fixture.listen(BoringSsl.PROVIDER);
+Dialer dialer = fixture.createDialer(fixture.createClient(BoringSsl.PROVIDER), fixture.address);
+Connection connection = fixture.connect(dialer).initiated();
+
+TlsFixture.writeFile(fixture.caFile, OTHER_AUTHORITY.formatPem().certificate());
+connection.poll((type, buffer, offset, length) -> true);
+
+assertThat(dialer.poll(System.nanoTime())).isNull();
+}
+
+@ParameterizedTest(name = "{0}") @MethodSource("listBadPairs")
     void badPairIsAnErrorAtStartAndOneWarningLater(String expectedPattern, PemPair badPair) {
         fixture.listen(BoringSsl.PROVIDER);
         fixture.writePair(badPair);

@@ -1,5 +1,6 @@
 package com.rakestone.transport.tls;
 
+import java.time.Instant;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -29,17 +30,20 @@ public final class TlsCertificate extends X509ExtendedKeyManager {
 
     private record KeyPair(List<X509Certificate> chain, PrivateKey key) {}
 
+private interface ProblemFinder {
+Optional<String> findProblem(List<X509Certificate> chain, boolean hasPreviousPair);
+}
+
     /** Each version has its own alias, because a handshake gets the chain and the key in two calls. */
     private final Map<String, KeyPair> pairsByAlias = new ConcurrentHashMap<>();
 
     private final ReloadingFiles<String> currentAlias;
-    private final Function<List<X509Certificate>, Optional<String>> problemFinder;
+    private final ProblemFinder problemFinder;
 
     private TlsCertificate(
             Path certificateFile,
             Path keyFile,
-            Function<List<X509Certificate>, Optional<String>> problemFinder,
-            Consumer<String> warningHandler) {
+            ProblemFinder problemFinder, Consumer<String> warningHandler) {
         this.problemFinder = problemFinder;
         currentAlias = new ReloadingFiles<>(
                 List.of(certificateFile, keyFile), files -> addPair(files.get(0), files.get(1)), warningHandler);
@@ -61,14 +65,16 @@ public final class TlsCertificate extends X509ExtendedKeyManager {
         return new TlsCertificate(
                 certificateFile,
                 keyFile,
-                chain -> CertificateProblems.findProblem(chain, hosts).or(() -> authorities.findChainProblem(chain)),
+                // A replacement waits until it is valid, because clients check that.
+(chain, hasPreviousPair) -> CertificateProblems.findProblem(chain, hosts, hasPreviousPair ? Instant.now() : authorities.selectValidationTime(chain))
+.or(() -> CertificateProblems.findCurveProblem(chain.get(0))).or(() -> authorities.findChainProblem(chain)),
                 warningHandler);
     }
 
     /** As {@link #loadForServer}, for a counterparty that asks for a client certificate and whose CAs are unknown. */
     public static TlsCertificate loadForClient(Path certificateFile, Path keyFile, Consumer<String> warningHandler) {
         return new TlsCertificate(
-                certificateFile, keyFile, chain -> CertificateProblems.findProblem(chain, List.of()), warningHandler);
+                certificateFile, keyFile, (chain, hasPreviousPair) -> CertificateProblems.findProblem(chain, List.of(), Instant.now()), warningHandler);
     }
 
     /** Rereads the files and returns the chain in use. The CAs come last. */
@@ -143,7 +149,7 @@ public final class TlsCertificate extends X509ExtendedKeyManager {
             throw new TlsConfigurationException(
                     keyFile.path(), "it is not the key of the first certificate in " + certificateFile.path());
         }
-        problemFinder.apply(chain).ifPresent(problem -> {
+        problemFinder.findProblem(chain, !pairsByAlias.isEmpty()).ifPresent(problem -> {
             throw new TlsConfigurationException(certificateFile.path(), problem);
         });
         String alias = Integer.toString(pairsByAlias.size());

@@ -1,5 +1,11 @@
 package com.rakestone.transport.tls;
 
+import javax.net.ssl.CertPathTrustManagerParameters;
+import java.security.cert.PKIXBuilderParameters;
+import java.util.Date;
+import java.util.Comparator;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
@@ -30,13 +36,21 @@ public final class TrustedAuthorities extends X509ExtendedTrustManager {
     }
 
     private final Path file;
+private final boolean mayClockBeBehind;
     private final ReloadingFiles<X509ExtendedTrustManager> delegate;
 
     /** It reads {@code file} at the first use. {@code warningHandler} is told of a bad change. */
-    public TrustedAuthorities(Path file, Consumer<String> warningHandler) {
-        this.file = file;
-        delegate = new ReloadingFiles<>(List.of(file), files -> createDelegate(files.get(0)), warningHandler);
-    }
+    public TrustedAuthorities(Path file, Consumer<String> warningHandler) { this(file, warningHandler, false); }
+
+private TrustedAuthorities(Path file, Consumer<String> warningHandler, boolean mayClockBeBehind) { this.file = file;
+this.mayClockBeBehind = mayClockBeBehind;
+        delegate = new ReloadingFiles<>(List.of(file), files -> createDelegate(files.get(0).parseCertificates(), null), warningHandler); }
+
+/**
+     * Returns authorities that also accept a certificate before its start. A power loss can reset a host's clock, and
+     * a group that has rebooted needs all three replicas.
+     */
+public static TrustedAuthorities createForNode(Path file, Consumer<String> warningHandler) { return new TrustedAuthorities(file, warningHandler, true); }
 
     /** Rereads the file and returns the CAs in use. Throws {@link TlsConfigurationException} if it has never been valid. */
     public List<X509Certificate> loadCertificates() {
@@ -56,7 +70,7 @@ public final class TrustedAuthorities extends X509ExtendedTrustManager {
     /** Returns why no trusted CA vouches for {@code chain}. It checks no host name. */
     Optional<String> findChainProblem(List<X509Certificate> chain) {
         try {
-            delegate.loadValue().checkServerTrusted(chain.toArray(X509Certificate[]::new), AUTHENTICATION_TYPE);
+            selectDelegate(chain).checkServerTrusted(chain.toArray(X509Certificate[]::new), AUTHENTICATION_TYPE);
             return Optional.empty();
         } catch (CertificateException cause) {
             return Optional.of(describeRejection(chain, cause));
@@ -67,7 +81,7 @@ public final class TrustedAuthorities extends X509ExtendedTrustManager {
     public void checkServerTrusted(X509Certificate[] chain, String authenticationType, SSLEngine engine)
             throws CertificateException {
         try {
-            delegate.loadValue().checkServerTrusted(chain, AUTHENTICATION_TYPE, engine);
+            selectDelegate(List.of(chain)).checkServerTrusted(chain, AUTHENTICATION_TYPE, engine);
         } catch (CertificateException cause) {
             throw explainRejection(chain, engine.getPeerHost(), cause);
         }
@@ -107,10 +121,20 @@ public final class TrustedAuthorities extends X509ExtendedTrustManager {
         return new X509Certificate[0];
     }
 
-    private CertificateException explainRejection(X509Certificate[] chain, String host, CertificateException cause) {
+    Instant selectValidationTime(List<X509Certificate> chain) {
+Instant now = Instant.now();
+return chain.stream().map(certificate -> certificate.getNotBefore().toInstant()).filter(start -> mayClockBeBehind && start.isAfter(now)).max(Comparator.naturalOrder()).orElse(now);
+}
+
+private X509ExtendedTrustManager selectDelegate(List<X509Certificate> chain) {
+Instant time = selectValidationTime(chain);
+return mayClockBeBehind && time.isAfter(Instant.now()) ? createDelegate(loadCertificates(), time) : delegate.loadValue();
+}
+
+private CertificateException explainRejection(X509Certificate[] chain, String host, CertificateException cause) {
         List<X509Certificate> certificates = List.of(chain);
         return new RejectedCertificateException(
-                CertificateProblems.findProblem(certificates, List.of(host))
+                CertificateProblems.findProblem(certificates, List.of(host), selectValidationTime(certificates))
                         .orElseGet(() -> describeRejection(certificates, cause)),
                 cause);
     }
@@ -125,18 +149,24 @@ public final class TrustedAuthorities extends X509ExtendedTrustManager {
                 + chain.get(chain.size() - 1).getIssuerX500Principal().getName() + "' that issued it";
     }
 
-    private static X509ExtendedTrustManager createDelegate(PemFile file) {
+    /** Without {@code validationTime}, each check uses the clock. */
+private X509ExtendedTrustManager createDelegate(List<X509Certificate> certificates, @Nullable Instant validationTime) {
         try {
             KeyStore store = KeyStore.getInstance("JKS");
             store.load(null, null);
-            for (X509Certificate certificate : file.parseCertificates()) {
+            for (X509Certificate certificate : certificates) {
                 store.setCertificateEntry(Integer.toString(store.size()), certificate);
             }
             TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
-            factory.init(store);
+            if (validationTime == null) { factory.init(store); } else {
+PKIXBuilderParameters parameters = new PKIXBuilderParameters(store, null);
+parameters.setRevocationEnabled(false);
+parameters.setDate(Date.from(validationTime));
+factory.init(new CertPathTrustManagerParameters(parameters));
+}
             return (X509ExtendedTrustManager) factory.getTrustManagers()[0];
         } catch (GeneralSecurityException | IOException cause) {
-            throw new TlsConfigurationException(file.path(), "cannot use the certificates: " + cause.getMessage());
+            throw new TlsConfigurationException(file, "cannot use the certificates: " + cause.getMessage());
         }
     }
 }
