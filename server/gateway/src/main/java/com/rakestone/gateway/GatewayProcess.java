@@ -1,5 +1,7 @@
 package com.rakestone.gateway;
 
+import com.rakestone.engine.table.KeyedTable;
+import java.security.SecureRandom;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.GatewaySettings;
 import com.rakestone.config.KeyDirectory;
@@ -64,7 +66,8 @@ public final class GatewayProcess implements AutoCloseable {
     public static GatewayProcess start(
             ClusterConfiguration configuration, int groupId, int replicaId, VenueProtocolSelector venueProtocols) {
         GatewayIdentity identity = loadIdentity(configuration, groupId, replicaId);
-        NodeTls tls = new NodeTls(
+        KeyedTable.setHashSeed(new SecureRandom().nextLong());
+NodeTls tls = new NodeTls(
                 configuration,
                 NodeTls.Node.ofGateway(configuration, groupId, replicaId),
                 identity.listPeerAddresses(),

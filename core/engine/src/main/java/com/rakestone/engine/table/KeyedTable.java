@@ -27,7 +27,10 @@ public class KeyedTable extends SlotTable {
     /** A small table gets four buckets for each row, because a collision costs a mispredicted branch. */
     private static final int MAX_SPARSE_BUCKET_COUNT = 1 << 14;
 
-    private int[] buckets;
+    private static volatile long processSeed;
+
+private final long seed = processSeed;
+private int[] buckets;
     private int[] nextLinks;
     private int bucketMask;
     private int bucketShift;
@@ -38,7 +41,13 @@ public class KeyedTable extends SlotTable {
         allocateIndex();
     }
 
-    public static RowLayout createKeyedLayout() {
+    /**
+     * Seeds the hash of the tables that are created later. A client that knows the seed can put all its order IDs in one
+     * bucket, so a gateway draws its own. No result depends on it.
+     */
+public static void setHashSeed(long seed) { processSeed = seed; }
+
+public static RowLayout createKeyedLayout() {
         return HEADER.copy();
     }
 
@@ -124,7 +133,9 @@ public class KeyedTable extends SlotTable {
     /** Returns the tag in the high bits and the bucket in the others. */
     final int computeHash(int owner, long key) {
 
-        int runHash = (int) (((key >>> KEY_RUN_SHIFT) * Hashes.MULTIPLIER + owner * OWNER_MULTIPLIER) >>> Integer.SIZE);
+        // Without the fold and the second product, keys that collide for one seed would collide for most.
+long product = ((key >>> KEY_RUN_SHIFT) ^ seed) * Hashes.MULTIPLIER + owner * OWNER_MULTIPLIER;
+int runHash = (int) ((Hashes.foldBits(product) * OWNER_MULTIPLIER) >>> Integer.SIZE);
         return (runHash << TAG_SHIFT) | (((runHash >>> bucketShift) + (int) key) & bucketMask);
     }
 
