@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A second process takes over the replica ID of standby B, which has no inbound connections. */
 class ReplacementTest extends GroupFixture {
@@ -133,6 +134,44 @@ class ReplacementTest extends GroupFixture {
         assertThat(standbyB.getStatus().isCaughtUp()).isTrue();
         assertThat(replacement.getRole()).isEqualTo(ReplicaRole.RECOVERING);
         assertThat(replacement.getStatus().detail()).contains("another process is connected as replica 2");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Without move-replica, a reboot of the old process excludes the new one",
+            withExceptions = AssertionError.class)
+    void rebootOfTheOldProcessDoesNotExcludeTheReplacement() {
+        standbyB.losePower();
+        replacement.start();
+        group.runUntil(() -> replacement.getStatus().isCaughtUp());
+        replacement.isPaused = true;
+        replacement.isExclusionExpected = true;
+
+        standbyB.start();
+        group.runFor(4000);
+        standbyB.kill();
+        replacement.isPaused = false;
+        group.runFor(4000);
+
+        assertThat(replacement.isRunning()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "After a force-join, the absent peer and the old process can form a second quorum",
+            withExceptions = AssertionError.class)
+    void absentPeerAndOldProcessElectNoPrimaryAfterAForcedJoin() {
+        List.of(standbyA, standbyB).forEach(TestNode::kill);
+        replacement.start();
+        group.runFor(500);
+        replacement.replica.forceJoin(false);
+        group.commitEntry();
+        List.of(primary, replacement).forEach(TestNode::kill);
+
+        List.of(standbyA, standbyB).forEach(TestNode::start);
+        group.runFor(1000);
+
+        assertThat(group.getPrimary()).isNull();
     }
 
     private void replaceStandby() {

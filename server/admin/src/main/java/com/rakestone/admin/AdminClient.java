@@ -1,6 +1,5 @@
 package com.rakestone.admin;
 
-import com.rakestone.transport.tls.TlsClient;
 import com.rakestone.admin.status.ClusterStatus;
 import com.rakestone.admin.status.GroupStatus;
 import com.rakestone.admin.status.ReplicaStatus;
@@ -15,6 +14,7 @@ import com.rakestone.transport.ClusterSecret;
 import com.rakestone.transport.Credential;
 import com.rakestone.transport.Principal;
 import com.rakestone.transport.TransportContext;
+import com.rakestone.transport.tls.TlsClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -35,7 +35,7 @@ public final class AdminClient implements AutoCloseable {
     private final ClusterConfiguration configuration;
     private final TransportContext context;
     private final Principal principal;
-private final boolean usesTls;
+    private final boolean usesTls;
     private final Supplier<Optional<ClusterSecret>> secretSource;
     private final Map<Integer, List<AdminLink>> linksByGroupId = new LinkedHashMap<>();
 
@@ -54,7 +54,8 @@ private final boolean usesTls;
         this.secretSource = secretSource;
         this.configuration = configuration;
         this.context = context;
-usesTls = configuration.listReplicaAddresses(ReplicaConfiguration::adminAddress).stream().anyMatch(configuration::usesTls);
+        usesTls = configuration.listReplicaAddresses(ReplicaConfiguration::adminAddress).stream()
+                .anyMatch(configuration::usesTls);
         // Building the codecs takes hundreds of milliseconds in a new JVM, which must not count against a timeout.
         AdminJson.MAPPER.writeValueAsBytes(new AdminRequest.GetStatus());
         AdminJson.MAPPER.readerFor(AdminReply.class);

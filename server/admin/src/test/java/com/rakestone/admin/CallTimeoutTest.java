@@ -1,8 +1,9 @@
 package com.rakestone.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
+
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 
 class CallTimeoutTest {
     private static final long MS = 1_000_000;

@@ -1,7 +1,7 @@
 package com.rakestone.cli;
 
-import com.rakestone.config.DurableFiles;
 import com.rakestone.bench.support.Cleanup;
+import com.rakestone.config.DurableFiles;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.supervisor.FileTrees;
 import java.io.IOException;
@@ -9,7 +9,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 

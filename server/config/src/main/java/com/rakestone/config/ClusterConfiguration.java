@@ -50,7 +50,7 @@ public record ClusterConfiguration(
         adminKeys = List.copyOf(adminKeys);
         strategies = List.copyOf(strategies);
         ConfigurationRules.checkNodes(groups, venues);
-ConfigurationRules.checkTlsHosts(groups, venues, tls);
+        ConfigurationRules.checkTlsHosts(groups, venues, tls);
         ConfigurationRules.checkSessions(sessions, groups, venues);
         ConfigurationRules.checkFixSessions(sessions, venues);
         ConfigurationRules.checkWatchdog(gateway, durability);

@@ -1,8 +1,8 @@
 package com.rakestone.config;
 
-import com.rakestone.transport.tls.TlsMode;
 import com.rakestone.config.toml.InvalidSettingException;
 import com.rakestone.protocol.Names;
+import com.rakestone.transport.tls.TlsMode;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -47,25 +47,37 @@ final class ConfigurationRules {
     }
 
     /** The JDK verifies no certificate for a host name with an underscore. */
-static void checkTlsHosts(List<GroupConfiguration> groups, List<VenueConfiguration> venues, TlsMode tls) {
-for (int index = 0; index < groups.size(); index++) {
-for (int replicaId = 0; replicaId < GroupConfiguration.REPLICA_COUNT; replicaId++) {
-checkTlsHosts("groups[" + index + "].replicas[" + replicaId + "]", groups.get(index).getReplica(replicaId).getAddresses(), tls);
-}
-}
-for (int index = 0; index < venues.size(); index++) {
-VenueConfiguration venue = venues.get(index);
-checkTlsHosts("venues[" + index + "]", NodeTls.Node.ofVenue(venue).addresses(), venue.isFix() ? venue.getFix().tls() : tls);
-}
-}
+    static void checkTlsHosts(List<GroupConfiguration> groups, List<VenueConfiguration> venues, TlsMode tls) {
+        for (int index = 0; index < groups.size(); index++) {
+            for (int replicaId = 0; replicaId < GroupConfiguration.REPLICA_COUNT; replicaId++) {
+                checkTlsHosts(
+                        "groups[" + index + "].replicas[" + replicaId + "]",
+                        groups.get(index).getReplica(replicaId).getAddresses(),
+                        tls);
+            }
+        }
+        for (int index = 0; index < venues.size(); index++) {
+            VenueConfiguration venue = venues.get(index);
+            checkTlsHosts(
+                    "venues[" + index + "]",
+                    NodeTls.Node.ofVenue(venue).addresses(),
+                    venue.isFix() ? venue.getFix().tls() : tls);
+        }
+    }
 
-private static void checkTlsHosts(String keyPath, List<Address> addresses, TlsMode tls) {
-for (Address address : addresses) {
-require(!address.host().contains("_") || address.host().startsWith("[") || !tls.isEnabledFor(address.host()), keyPath, "TLS cannot verify the host name '" + address.host() + "', which has an underscore; use another name or an IP address");
-}
-}
+    private static void checkTlsHosts(String keyPath, List<Address> addresses, TlsMode tls) {
+        for (Address address : addresses) {
+            require(
+                    !address.host().contains("_")
+                            || address.host().startsWith("[")
+                            || !tls.isEnabledFor(address.host()),
+                    keyPath,
+                    "TLS cannot verify the host name '" + address.host()
+                            + "', which has an underscore; use another name or an IP address");
+        }
+    }
 
-static void checkSessions(
+    static void checkSessions(
             List<SessionConfiguration> sessions, List<GroupConfiguration> groups, List<VenueConfiguration> venues) {
         requireUnique(sessions, "sessions[%d].id", SessionConfiguration::id);
         for (int index = 0; index < sessions.size(); index++) {

@@ -71,9 +71,10 @@ public final class LimitsFile {
 
     public static void write(Path file, LimitTable limits) {
         try (CsvWriter writer = CsvWriter.create(file, WRITTEN_COLUMNS)) {
-            writeRows(writer, limits); }
-DurableFiles.syncFile(file);
-}
+            writeRows(writer, limits);
+        }
+        DurableFiles.syncFile(file);
+    }
 
     /** Writes {@code limits} to a writer that was created with {@link #WRITTEN_COLUMNS}. */
     public static void writeRows(CsvWriter writer, LimitTable limits) {

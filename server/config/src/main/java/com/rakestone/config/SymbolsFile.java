@@ -57,8 +57,10 @@ public final class SymbolsFile {
                 } else {
                     writer.addText(valuation.currency()).addText(valuation.formatRate());
                 }
-                writer.endRow(); } }
-DurableFiles.syncFile(file);
+                writer.endRow();
+            }
+        }
+        DurableFiles.syncFile(file);
     }
 
     private static Valuation readValuation(CsvReader reader, Map<String, Long> ratesByCurrency) {

@@ -4,8 +4,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 
 /** Reads and atomically replaces small UTF-8 files. */
@@ -32,7 +30,8 @@ public final class TextFiles {
 
     private static void replace(Path file, String text, String permissions) {
         try {
-            Path directory = DurableFiles.createDirectories(file.toAbsolutePath().resolveSibling(""));
+            Path directory =
+                    DurableFiles.createDirectories(file.toAbsolutePath().resolveSibling(""));
             Path temporaryFile = Files.createTempFile(
                     directory,
                     ".",

@@ -1,19 +1,18 @@
 package com.rakestone.config;
 
-import java.util.function.UnaryOperator;
-import com.rakestone.transport.tls.TlsMode;
-import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.rakestone.client.ClientOptions;
 import com.rakestone.client.GatewayClient;
+import com.rakestone.transport.tls.TlsMode;
 import com.rakestone.transport.tls.TlsProvider;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -78,14 +77,15 @@ class NodeTlsTest {
     }
 
     @Test
-void hostNameWithAnUnderscoreIsRefusedOnlyWithTls() {
-UnaryOperator<Address> renameHost = address -> new Address("gateway_a", address.port());
+    void hostNameWithAnUnderscoreIsRefusedOnlyWithTls() {
+        UnaryOperator<Address> renameHost = address -> new Address("gateway_a", address.port());
 
-assertThatThrownBy(() -> buildConfiguration().mapAddresses(renameHost)).hasMessageContaining("'gateway_a', which has an underscore");
-assertThat(buildConfiguration("tls=off").mapAddresses(renameHost).tls()).isEqualTo(TlsMode.OFF);
-}
+        assertThatThrownBy(() -> buildConfiguration().mapAddresses(renameHost))
+                .hasMessageContaining("'gateway_a', which has an underscore");
+        assertThat(buildConfiguration("tls=off").mapAddresses(renameHost).tls()).isEqualTo(TlsMode.OFF);
+    }
 
-private NodeTls loadTls(Address address, Optional<String> bindHost, Address peerAddress, String... overrides) {
+    private NodeTls loadTls(Address address, Optional<String> bindHost, Address peerAddress, String... overrides) {
         return new NodeTls(
                 buildConfiguration(overrides),
                 new NodeTls.Node("node", List.of(address), bindHost),

@@ -1,11 +1,10 @@
 package com.rakestone.gateway;
 
-import com.rakestone.engine.table.KeyedTable;
-import java.security.SecureRandom;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.GatewaySettings;
 import com.rakestone.config.KeyDirectory;
 import com.rakestone.config.NodeTls;
+import com.rakestone.engine.table.KeyedTable;
 import com.rakestone.gateway.admin.InitialData;
 import com.rakestone.gateway.monitoring.CertificateMonitor;
 import com.rakestone.gateway.monitoring.MonitoringServer;
@@ -16,6 +15,7 @@ import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.disk.FileSystemDisk;
 import com.rakestone.storage.metadata.SyncMarker;
 import com.rakestone.transport.boringssl.BoringSsl;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -67,7 +67,7 @@ public final class GatewayProcess implements AutoCloseable {
             ClusterConfiguration configuration, int groupId, int replicaId, VenueProtocolSelector venueProtocols) {
         GatewayIdentity identity = loadIdentity(configuration, groupId, replicaId);
         KeyedTable.setHashSeed(new SecureRandom().nextLong());
-NodeTls tls = new NodeTls(
+        NodeTls tls = new NodeTls(
                 configuration,
                 NodeTls.Node.ofGateway(configuration, groupId, replicaId),
                 identity.listPeerAddresses(),

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AcceptorTest {
     private static final InetSocketAddress ADDRESS = InetSocketAddress.createUnresolved("gateway", 1);
@@ -22,6 +23,18 @@ class AcceptorTest {
 
     @Test
     void unauthenticatedFloodEvictsOnlyTheHandshakesOfItsHost() throws IOException {
+        assertHandshakeOutlastsFlood("flooder");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A flood from the operator's own address evicts the operator's handshake",
+            withExceptions = AssertionError.class)
+    void handshakeOutlastsAFloodFromItsOwnHost() throws IOException {
+        assertHandshakeOutlastsFlood("operator");
+    }
+
+    private void assertHandshakeOutlastsFlood(String floodHost) throws IOException {
         Acceptor acceptor = new Acceptor(
                 network.createContext("gateway", random), ADDRESS, CLUSTER_ID, SECRET::deriveCredential, SIZES);
         Dialer dialer = new Dialer(
@@ -31,7 +44,7 @@ class AcceptorTest {
         dialer.poll(0);
 
         while (floodSockets.size() < Acceptor.MAX_HANDSHAKE_COUNT + 9) {
-            floodSockets.add(network.getHost("flooder").connect(ADDRESS));
+            floodSockets.add(network.getHost(floodHost).connect(ADDRESS));
             acceptor.poll((principal, connection) -> accepted.add(principal));
         }
         dialer.poll(0);

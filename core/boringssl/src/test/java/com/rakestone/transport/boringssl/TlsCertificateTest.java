@@ -1,10 +1,5 @@
 package com.rakestone.transport.boringssl;
 
-import com.rakestone.transport.tls.TrustedAuthorities;
-import com.rakestone.transport.tls.TlsServer;
-import com.rakestone.transport.Dialer;
-import com.rakestone.transport.Connection;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static com.rakestone.transport.boringssl.TlsFixture.AUTHORITY;
 import static com.rakestone.transport.boringssl.TlsFixture.HOST;
 import static com.rakestone.transport.boringssl.TlsFixture.NOW;
@@ -14,13 +9,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.rakestone.certificates.PemPair;
+import com.rakestone.transport.Connection;
+import com.rakestone.transport.Dialer;
 import com.rakestone.transport.boringssl.TlsFixture.Pair;
 import com.rakestone.transport.tls.TlsCertificate;
 import com.rakestone.transport.tls.TlsClient;
 import com.rakestone.transport.tls.TlsConfigurationException;
 import com.rakestone.transport.tls.TlsMode;
 import com.rakestone.transport.tls.TlsProvider;
+import com.rakestone.transport.tls.TlsServer;
 import com.rakestone.transport.tls.TlsServer.Requirement;
+import com.rakestone.transport.tls.TrustedAuthorities;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -36,12 +35,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TlsCertificateTest {
     private static final String PROVIDERS = "com.rakestone.transport.boringssl.TlsStreamTest#listProviders";
 
     /** Self-signed and for this test only, because the generator has no other curve than P-256. */
-private static final PemPair P521_PAIR = new PemPair("""
+    private static final PemPair P521_PAIR = new PemPair("""
 -----BEGIN CERTIFICATE-----
 MIICEjCCAXOgAwIBAgIUIbdZUumMbSIvZZWj4CvXq0WeZggwCgYIKoZIzj0EAwIw
 ETEPMA0GA1UEAwwGc2VydmVyMCAXDTI3MDEwOTE3NDIyNloYDzIxMjYxMjE2MTc0
@@ -67,7 +67,7 @@ rA==
 -----END PRIVATE KEY-----
 """);
 
-private TlsFixture fixture;
+    private TlsFixture fixture;
 
     static Stream<Arguments> listBadPairs() {
         PemPair valid = AUTHORITY.issueCertificate("server", List.of(HOST), NOW);
@@ -93,7 +93,7 @@ private TlsFixture fixture;
                         "server.crt: CERTIFICATE block 1 is truncated.*",
                         new PemPair(valid.certificate().substring(0, 200), valid.privateKey())),
                 Arguments.of("server.crt: .* has an EC key of 521 bits; expected P-256.*", P521_PAIR),
-Arguments.of("server.crt: expected PEM.*", new PemPair("", valid.privateKey())));
+                Arguments.of("server.crt: expected PEM.*", new PemPair("", valid.privateKey())));
     }
 
     @BeforeEach
@@ -107,29 +107,36 @@ Arguments.of("server.crt: expected PEM.*", new PemPair("", valid.privateKey())))
     }
 
     @Test
-void nodesWhoseClocksAreBehindStartAndConnect() {
-fixture.writePair(AUTHORITY.issueCertificate("server", List.of(HOST), NOW.plus(Duration.ofDays(30))));
-TrustedAuthorities authorities = TrustedAuthorities.createForNode(fixture.caFile, fixture.warnings::add);
-TlsCertificate certificate = TlsCertificate.loadForServer(fixture.certificateFile, fixture.keyFile, List.of(HOST), authorities, fixture.warnings::add);
-fixture.listen(fixture.createServerContext(certificate, TlsServer.Requirement.REQUIRED, BoringSsl.PROVIDER), fixture.address);
+    void nodesWhoseClocksAreBehindStartAndConnect() {
+        fixture.writePair(AUTHORITY.issueCertificate("server", List.of(HOST), NOW.plus(Duration.ofDays(30))));
+        TrustedAuthorities authorities = TrustedAuthorities.createForNode(fixture.caFile, fixture.warnings::add);
+        TlsCertificate certificate = TlsCertificate.loadForServer(
+                fixture.certificateFile, fixture.keyFile, List.of(HOST), authorities, fixture.warnings::add);
+        fixture.listen(
+                fixture.createServerContext(certificate, TlsServer.Requirement.REQUIRED, BoringSsl.PROVIDER),
+                fixture.address);
 
-assertThat(fixture.connect(new TlsClient(TlsMode.ON, authorities, BoringSsl.PROVIDER)).initiated().isOpen()).isTrue();
-}
+        assertThat(fixture.connect(new TlsClient(TlsMode.ON, authorities, BoringSsl.PROVIDER))
+                        .initiated()
+                        .isOpen())
+                .isTrue();
+    }
 
-@Test
-@ExpectedToFail(value = "A connection outlives the retirement of its CA", withExceptions = AssertionError.class)
-void connectionEndsWhenItsCaIsRetired() {
-fixture.listen(BoringSsl.PROVIDER);
-Dialer dialer = fixture.createDialer(fixture.createClient(BoringSsl.PROVIDER), fixture.address);
-Connection connection = fixture.connect(dialer).initiated();
+    @Test
+    @ExpectedToFail(value = "A connection outlives the retirement of its CA", withExceptions = AssertionError.class)
+    void connectionEndsWhenItsCaIsRetired() {
+        fixture.listen(BoringSsl.PROVIDER);
+        Dialer dialer = fixture.createDialer(fixture.createClient(BoringSsl.PROVIDER), fixture.address);
+        Connection connection = fixture.connect(dialer).initiated();
 
-TlsFixture.writeFile(fixture.caFile, OTHER_AUTHORITY.formatPem().certificate());
-connection.poll((type, buffer, offset, length) -> true);
+        TlsFixture.writeFile(fixture.caFile, OTHER_AUTHORITY.formatPem().certificate());
+        connection.poll((type, buffer, offset, length) -> true);
 
-assertThat(dialer.poll(System.nanoTime())).isNull();
-}
+        assertThat(dialer.poll(System.nanoTime())).isNull();
+    }
 
-@ParameterizedTest(name = "{0}") @MethodSource("listBadPairs")
+    @ParameterizedTest(name = "{0}")
+    @MethodSource("listBadPairs")
     void badPairIsAnErrorAtStartAndOneWarningLater(String expectedPattern, PemPair badPair) {
         fixture.listen(BoringSsl.PROVIDER);
         fixture.writePair(badPair);

@@ -29,8 +29,8 @@ public class KeyedTable extends SlotTable {
 
     private static volatile long processSeed;
 
-private final long seed = processSeed;
-private int[] buckets;
+    private final long seed = processSeed;
+    private int[] buckets;
     private int[] nextLinks;
     private int bucketMask;
     private int bucketShift;
@@ -45,9 +45,11 @@ private int[] buckets;
      * Seeds the hash of the tables that are created later. A client that knows the seed can put all its order IDs in one
      * bucket, so a gateway draws its own. No result depends on it.
      */
-public static void setHashSeed(long seed) { processSeed = seed; }
+    public static void setHashSeed(long seed) {
+        processSeed = seed;
+    }
 
-public static RowLayout createKeyedLayout() {
+    public static RowLayout createKeyedLayout() {
         return HEADER.copy();
     }
 
@@ -134,8 +136,8 @@ public static RowLayout createKeyedLayout() {
     final int computeHash(int owner, long key) {
 
         // Without the fold and the second product, keys that collide for one seed would collide for most.
-long product = ((key >>> KEY_RUN_SHIFT) ^ seed) * Hashes.MULTIPLIER + owner * OWNER_MULTIPLIER;
-int runHash = (int) ((Hashes.foldBits(product) * OWNER_MULTIPLIER) >>> Integer.SIZE);
+        long product = ((key >>> KEY_RUN_SHIFT) ^ seed) * Hashes.MULTIPLIER + owner * OWNER_MULTIPLIER;
+        int runHash = (int) ((Hashes.foldBits(product) * OWNER_MULTIPLIER) >>> Integer.SIZE);
         return (runHash << TAG_SHIFT) | (((runHash >>> bucketShift) + (int) key) & bucketMask);
     }
 

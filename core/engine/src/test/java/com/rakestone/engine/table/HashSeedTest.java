@@ -1,6 +1,7 @@
 package com.rakestone.engine.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -20,7 +21,10 @@ class HashSeedTest {
     @ValueSource(longs = {1, 2, 3})
     void keysThatCollideInOneProcessDoNotInAnother(long randomSeed) {
         KeyedTable known = createTable();
-        long[] collidingKeys = LongStream.iterate(1, key -> key + 1).filter(key -> (known.computeHash(1, key) & 0xFFFFFF) == 0).limit(KEY_COUNT).toArray();
+        long[] collidingKeys = LongStream.iterate(1, key -> key + 1)
+                .filter(key -> (known.computeHash(1, key) & 0xFFFFFF) == 0)
+                .limit(KEY_COUNT)
+                .toArray();
         assertThat(countLinksOfLongestChain(known, collidingKeys)).isEqualTo(KEY_COUNT);
 
         KeyedTable.setHashSeed(new SplittableRandom(randomSeed).nextLong());
@@ -35,6 +39,11 @@ class HashSeedTest {
     /** A search or a deletion visits at most this many links. */
     private static int countLinksOfLongestChain(KeyedTable table, long[] keys) {
         LongStream.of(keys).forEach(key -> table.insertRow(1, key));
-        return LongStream.of(keys).mapToInt(key -> (int) IntStream.iterate(table.getFirstLink(table.computeHash(1, key)), link -> link != 0, table::getNextLink).count()).max().orElseThrow();
+        return LongStream.of(keys)
+                .mapToInt(key -> (int) IntStream.iterate(
+                                table.getFirstLink(table.computeHash(1, key)), link -> link != 0, table::getNextLink)
+                        .count())
+                .max()
+                .orElseThrow();
     }
 }

@@ -10,6 +10,7 @@ import com.rakestone.storage.memory.MemoryDisk;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SegmentRetentionTest {
     private final MemoryDisk disk = new MemoryDisk();
@@ -123,6 +124,19 @@ class SegmentRetentionTest {
         appendAndSnapshot(1);
 
         assertHistoryIsComplete();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Damage in a segment that a snapshot covers is not repaired, and leaves a gap in the archives",
+            withExceptions = AssertionError.class)
+    void damagedSegmentOfAnEarlierProcessLeavesNoGap() {
+        appendAndSnapshot(1);
+        disk.flipBit(SegmentNames.getName(1), 5300, 0);
+        fixture.reopen();
+        appendAndSnapshot(1);
+
+        assertThat(fixture.getJournal().getArchiveProgress().getLastGapIndex()).isZero();
     }
 
     @Test

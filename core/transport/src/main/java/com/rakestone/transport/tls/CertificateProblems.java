@@ -1,9 +1,9 @@
 package com.rakestone.transport.tls;
 
-import java.security.interfaces.ECPublicKey;
 import java.net.InetAddress;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.ECPublicKey;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
@@ -17,24 +17,27 @@ final class CertificateProblems {
 
     private CertificateProblems() {}
 
-    static Optional<String> findProblem(List<X509Certificate> chain, Collection<String> hosts, Instant now) { return Stream.concat( chain.stream().map(certificate -> findValidityProblem(certificate, now)),
+    static Optional<String> findProblem(List<X509Certificate> chain, Collection<String> hosts, Instant now) {
+        return Stream.concat(
+                        chain.stream().map(certificate -> findValidityProblem(certificate, now)),
                         hosts.stream().map(host -> findHostProblem(chain.get(0), host)))
                 .flatMap(Optional::stream)
                 .findFirst();
     }
 
     /** BoringSSL, the engine of a gateway's connections, verifies no handshake that is signed with another curve. */
-static Optional<String> findCurveProblem(X509Certificate certificate) {
-if (certificate.getPublicKey() instanceof ECPublicKey key) {
-int size = key.getParams().getCurve().getField().getFieldSize();
-if (size != 256 && size != 384) {
-return Optional.of(describeCertificate(certificate) + " has an EC key of " + size + " bits; expected P-256, P-384 or RSA");
-}
-}
-return Optional.empty();
-}
+    static Optional<String> findCurveProblem(X509Certificate certificate) {
+        if (certificate.getPublicKey() instanceof ECPublicKey key) {
+            int size = key.getParams().getCurve().getField().getFieldSize();
+            if (size != 256 && size != 384) {
+                return Optional.of(describeCertificate(certificate) + " has an EC key of " + size
+                        + " bits; expected P-256, P-384 or RSA");
+            }
+        }
+        return Optional.empty();
+    }
 
-static String describeCertificate(X509Certificate certificate) {
+    static String describeCertificate(X509Certificate certificate) {
         return "the certificate '" + certificate.getSubjectX500Principal().getName() + "'";
     }
 

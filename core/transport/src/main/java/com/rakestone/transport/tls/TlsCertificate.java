@@ -1,6 +1,5 @@
 package com.rakestone.transport.tls;
 
-import java.time.Instant;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -9,13 +8,13 @@ import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.Signature;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedKeyManager;
@@ -30,9 +29,9 @@ public final class TlsCertificate extends X509ExtendedKeyManager {
 
     private record KeyPair(List<X509Certificate> chain, PrivateKey key) {}
 
-private interface ProblemFinder {
-Optional<String> findProblem(List<X509Certificate> chain, boolean hasPreviousPair);
-}
+    private interface ProblemFinder {
+        Optional<String> findProblem(List<X509Certificate> chain, boolean hasPreviousPair);
+    }
 
     /** Each version has its own alias, because a handshake gets the chain and the key in two calls. */
     private final Map<String, KeyPair> pairsByAlias = new ConcurrentHashMap<>();
@@ -41,9 +40,7 @@ Optional<String> findProblem(List<X509Certificate> chain, boolean hasPreviousPai
     private final ProblemFinder problemFinder;
 
     private TlsCertificate(
-            Path certificateFile,
-            Path keyFile,
-            ProblemFinder problemFinder, Consumer<String> warningHandler) {
+            Path certificateFile, Path keyFile, ProblemFinder problemFinder, Consumer<String> warningHandler) {
         this.problemFinder = problemFinder;
         currentAlias = new ReloadingFiles<>(
                 List.of(certificateFile, keyFile), files -> addPair(files.get(0), files.get(1)), warningHandler);
@@ -66,15 +63,20 @@ Optional<String> findProblem(List<X509Certificate> chain, boolean hasPreviousPai
                 certificateFile,
                 keyFile,
                 // A replacement waits until it is valid, because clients check that.
-(chain, hasPreviousPair) -> CertificateProblems.findProblem(chain, hosts, hasPreviousPair ? Instant.now() : authorities.selectValidationTime(chain))
-.or(() -> CertificateProblems.findCurveProblem(chain.get(0))).or(() -> authorities.findChainProblem(chain)),
+                (chain, hasPreviousPair) -> CertificateProblems.findProblem(
+                                chain, hosts, hasPreviousPair ? Instant.now() : authorities.selectValidationTime(chain))
+                        .or(() -> CertificateProblems.findCurveProblem(chain.get(0)))
+                        .or(() -> authorities.findChainProblem(chain)),
                 warningHandler);
     }
 
     /** As {@link #loadForServer}, for a counterparty that asks for a client certificate and whose CAs are unknown. */
     public static TlsCertificate loadForClient(Path certificateFile, Path keyFile, Consumer<String> warningHandler) {
         return new TlsCertificate(
-                certificateFile, keyFile, (chain, hasPreviousPair) -> CertificateProblems.findProblem(chain, List.of(), Instant.now()), warningHandler);
+                certificateFile,
+                keyFile,
+                (chain, hasPreviousPair) -> CertificateProblems.findProblem(chain, List.of(), Instant.now()),
+                warningHandler);
     }
 
     /** Rereads the files and returns the chain in use. The CAs come last. */

@@ -77,9 +77,11 @@ public final class TlsClient {
     }
 
     /** Returns whether this process is computing a step of any outbound handshake, and so does not wait for its peer. */
-public static boolean isComputingHandshake() { return HandshakeThreads.OUTBOUND.getActiveCount() > 0; }
+    public static boolean isComputingHandshake() {
+        return HandshakeThreads.OUTBOUND.getActiveCount() > 0;
+    }
 
-/** Returns a context whose connections use this client's TLS, in place of any that {@code context} has. */
+    /** Returns a context whose connections use this client's TLS, in place of any that {@code context} has. */
     public TransportContext wrapContext(TransportContext context) {
         return context.withNetwork(new TlsNetwork(context.network().getPlaintextNetwork(), this, null));
     }

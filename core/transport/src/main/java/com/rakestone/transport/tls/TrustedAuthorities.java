@@ -1,25 +1,25 @@
 package com.rakestone.transport.tls;
 
-import javax.net.ssl.CertPathTrustManagerParameters;
-import java.security.cert.PKIXBuilderParameters;
-import java.util.Date;
-import java.util.Comparator;
-import java.time.Instant;
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateException;
+import java.security.cert.PKIXBuilderParameters;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.Date;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import javax.net.ssl.CertPathTrustManagerParameters;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509ExtendedTrustManager;
+import org.jspecify.annotations.Nullable;
 
 /** Verifies servers against a file of CA certificates, which it rereads for each handshake. Thread-safe. */
 public final class TrustedAuthorities extends X509ExtendedTrustManager {
@@ -36,21 +36,28 @@ public final class TrustedAuthorities extends X509ExtendedTrustManager {
     }
 
     private final Path file;
-private final boolean mayClockBeBehind;
+    private final boolean mayClockBeBehind;
     private final ReloadingFiles<X509ExtendedTrustManager> delegate;
 
     /** It reads {@code file} at the first use. {@code warningHandler} is told of a bad change. */
-    public TrustedAuthorities(Path file, Consumer<String> warningHandler) { this(file, warningHandler, false); }
+    public TrustedAuthorities(Path file, Consumer<String> warningHandler) {
+        this(file, warningHandler, false);
+    }
 
-private TrustedAuthorities(Path file, Consumer<String> warningHandler, boolean mayClockBeBehind) { this.file = file;
-this.mayClockBeBehind = mayClockBeBehind;
-        delegate = new ReloadingFiles<>(List.of(file), files -> createDelegate(files.get(0).parseCertificates(), null), warningHandler); }
+    private TrustedAuthorities(Path file, Consumer<String> warningHandler, boolean mayClockBeBehind) {
+        this.file = file;
+        this.mayClockBeBehind = mayClockBeBehind;
+        delegate = new ReloadingFiles<>(
+                List.of(file), files -> createDelegate(files.get(0).parseCertificates(), null), warningHandler);
+    }
 
-/**
+    /**
      * Returns authorities that also accept a certificate before its start. A power loss can reset a host's clock, and
      * a group that has rebooted needs all three replicas.
      */
-public static TrustedAuthorities createForNode(Path file, Consumer<String> warningHandler) { return new TrustedAuthorities(file, warningHandler, true); }
+    public static TrustedAuthorities createForNode(Path file, Consumer<String> warningHandler) {
+        return new TrustedAuthorities(file, warningHandler, true);
+    }
 
     /** Rereads the file and returns the CAs in use. Throws {@link TlsConfigurationException} if it has never been valid. */
     public List<X509Certificate> loadCertificates() {
@@ -122,16 +129,22 @@ public static TrustedAuthorities createForNode(Path file, Consumer<String> warni
     }
 
     Instant selectValidationTime(List<X509Certificate> chain) {
-Instant now = Instant.now();
-return chain.stream().map(certificate -> certificate.getNotBefore().toInstant()).filter(start -> mayClockBeBehind && start.isAfter(now)).max(Comparator.naturalOrder()).orElse(now);
-}
+        Instant now = Instant.now();
+        return chain.stream()
+                .map(certificate -> certificate.getNotBefore().toInstant())
+                .filter(start -> mayClockBeBehind && start.isAfter(now))
+                .max(Comparator.naturalOrder())
+                .orElse(now);
+    }
 
-private X509ExtendedTrustManager selectDelegate(List<X509Certificate> chain) {
-Instant time = selectValidationTime(chain);
-return mayClockBeBehind && time.isAfter(Instant.now()) ? createDelegate(loadCertificates(), time) : delegate.loadValue();
-}
+    private X509ExtendedTrustManager selectDelegate(List<X509Certificate> chain) {
+        Instant time = selectValidationTime(chain);
+        return mayClockBeBehind && time.isAfter(Instant.now())
+                ? createDelegate(loadCertificates(), time)
+                : delegate.loadValue();
+    }
 
-private CertificateException explainRejection(X509Certificate[] chain, String host, CertificateException cause) {
+    private CertificateException explainRejection(X509Certificate[] chain, String host, CertificateException cause) {
         List<X509Certificate> certificates = List.of(chain);
         return new RejectedCertificateException(
                 CertificateProblems.findProblem(certificates, List.of(host), selectValidationTime(certificates))
@@ -150,7 +163,8 @@ private CertificateException explainRejection(X509Certificate[] chain, String ho
     }
 
     /** Without {@code validationTime}, each check uses the clock. */
-private X509ExtendedTrustManager createDelegate(List<X509Certificate> certificates, @Nullable Instant validationTime) {
+    private X509ExtendedTrustManager createDelegate(
+            List<X509Certificate> certificates, @Nullable Instant validationTime) {
         try {
             KeyStore store = KeyStore.getInstance("JKS");
             store.load(null, null);
@@ -158,12 +172,14 @@ private X509ExtendedTrustManager createDelegate(List<X509Certificate> certificat
                 store.setCertificateEntry(Integer.toString(store.size()), certificate);
             }
             TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
-            if (validationTime == null) { factory.init(store); } else {
-PKIXBuilderParameters parameters = new PKIXBuilderParameters(store, null);
-parameters.setRevocationEnabled(false);
-parameters.setDate(Date.from(validationTime));
-factory.init(new CertPathTrustManagerParameters(parameters));
-}
+            if (validationTime == null) {
+                factory.init(store);
+            } else {
+                PKIXBuilderParameters parameters = new PKIXBuilderParameters(store, null);
+                parameters.setRevocationEnabled(false);
+                parameters.setDate(Date.from(validationTime));
+                factory.init(new CertPathTrustManagerParameters(parameters));
+            }
             return (X509ExtendedTrustManager) factory.getTrustManagers()[0];
         } catch (GeneralSecurityException | IOException cause) {
             throw new TlsConfigurationException(file, "cannot use the certificates: " + cause.getMessage());

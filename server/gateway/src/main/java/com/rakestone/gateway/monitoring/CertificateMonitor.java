@@ -80,8 +80,9 @@ public final class CertificateMonitor implements AutoCloseable {
                                         .getName() + "'"));
         certificatesByKind.forEach((kind, used) -> {
             if (used.getNotBefore().toInstant().isAfter(now)) {
-alarms.add("the TLS " + kind + " certificate is not valid before " + used.getNotBefore().toInstant() + "; check the host's clock");
-} else if (CertificateExpiry.isRenewalDue(used, now)) {
+                alarms.add("the TLS " + kind + " certificate is not valid before "
+                        + used.getNotBefore().toInstant() + "; check the host's clock");
+            } else if (CertificateExpiry.isRenewalDue(used, now)) {
                 alarms.add("the TLS " + kind + " certificate is valid only until " + getExpiryTime(used)
                         + "; see docs/operating/tls.md");
             }
@@ -90,7 +91,8 @@ alarms.add("the TLS " + kind + " certificate is not valid before " + used.getNot
         tls.getAuthorities().findReloadFailure().ifPresent(alarms::add);
         boolean isRefused = !certificatesByKind.containsKey("ca")
                 || certificatesByKind.values().stream()
-                        .anyMatch(used -> getExpiryTime(used).isBefore(now) || used.getNotBefore().toInstant().isAfter(now));
+                        .anyMatch(used -> getExpiryTime(used).isBefore(now)
+                                || used.getNotBefore().toInstant().isAfter(now));
         findings = new Findings(certificatesByKind, List.copyOf(alarms), isRefused);
     }
 

@@ -3,8 +3,11 @@ package com.rakestone.gateway.admin;
 import static com.rakestone.gateway.admin.AdminAgentTest.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rakestone.admin.AdminReply;
+import com.rakestone.admin.AdminRequest;
 import com.rakestone.admin.GroupCommands;
 import com.rakestone.admin.Outcome;
+import com.rakestone.admin.status.ReplicaStatus;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.KeyIdentity;
@@ -15,6 +18,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AdminKeyTest {
     private static final Command KILL = new Command.Kill(HaltTarget.FIRM);
@@ -45,6 +49,16 @@ class AdminKeyTest {
 
         assertKeyIsRefused(client, "is revoked");
         assertKeyIsRefused(fixture.connect(Role.ADMIN_RISK), "is revoked");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A replica that lacks a revocation gives its status to the revoked key",
+            withExceptions = AssertionError.class)
+    void replicaThatMayLackARevocationWithholdsTheGroupsState() {
+        AdminReply reply = fixture.connect(Role.ADMIN_VIEW).sendRequest(new AdminRequest.GetStatus());
+
+        assertThat(reply.status().flatMap(ReplicaStatus::engine)).isEmpty();
     }
 
     @Test

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An earlier logon has used the IDs 1 to 3,000 for cancel-alls. The first outcomes are on the disk only. */
 class RetryFilterTest {
@@ -135,6 +136,19 @@ class RetryFilterTest {
         completeLookupsAfter(500);
 
         assertThat(fixture.listJournaledIds()).containsExactly(7_000L, 3_500L, 8_000L, 8_001L);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A cancel-all waits without a limit for a slow ID lookup",
+            withExceptions = AssertionError.class)
+    void cancelAllWaitsUnderOneSecondForTheLookupOfARetry() {
+        fixture.areDiskLookupsStalled = true;
+        fixture.sendOrder(1);
+        fixture.sendCancelAlls(8_000);
+        fixture.runCycles(1_000);
+
+        assertThat(fixture.listJournaledIds()).contains(8_000L);
     }
 
     /** The two targets may be IDs of one order. */
