@@ -2,6 +2,7 @@ package com.rakestone.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rakestone.engine.state.OrderIdentityTable;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.state.RecentExecutionTable;
 import com.rakestone.protocol.sbe.InboundType;
@@ -22,7 +23,7 @@ class AllocationTest {
         assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(16_000);
     }
 
-    /** Replays a journal, because the fixture itself allocates. The table of recent executions is full at the start. */
+    /** Replays a journal, because the fixture itself allocates. The bounded tables are full at the start. */
     @Test
     void sequencedSessionAllocatesNothingPerOrder() {
         EngineFixture fixture = new EngineFixture();
@@ -33,8 +34,10 @@ class AllocationTest {
             link.receiveExecution(InboundType.FILLED, 1, executionId, 0, 1);
         }
         int startIndex = 0;
-        for (int id = 2; id < 9000; id += 3) {
-            startIndex = id == 3002 ? fixture.journal.size() : startIndex;
+        // Each order has three IDs.
+        int firstMeasuredId = 2 + 3 * (OrderIdentityTable.MAX_ROW_COUNT / 3 + 1000);
+        for (int id = 2; id < firstMeasuredId + 6000; id += 3) {
+            startIndex = id == firstMeasuredId ? fixture.journal.size() : startIndex;
             fixture.advanceTime(EngineFixture.SECOND_NS / 100);
             fixture.submitOrder(TestOrder.buy(id, 10, 20));
             fixture.replaceOrder(TestOrder.buy(id + 1, 8, 20), id);
