@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.IntStream;
 
 /**
  * The header row of a file.
@@ -16,6 +17,7 @@ import java.util.Locale;
 record CsvHeader(char separator, long lineNumber, List<String> names) {
     private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
     private static final int MAX_SEARCHED_ROWS = 50;
+    private static final int MIN_DATA_CELL_COUNT = 3;
     private static final String IGNORED_NAME_PATTERN = "|name|description|comments?|notes?|remarks?";
 
     /** Returns the first row, under any separator, that names the most required columns. Rows above it are titles. */
@@ -29,7 +31,33 @@ record CsvHeader(char separator, long lineNumber, List<String> names) {
                         1,
                         "no header row; expected UTF-8 CSV with the columns " + String.join(",", columns.required())));
         header.checkColumns(file, columns);
+        RowParser.previewRows(file, header.separator, MAX_SEARCHED_ROWS, row -> header.checkTitle(file, columns, row));
         return header;
+    }
+
+    boolean isNotesColumn(int index) {
+        return names.get(index).matches(IGNORED_NAME_PATTERN);
+    }
+
+    /** A sort can move data rows above the header. Unlike a title, such a row has a number and fills several columns. */
+    private void checkTitle(Path file, CsvColumns columns, RowParser row) {
+        if (row.getLineNumber() >= lineNumber) {
+            return;
+        }
+        List<String> cells = IntStream.range(
+                        0, Math.min(names.size(), row.getCells().size()))
+                .filter(index -> columns.getNames().contains(names.get(index)))
+                .mapToObj(row.getCells()::get)
+                .filter(cell -> !cell.isEmpty())
+                .toList();
+        if (cells.size() >= Math.min(MIN_DATA_CELL_COUNT, columns.required().size())
+                && cells.stream().anyMatch(cell -> !CsvNumbers.findMarks(cell).isEmpty())) {
+            throw new InvalidInputException(
+                    file,
+                    row.getLineNumber(),
+                    "the row looks like data, but precedes the header in line " + lineNumber
+                            + "; move the header above it, or delete it if it is a title");
+        }
     }
 
     private static List<CsvHeader> readCandidates(Path file, char separator) {

@@ -2,8 +2,11 @@ package com.rakestone.config.csv;
 
 import java.nio.file.Path;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,12 +20,19 @@ final class CsvNumbers {
     private static final int GROUP_LENGTH = ".000".length();
 
     private final Path file;
-    private final char separator;
+    private final CsvHeader header;
+    private final IntPredicate isNumberColumn;
     private @Nullable Set<DecimalMark> sampledMarks;
 
-    CsvNumbers(Path file, char separator) {
+    CsvNumbers(Path file, CsvHeader header, IntPredicate isNumberColumn) {
         this.file = file;
-        this.separator = separator;
+        this.header = header;
+        this.isNumberColumn = isNumberColumn;
+    }
+
+    /** Returns the conventions under which {@code cell} is a number, with or without a unit. */
+    static List<DecimalMark> findMarks(String cell) {
+        return DecimalMark.findMatching(NumberUnit.PERCENT.normalizeNumber(NumberUnit.CURRENCY.normalizeNumber(cell)));
     }
 
     /**
@@ -50,11 +60,11 @@ final class CsvNumbers {
         }
     }
 
-    /** Semicolons and decimal commas indicate a locale in which a point before three digits may group thousands. */
+    /** A point before three digits may group thousands, except in a comma-separated file without decimal commas. */
     private boolean isPointDecimal(String cell) {
-        return separator != ';'
-                && !(cell.startsWith(".", cell.length() - GROUP_LENGTH)
-                        && getSampledMarks().contains(DecimalMark.COMMA));
+        return header.separator() != ';'
+                && (!cell.startsWith(".", cell.length() - GROUP_LENGTH)
+                        || (header.separator() == ',' && !getSampledMarks().contains(DecimalMark.COMMA)));
     }
 
     private DecimalMark selectMark(String text) {
@@ -77,17 +87,16 @@ final class CsvNumbers {
         return sampledMarks;
     }
 
-    /** Returns the conventions of the cells that are numbers under only one of them. */
+    /** Returns the conventions of the data cells that are numbers under only one of them. */
     private Set<DecimalMark> sampleMarks() {
         Set<DecimalMark> marks = EnumSet.noneOf(DecimalMark.class);
         RowParser.previewRows(
                 file,
-                separator,
+                header.separator(),
                 MAX_SAMPLED_ROWS,
-                row -> row.getCells().stream()
-                        .map(NumberUnit.CURRENCY::normalizeNumber)
-                        .map(NumberUnit.PERCENT::normalizeNumber)
-                        .map(DecimalMark::findMatching)
+                row -> IntStream.range(0, row.getCells().size())
+                        .filter(index -> row.getLineNumber() > header.lineNumber() && isNumberColumn.test(index))
+                        .mapToObj(index -> findMarks(row.getCells().get(index)))
                         .filter(matching -> matching.size() == 1)
                         .forEach(marks::addAll));
         return marks;

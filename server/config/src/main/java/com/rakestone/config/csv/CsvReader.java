@@ -4,6 +4,7 @@ import com.rakestone.config.InvalidInputException;
 import com.rakestone.protocol.Names;
 import com.rakestone.protocol.Prices;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,20 +23,25 @@ public final class CsvReader implements AutoCloseable {
     /** Also matches labels that can be real names, so it only explains the refusal of an invalid row. */
     private static final Pattern POSSIBLE_TOTALS_LABEL = Pattern.compile("(?i)\\b((sub)?totals?|sum|summe|gesamt)\\b");
 
+    private static final Pattern SPLIT_NUMBER = Pattern.compile("[-+]?\\d{1,3},\\d{3}(\\.\\d+)?");
+
     private final Path file;
     private final CsvHeader header;
     private final Map<String, Integer> columnIndexes = new HashMap<>();
+    private final BitSet nameColumnIndexes = new BitSet();
+    private final CsvColumns columns;
     private final CsvNumbers numbers;
     private final RowParser rows;
     private @Nullable InvalidInputException errorIfLastRow;
 
     private CsvReader(Path file, CsvColumns columns) {
         this.file = file;
+        this.columns = columns;
         header = CsvHeader.find(file, columns);
         for (String name : columns.getNames()) {
             columnIndexes.put(name, header.names().indexOf(name));
         }
-        numbers = new CsvNumbers(file, header.separator());
+        numbers = new CsvNumbers(file, header, this::mayHaveNumbers);
         rows = new RowParser(file, header.separator());
     }
 
@@ -49,6 +55,7 @@ public final class CsvReader implements AutoCloseable {
             while (rows.readRow()) {
                 if (rows.getLineNumber() > header.lineNumber()) {
                     rejectUnnamedCells();
+                    rejectShiftedCells();
                     errorIfLastRow = null;
                     return true;
                 }
@@ -83,6 +90,7 @@ public final class CsvReader implements AutoCloseable {
         if (!Names.isValid(name)) {
             throw createError(column, "must have 1 to " + Names.LENGTH + " printable ASCII characters");
         }
+        nameColumnIndexes.set(header.names().indexOf(column));
         return name;
     }
 
@@ -183,6 +191,38 @@ public final class CsvReader implements AutoCloseable {
                         "cell " + (index + 1) + " '" + cells.get(index) + "' has no column in the header");
             }
         }
+    }
+
+    /** An empty last cell hides such a shift: it becomes a surplus cell, or a column of notes takes a number's digits. */
+    private void rejectShiftedCells() {
+        List<String> cells = rows.getCells();
+        List<String> names = header.names();
+        if (cells.size() > names.size() && !columns.required().contains(names.get(names.size() - 1))) {
+            throw new InvalidInputException(
+                    file,
+                    getLineNumber(),
+                    "the row has " + cells.size() + " cells and the header " + names.size()
+                            + "; quote any value that contains the separator, or delete the row's last separator");
+        }
+        for (int index = 1; index < Math.min(cells.size(), names.size()); index++) {
+            if (header.separator() == ','
+                    && !columnIndexes.containsKey(names.get(index))
+                    && mayHaveNumbers(index - 1)
+                    && header.isNotesColumn(index)
+                    && SPLIT_NUMBER
+                            .matcher(cells.get(index - 1) + ',' + cells.get(index))
+                            .matches()) {
+                throw new InvalidInputException(
+                        file,
+                        getLineNumber(),
+                        names.get(index - 1) + " '" + cells.get(index - 1) + "' and " + names.get(index) + " '"
+                                + cells.get(index) + "' look like one number; delete its comma, or reword the note");
+            }
+        }
+    }
+
+    private boolean mayHaveNumbers(int columnIndex) {
+        return columnIndexes.containsValue(columnIndex) && !nameColumnIndexes.get(columnIndex);
     }
 
     @Override

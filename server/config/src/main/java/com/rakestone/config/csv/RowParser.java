@@ -26,6 +26,11 @@ final class RowParser implements AutoCloseable {
             if (Files.isDirectory(file)) {
                 throw new InvalidInputException(file + ": is a directory; expected a CSV file");
             }
+            // The header search and the number sample read the file again, which would consume a pipe's first rows.
+            if (Files.exists(file) && !Files.isRegularFile(file)) {
+                throw new InvalidInputException(
+                        file + ": is a pipe or a device; save the CSV to a regular file, and pass that file");
+            }
             parser = MAPPER.reader(CsvSchema.emptySchema().withColumnSeparator(separator))
                     .createParser(Files.newInputStream(file));
         } catch (IOException cause) {
