@@ -163,6 +163,21 @@ public enum Rule {
     /** A venue that refuses logons gets ResetSeqNumFlag after a cold start too, or at a resync without a break. */
     RESET_AFTER_REFUSED_LOGON(Versions.V4),
 
+    /** A gap fill in a full slot window is followed by a TestRequest. */
+    TEST_REQUEST_AFTER_GAP_FILL(Versions.V4),
+
+    /** A replace that is gap-filled before any connection has written it is rejected, and its order stays. */
+    UNWRITTEN_REPLACE_REJECTION(Versions.V4),
+
+    /** A request that follows a cold start can end unsent, or move to a spare, before its session has logged on. */
+    LATER_REQUESTS_AFTER_COLD_START(Versions.V4),
+
+    /** A new order that a spare session will send is checked against the queue of that spare. */
+    SPARE_QUEUE_ADMISSION(Versions.V4),
+
+    /** SESSION_DOWN and SESSION_UP alternate, also with a spare, and a day that opens during an outage has SESSION_DOWN. */
+    PAIRED_SESSION_EVENTS(Versions.V4),
+
     // Version 4: commands, limits and allocations.
 
     // Version 4: trading days and restores.

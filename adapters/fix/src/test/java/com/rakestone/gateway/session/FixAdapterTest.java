@@ -126,6 +126,24 @@ class FixAdapterTest {
     }
 
     @Test
+    void replicaWhoseLogonsFailLosesTheVenueUntilTheOutageEnds() {
+        channel.isDownDuringDay = true;
+        adapter.setServingEpoch(EPOCH);
+        countRefusedLogons(9_000);
+        assertThat(adapter.isDirectlyReachable()).isTrue();
+
+        countRefusedLogons(1_100);
+        assertThat(adapter.isDirectlyReachable()).isFalse();
+        adapter.setServingEpoch(0);
+        countRefusedLogons(30_000);
+        assertThat(adapter.isDirectlyReachable()).isFalse();
+
+        channel.isDownDuringDay = false;
+        countRefusedLogons(1);
+        assertThat(adapter.isDirectlyReachable()).isTrue();
+    }
+
+    @Test
     void refusedLogonsBackOffToOneASecond() {
         adapter.setServingEpoch(EPOCH);
 

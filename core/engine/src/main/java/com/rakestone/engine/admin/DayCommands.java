@@ -1,5 +1,6 @@
 package com.rakestone.engine.admin;
 
+import com.rakestone.engine.order.SessionNotifier;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.GroupTable;
@@ -106,6 +107,7 @@ final class DayCommands {
         state.group.setFlag(GroupTable.IS_DAY_OPEN, true);
         services.exposure().reviewAllAccounts();
         services.events().getHistory().startDay(tradingDay);
+        new SessionNotifier(state, services.events()).notifyNewDay();
         services.output().onReferenceDataChanged(state.copyReferenceData());
     }
 

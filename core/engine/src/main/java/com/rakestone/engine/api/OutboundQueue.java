@@ -13,6 +13,9 @@ public interface OutboundQueue {
     /** Returns whether this is a spare session that is not needed now. */
     boolean isStandingBy();
 
+    /** Returns whether the session is down while the trading day is open or closing. */
+    boolean isDownDuringDay();
+
     /** Returns whether the latest applied connect has these numbers. The other methods describe that connection. */
     boolean isLatestConnection(long epoch, long logonNumber);
 

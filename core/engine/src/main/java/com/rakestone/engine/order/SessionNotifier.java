@@ -19,11 +19,32 @@ public final class SessionNotifier {
     }
 
     public void notifyDisconnection(int sessionId) {
-        publishEvents(sessionId, EventType.SESSION_DOWN);
+        if (hasPairedEvents()) {
+            announceChange(sessionId, false);
+        } else {
+            publishEvents(sessionId, EventType.SESSION_DOWN);
+        }
+    }
+
+    /** Follows each entry that may have opened, closed or detached {@code sessionId}, which may be or have a spare. */
+    public void notifyChange(int sessionId) {
+        if (hasPairedEvents()) {
+            announceChange(sessionId, false);
+        }
+    }
+
+    /** The events of a day start with the outages that continue from the previous one. */
+    public void notifyNewDay() {
+        if (hasPairedEvents()) {
+            state.sessions.streamIds().forEach(sessionId -> recordAnnouncement(sessionId, false));
+            state.sessions.streamIds().forEach(this::notifyChange);
+        }
     }
 
     public void notifyReconnection(int sessionId) {
-        if (!state.sessions.isSet(sessionId, SessionTable.HAS_BREAK)
+        if (hasPairedEvents()) {
+            announceChange(sessionId, !state.sessions.isSet(sessionId, SessionTable.MAIN_SESSION_ID));
+        } else if (!state.sessions.isSet(sessionId, SessionTable.HAS_BREAK)
                 || !state.group.isActive(Rule.SESSION_UP_AFTER_BREAK)) {
             publishEvents(sessionId, EventType.SESSION_UP);
         }
@@ -31,17 +52,44 @@ public final class SessionNotifier {
 
     /** A session that is still down is announced at its reconnection. */
     public void notifyBreakEnd(int sessionId) {
-        if (!state.sessions.isSet(sessionId, SessionTable.IS_DOWN)
+        if (hasPairedEvents()) {
+            notifyReconnection(sessionId);
+        } else if (!state.sessions.isSet(sessionId, SessionTable.IS_DOWN)
                 && state.group.isActive(Rule.SESSION_UP_AFTER_BREAK)) {
             publishEvents(sessionId, EventType.SESSION_UP);
         }
     }
 
     void notifyBreak(int sessionId) {
-        if (!state.sessions.isSet(sessionId, SessionTable.IS_DOWN)
+        if (hasPairedEvents()) {
+            announceChange(sessionId, false);
+        } else if (!state.sessions.isSet(sessionId, SessionTable.IS_DOWN)
                 && state.group.isActive(Rule.SESSION_DOWN_AT_BREAK)) {
             publishEvents(sessionId, EventType.SESSION_DOWN);
         }
+    }
+
+    private boolean hasPairedEvents() {
+        return state.group.isActive(Rule.PAIRED_SESSION_EVENTS);
+    }
+
+    /** {@code endsOutage} stands in for the latest event if that was published under an earlier version. */
+    private void announceChange(int sessionId, boolean endsOutage) {
+        SessionTable sessions = state.sessions;
+        int routedId = sessions.getRoutedSessionId(sessionId);
+        boolean isDown = sessions.isSet(routedId, SessionTable.HAS_BREAK)
+                || (sessions.isSet(routedId, SessionTable.IS_DOWN) && !state.hasOpenSpare(routedId));
+        boolean wasDown = sessions.isSet(routedId, SessionTable.IS_ANNOUNCED_DOWN)
+                || (endsOutage && !sessions.isSet(routedId, SessionTable.IS_ANNOUNCED_UP));
+        recordAnnouncement(routedId, isDown);
+        if (isDown != wasDown) {
+            publishEvents(routedId, isDown ? EventType.SESSION_DOWN : EventType.SESSION_UP);
+        }
+    }
+
+    private void recordAnnouncement(int sessionId, boolean isDown) {
+        state.sessions.setFlag(sessionId, SessionTable.IS_ANNOUNCED_DOWN, isDown);
+        state.sessions.setFlag(sessionId, SessionTable.IS_ANNOUNCED_UP, !isDown);
     }
 
     private void publishEvents(int sessionId, EventType type) {

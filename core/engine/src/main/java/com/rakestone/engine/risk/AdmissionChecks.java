@@ -94,6 +94,20 @@ public final class AdmissionChecks {
                 && !(candidate.order == NO_ROW && state.hasOpenSpare(candidate.sessionId))) {
             return outcome.deny(Reason.SESSION_DOWN);
         }
+        if (SessionTable.SPARE_SESSION_ID.isSet(words, session) && isSentBySpare(candidate)) {
+            return checkQueue(candidate, words, SESSIONS.getOffset((int) SessionTable.SPARE_SESSION_ID.get(words, session)));
+        }
+        return checkQueue(candidate, words, session);
+    }
+
+    private boolean isSentBySpare(Candidate candidate) {
+        return candidate.order == NO_ROW
+                && state.isDivertedToSpare(candidate.sessionId)
+                && group.isActive(Rule.SPARE_QUEUE_ADMISSION);
+    }
+
+    /** {@code session} is the offset in {@code words} of the session that will send the request. */
+    private boolean checkQueue(Candidate candidate, long[] words, long session) {
         long unansweredCount = SessionTable.UNANSWERED_COUNT.get(words, session);
         long requestsPerSecond = SessionTable.MAX_REQUESTS_PER_SECOND.get(words, session);
         long ownCount = StrategyTable.UNANSWERED_ADMISSION_COUNT.get(

@@ -69,6 +69,11 @@ public final class SessionTable extends TopologyTable {
     /** The open orders of a spare session. */
     public static final Column SPARE_ORDER_COUNT = LAYOUT.addBits("spare_order_count", Integer.SIZE);
 
+    /** The latest of SESSION_DOWN and SESSION_UP that strategies got. Neither is set until the first under version 4. */
+    public static final Column IS_ANNOUNCED_DOWN = LAYOUT.addFlag("is_announced_down");
+
+    public static final Column IS_ANNOUNCED_UP = LAYOUT.addFlag("is_announced_up");
+
     public final SessionAddressTable addresses = new SessionAddressTable();
 
     SessionTable() {

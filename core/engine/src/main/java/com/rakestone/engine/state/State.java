@@ -184,6 +184,13 @@ public final class State {
                 && !sessions.isSet(spareId, SessionTable.IS_CLOSING);
     }
 
+    /** Returns whether only the spare of {@code sessionId} can send its new orders now. */
+    public boolean isDivertedToSpare(int sessionId) {
+        return hasOpenSpare(sessionId)
+                && (sequencedSessions.getPhase(sessionId) != OutboundQueue.Phase.OPEN
+                        || sessions.isSet(sessionId, SessionTable.IS_DETACHED));
+    }
+
     public int getSymbolId(int order) {
         return OrderTerms.getSymbolId(orders.getAttributes(order));
     }

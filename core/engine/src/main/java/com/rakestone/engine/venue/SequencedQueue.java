@@ -1,5 +1,7 @@
 package com.rakestone.engine.venue;
 
+import com.rakestone.engine.state.SessionTable;
+import com.rakestone.engine.state.GroupTable;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.api.OutboundQueue;
@@ -38,6 +40,14 @@ public final class SequencedQueue implements OutboundQueue {
     @Override
     public boolean isStandingBy() {
         return state.sessions.isSequenced(sessionId) && layers.isSet(sessionId, SequencedSessionTable.IS_STANDING_BY);
+    }
+
+    @Override
+    public boolean isDownDuringDay() {
+        return state.sessions.isSequenced(sessionId)
+                && state.sessions.isSet(sessionId, SessionTable.IS_DOWN)
+                && !state.sessions.isRetired(sessionId)
+                && (state.group.isSet(GroupTable.IS_DAY_OPEN) || state.sessions.isSet(sessionId, SessionTable.IS_CLOSING));
     }
 
     @Override

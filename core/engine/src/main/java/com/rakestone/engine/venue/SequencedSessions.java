@@ -85,7 +85,10 @@ public final class SequencedSessions {
     }
 
     public void applyGapFill(int sessionId, long requestNumber) {
-        lostRequests.applyGapFill(sessionId, requestNumber);
+        if (!slots.tryRejectUnwrittenReplace(sessionId, requestNumber)) {
+            lostRequests.applyGapFill(sessionId, requestNumber);
+        }
+        slots.confirmFullWindow(sessionId);
     }
 
     /** The previous primary's connections get no further output. */
@@ -93,6 +96,7 @@ public final class SequencedSessions {
         for (int sessionId = 1; sessionId < layers.getRowLimit(); sessionId++) {
             if (sessions.isSet(sessionId, SessionTable.IS_SEQUENCED)) {
                 connections.endConnection(sessionId);
+                spares.announceAvailability(sessionId);
             }
         }
     }
@@ -108,6 +112,7 @@ public final class SequencedSessions {
     private void sendWaitingRequests(int sessionId) {
         slots.assignRequestSlots(sessionId);
         spares.moveWaitingOrders(sessionId);
+        spares.announceAvailability(sessionId);
     }
 
     private boolean tryMakeSequenced(SessionControlEntryDecoder entry) {

@@ -148,6 +148,7 @@ public final class SessionResets {
         sessions.setFlag(sessionId, IS_DETACHED, true);
         sessions.setFlag(sessionId, SessionTable.IS_DOWN, true);
         services.alarms().raiseSessionDown(sessionId);
+        notifier.notifyChange(sessionId);
         sessionOrders.finishClosing(sessionId);
     }
 

@@ -1,5 +1,6 @@
 package com.rakestone.engine.venue;
 
+import com.rakestone.protocol.Rule;
 import static com.rakestone.engine.state.OutboundSlotTable.MAX_UNCONFIRMED_COUNT;
 import static com.rakestone.engine.state.SequencedSessionTable.CONFIRMED_SLOT;
 import static com.rakestone.engine.state.SequencedSessionTable.LAST_ASSIGNED_NUMBER;
@@ -100,9 +101,48 @@ final class Slots {
 
     /** Ends the requests that have no slot and must not be sent any more. */
     void dropStaleRequests(int sessionId) {
+        unsentRequests.dropStaleRequests(sessionId, getLastPossiblySentNumber(sessionId), context.wallClockNs);
+    }
+
+    /** No request above the result has a slot, in this journal or in a part that it may have lost. */
+    long getLastPossiblySentNumber(int sessionId) {
+        long lastAssignedNumber = layers.get(sessionId, LAST_ASSIGNED_NUMBER);
         if (isSlotHistoryComplete(sessionId)) {
-            unsentRequests.dropStaleRequests(
-                    sessionId, layers.get(sessionId, LAST_ASSIGNED_NUMBER), context.wallClockNs);
+            return lastAssignedNumber;
+        }
+        return state.sessions.isSet(sessionId, SessionTable.HAS_BREAK)
+                        || !state.group.isActive(Rule.LATER_REQUESTS_AFTER_COLD_START)
+                ? state.sessions.get(sessionId, SessionTable.LAST_REQUEST_NUMBER)
+                : Math.max(lastAssignedNumber, state.sessions.get(sessionId, SessionTable.FIRST_UNKNOWN_NUMBER) - 1);
+    }
+
+    /**
+     * Follows the gap fill of a request. Only the current connection can have written a slot above its Logon, and only once
+     * unless the slot is in a resend. So that gap fill proves a replace unsent, and its order need not be canceled.
+     */
+    boolean tryRejectUnwrittenReplace(int sessionId, long requestNumber) {
+        int sentRequest = sentRequests.findByNumber(sessionId, requestNumber);
+        long slot = sentRequests.get(sentRequest, SentRequestTable.FIRST_SLOT);
+        if (sentRequests.getKind(sentRequest) != RequestTable.REPLACE
+                || slot <= layers.get(sessionId, SequencedSessionTable.LOGON_SLOT)
+                || slot < layers.get(sessionId, SequencedSessionTable.RESEND_END_SLOT)
+                || !isSlotHistoryComplete(sessionId)
+                || !state.group.isActive(Rule.UNWRITTEN_REPLACE_REJECTION)) {
+            return false;
+        }
+        sentRequests.removeRequest(sentRequest);
+        unsentRequests.applyOmission(sessionId, requestNumber);
+        return true;
+    }
+
+    /** Follows a gap fill, which no report confirms. Without a TestRequest, a full window would wait for the timer's. */
+    void confirmFullWindow(int sessionId) {
+        int lastRow = rows.findRow(sessionId, layers.get(sessionId, NEXT_SLOT) - 1);
+        if (layers.getPhase(sessionId) == Phase.OPEN
+                && countFreeSlots(sessionId) == 0
+                && rows.getType(lastRow) != OutboundMessage.Type.TEST_REQUEST
+                && state.group.isActive(Rule.TEST_REQUEST_AFTER_GAP_FILL)) {
+            sendTestRequest(sessionId);
         }
     }
 

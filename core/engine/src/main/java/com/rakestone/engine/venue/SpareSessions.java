@@ -1,5 +1,6 @@
 package com.rakestone.engine.venue;
 
+import com.rakestone.engine.order.SessionNotifier;
 import static com.rakestone.engine.state.SequencedSessionTable.IS_STANDING_BY;
 import static com.rakestone.engine.state.SequencedSessionTable.LAST_MOVE_CHECK_NUMBER;
 import static com.rakestone.engine.state.SequencedSessionTable.LAST_OPEN_TIME_NS;
@@ -31,6 +32,7 @@ final class SpareSessions {
     private final SequencedSessionTable layers;
     private final Connections connections;
     private final Slots slots;
+    private final SessionNotifier notifier;
 
     SpareSessions(EngineServices services, Connections connections) {
         this.services = services;
@@ -39,6 +41,7 @@ final class SpareSessions {
         sessions = state.sessions;
         layers = state.sequencedSessions;
         slots = new Slots(services);
+        notifier = new SessionNotifier(state, services.events());
     }
 
     /** Self-trade checks file a spare's orders under its main session, so a spare keeps that session for life. */
@@ -81,14 +84,10 @@ final class SpareSessions {
     void moveWaitingOrders(int sessionId) {
         int spareId = getSpareId(sessionId);
         int mainId = sessions.getInt(spareId, SessionTable.MAIN_SESSION_ID);
-        if (!state.hasOpenSpare(mainId)
-                || (layers.getPhase(mainId) == Phase.OPEN && !sessions.isSet(mainId, SessionTable.IS_DETACHED))
-                || !slots.isSlotHistoryComplete(mainId)) {
+        if (!state.isDivertedToSpare(mainId)) {
             return;
         }
-        long lastNumber = Math.max(
-                layers.get(mainId, LAST_MOVE_CHECK_NUMBER),
-                layers.get(mainId, SequencedSessionTable.LAST_ASSIGNED_NUMBER));
+        long lastNumber = Math.max(layers.get(mainId, LAST_MOVE_CHECK_NUMBER), slots.getLastPossiblySentNumber(mainId));
         for (long number = state.requests.findNextNumber(mainId, lastNumber);
                 number != VenueQueue.NO_REQUEST;
                 number = state.requests.findNextNumber(mainId, number)) {
@@ -99,6 +98,13 @@ final class SpareSessions {
                     || state.orders.getInt(order, OrderTable.SESSION_ID) == spareId) {
                 services.lifecycle().moveRequest(request, mainId, spareId);
             }
+        }
+    }
+
+    /** While its main session is down, a venue takes orders exactly while the spare is open. */
+    void announceAvailability(int sessionId) {
+        if (sessions.isSet(sessionId, SessionTable.MAIN_SESSION_ID)) {
+            notifier.notifyChange(sessionId);
         }
     }
 

@@ -13,6 +13,9 @@ final class SessionChannel {
     volatile boolean mayConnect;
     volatile boolean isStandingBy;
 
+    /** Unlike the other values, it is also current on a standby. */
+    volatile boolean isDownDuringDay;
+
     /** Set by the venue stage. The engine stage fills it. */
     volatile @Nullable RequestStream stream;
 

@@ -39,6 +39,13 @@ final class SessionFeed {
         return 1;
     }
 
+    void publishOutage() {
+        boolean isDown = outboundQueue.isDownDuringDay();
+        if (channel.isDownDuringDay != isDown) {
+            channel.isDownDuringDay = isDown;
+        }
+    }
+
     /** Returns whether the {@link ReplicatedSessionState} has changed. */
     @SuppressWarnings("ReferenceEquality")
     boolean publishState() {

@@ -54,6 +54,11 @@ public final class SessionJournal {
         return state;
     }
 
+    /** Returns whether a sequenced session is down while the trading day is open or closing. It works on a standby too. */
+    public boolean isDownDuringDay() {
+        return channel.isDownDuringDay;
+    }
+
     /** No connection of this or an earlier primary has sent a request with a higher number. */
     public long getLastRequestNumber() {
         return channel.lastRequestNumber.getAcquire();

@@ -59,10 +59,9 @@ public final class VenueFeed {
             startServing(pendingTakeover);
         }
         int workCount = 0;
-        if (isServing) {
-            for (SessionFeed feed : feeds) {
-                workCount += feed.poll();
-            }
+        for (SessionFeed feed : feeds) {
+            feed.publishOutage();
+            workCount += isServing ? feed.poll() : 0;
         }
         return workCount;
     }

@@ -33,6 +33,7 @@ final class FixAdapter implements VenueAdapter {
     private final NanoClock clock;
     private final EpochNanoClock wallClock;
     private final VenueConnector connector;
+    private final LogonFailures logonFailures;
     private final MessageEncoder encoder;
     private final MessageDecoder decoder;
     private final SocketBuffers buffers;
@@ -57,6 +58,7 @@ final class FixAdapter implements VenueAdapter {
                 profile.tls(),
                 endpoint.address(),
                 TimeUnit.MILLISECONDS.toNanos(profile.venue().probeIntervalMs()));
+        logonFailures = new LogonFailures(profile.venue().heartbeatIntervalSeconds(), clock.nanoTime());
         loggedFailure = connector.getLastFailure();
         buffers = new SocketBuffers(context.transport().network());
         TestRequestIds testRequestIds = new TestRequestIds();
@@ -91,7 +93,11 @@ final class FixAdapter implements VenueAdapter {
         } else {
             connector.probeVenue(nowNs);
         }
-        isCountedAsReachable = connector.countsAsReachable(isServing, nowNs);
+        // A venue that refuses TCP connections is left to the probes, and one that has answered the Logon recovers.
+        boolean isLoggingOn =
+                session.mayConnect() && connector.hasLastAttemptSucceeded() && session.getPhase() == Phase.CONNECTING;
+        boolean hasLogonFailed = logonFailures.pollFailure(journal.isDownDuringDay(), isLoggingOn, nowNs);
+        isCountedAsReachable = connector.countsAsReachable(isServing, hasLogonFailed, nowNs);
     }
 
     /** A request is checked against kills and its deadline when it is encoded, so none is encoded behind a full socket. */
@@ -196,6 +202,7 @@ final class FixAdapter implements VenueAdapter {
             disconnect("the venue sent no message for " + maxSilentTickCount / TICKS_PER_SECOND + " s");
         } else if (session.getPhase() == Phase.SENDING) {
             connector.recordOpenSession(nowNs);
+            logonFailures.recordOpenSession();
         }
     }
 

@@ -100,9 +100,9 @@ final class VenueConnector implements AutoCloseable {
      * Returns whether the venue counts for handovers. Replicas see a venue fail or recover up to one probe interval apart.
      * So that this causes no handover, a primary is the last to lose the venue and the first to regain it.
      */
-    boolean countsAsReachable(boolean isPrimary, long nowNs) {
-        if (probeIntervalNs == 0) {
-            return true;
+    boolean countsAsReachable(boolean isPrimary, boolean hasLogonFailed, long nowNs) {
+        if (probeIntervalNs == 0 || hasLogonFailed) {
+            return probeIntervalNs == 0;
         }
         return isPrimary
                 ? hasLastAttemptSucceeded() || nowNs - lastContactTimeNs < 2 * (probeIntervalNs + CONNECT_TIMEOUT_NS)
@@ -146,7 +146,7 @@ final class VenueConnector implements AutoCloseable {
         return null;
     }
 
-    /** Only TCP counts as reaching the venue, so that logons and probes agree. */
+    /** Only TCP counts here, so that logons and probes agree. {@link LogonFailures} covers the rest. */
     private boolean isEstablished(Socket socket, long nowNs) throws IOException {
         if (!isConnected && socket.finishConnect()) {
             isConnected = true;

@@ -1,0 +1,47 @@
+package com.rakestone.gateway.adapters.fix;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Remembers that this replica could not log on to a venue, as with a wrong clock, CA file or password, so that it hands
+ * over. A standby cannot test a logon, so the failure lasts until the outage ends. If the venue refuses every replica,
+ * the role therefore stays with the last one. See journal/bugs/fix-logon-fails-only-on-primary.md.
+ */
+final class LogonFailures {
+    /** A venue keeps a frozen primary's logon for about three heartbeat intervals; this is the margin. */
+    private static final long TIMEOUT_MARGIN_SECONDS = 7;
+
+    /** A standby may be tried again after this many timeouts, in case that it is now the only one that can log on. */
+    private static final int TIMEOUTS_PER_RETRY = 60;
+
+    private static final int MAX_DOUBLING_COUNT = 6;
+
+    private final long initialTimeoutNs;
+    private int doublingCount;
+    private boolean hasFailed;
+    private long startTimeNs;
+
+    LogonFailures(int heartbeatIntervalSeconds, long nowNs) {
+        initialTimeoutNs = TimeUnit.SECONDS.toNanos(3L * heartbeatIntervalSeconds + TIMEOUT_MARGIN_SECONDS);
+        startTimeNs = nowNs;
+    }
+
+    void recordOpenSession() {
+        doublingCount = 0;
+    }
+
+    /** Returns whether this replica counts as unable to log on. Each failure doubles the timeout of the next. */
+    boolean pollFailure(boolean isSessionDown, boolean isConnecting, long nowNs) {
+        long timeoutNs = initialTimeoutNs << doublingCount;
+        if (!isSessionDown || (hasFailed && !isConnecting && nowNs - startTimeNs >= TIMEOUTS_PER_RETRY * timeoutNs)) {
+            doublingCount = Math.min(MAX_DOUBLING_COUNT, doublingCount + (hasFailed ? 1 : 0));
+            hasFailed = false;
+        } else if (isConnecting && nowNs - startTimeNs >= timeoutNs) {
+            hasFailed = true;
+        }
+        if (!isSessionDown || hasFailed == isConnecting) {
+            startTimeNs = nowNs;
+        }
+        return hasFailed;
+    }
+}
