@@ -1,5 +1,10 @@
 package com.rakestone.engine;
 
+import com.rakestone.protocol.sbe.VenueOrderStatus;
+import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.Event;
 import static com.rakestone.engine.TestOrder.buy;
 import static com.rakestone.protocol.sbe.InboundType.ACCEPTED;
 import static com.rakestone.protocol.sbe.InboundType.LOGON;
@@ -199,6 +204,53 @@ class SequenceRecoveryTest {
 
         assertThat(answerLogon(LOGOUT, 501, 0)).isEqualTo("5 LOGON");
         assertThat(connect()).isEqualTo("1 LOGON 1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Versions.V3, Versions.V4})
+    void resyncBooksTheFillsThatItsResetHasDiscarded(int version) {
+        startResyncWithReset(version);
+
+        List<Event> events = link.receive(InboundType.CANCELED, 1, message -> {
+            addOrderState(message, VenueOrderStatus.CANCELED, version);
+            message.cumulativeQuantity = version == Versions.V4 ? 4 : InboundMessage.ABSENT;
+            message.averagePrice = 19;
+        });
+
+        assertThat(events.get(events.size() - 1).type).isEqualTo(EventType.CANCELED);
+        assertThat(fixture.getExposure().filledNotional()).isEqualTo(version == Versions.V4 ? 4 * 19 : 0);
+        assertThat(fixture.getExposure().workingNotional()).isZero();
+    }
+
+    @Test
+    void resyncReportsAFilledOrderAsFilled() {
+        startResyncWithReset(Versions.V4);
+
+        List<Event> events = link.receive(InboundType.CANCEL_REJECTED, 1, message -> {
+            addOrderState(message, VenueOrderStatus.FILLED, Versions.V4);
+            message.reason = Reason.TOO_LATE;
+        });
+        link.fireTimer(200);
+
+        assertThat(events).extracting(event -> event.type).containsExactly(EventType.FILLED);
+        assertThat(fixture.getExposure().filledNotional()).isEqualTo(200);
+        assertThat(fixture.getActiveAlarms()).containsExactly(Alarm.Kind.RECONCILIATION_NEEDED);
+    }
+
+    private static void addOrderState(InboundMessage message, VenueOrderStatus status, int version) {
+        message.hasOrderState = version == Versions.V4;
+        message.requestId.setId(EngineFixture.FIRST_DAY, 1, 1);
+        message.originalId.setId(EngineFixture.FIRST_DAY, 1, 1);
+        message.orderStatus = status;
+    }
+
+    private void startResyncWithReset(int version) {
+        startWithOrder(version, ACCEPTED);
+        answerLogon(LOGON, 1, 0);
+        fixture.applyCommand(new Command.ResyncSessions(1));
+        answerLogon(LOGON, 1, 0);
+        link.confirmSlots();
+        link.fireTimer(200);
     }
 
     private void startWithOrder(int version, InboundType answer) {

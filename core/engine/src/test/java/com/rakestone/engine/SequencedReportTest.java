@@ -165,8 +165,8 @@ class SequencedReportTest {
     void gapFilledReplaceCancelsItsOrder() {
         link.receive(ACCEPTED, 1);
         fixture.replaceOrder(buy(2, 30, 20), 1);
-        fixture.applyCommand(new Command.Halt(HaltTarget.FIRM));
-        assertThat(link.takeMessages()).containsExactly("4 GAP_FILL", "5 CANCEL 0 of 1");
+        haltBeforeResend();
+        assertThat(link.takeMessages()).containsExactly("4 GAP_FILL", "5 TEST_REQUEST", "6 CANCEL 0 of 1");
         assertThat(getWorkingNotional()).isEqualTo(600);
         assertEvents(
                 link.receive(CANCELED, 1), "REPLACE_REJECTED 2 UNANSWERED_REQUEST", "CANCELED 1 UNANSWERED_REQUEST");
@@ -197,7 +197,7 @@ class SequencedReportTest {
     void cancelIsRepeatedIfAGapFilledReplaceTakesEffect() {
         link.receive(ACCEPTED, 1);
         fixture.replaceOrder(buy(2, 30, 20), 1);
-        fixture.applyCommand(new Command.Halt(HaltTarget.FIRM));
+        haltBeforeResend();
         assertThat(takeRequests()).containsExactly("CANCEL 0 of 1");
         fixture.applyCommand(new Command.CloseDay());
 
@@ -352,6 +352,13 @@ class SequencedReportTest {
 
     private long getWorkingNotional() {
         return fixture.getExposure().workingNotional();
+    }
+
+    /** Slot 4 has been written, so the venue may hold it in spite of its gap fill. */
+    private void haltBeforeResend() {
+        link.takeMessages();
+        fixture.applyCommand(new Command.Halt(HaltTarget.FIRM));
+        link.receive(InboundType.RESEND_REQUEST, 4);
     }
 
     private void assertNothingRemains() {

@@ -135,8 +135,8 @@ class SpareSessionTest {
         assertAcked(fixture.submitOrder(buy(2, 10, 20)));
         assertDenied(fixture.replaceOrder(buy(3, 20, 20), 1), Reason.SESSION_DOWN);
 
-        spare.applyControl(SessionControlType.DISCONNECT);
-        assertEvents(markDown(spare), "SESSION_DOWN 0", "SESSION_DOWN 0");
+        assertEvents(spare.applyControl(SessionControlType.DISCONNECT), "SESSION_DOWN 0", "SESSION_DOWN 0");
+        assertEvents(markDown(spare));
         assertDenied(fixture.submitOrder(buy(4, 10, 20)), Reason.SESSION_DOWN);
     }
 

@@ -163,6 +163,9 @@ public enum Rule {
     /** A venue that refuses logons gets ResetSeqNumFlag after a cold start too, or at a resync without a break. */
     RESET_AFTER_REFUSED_LOGON(Versions.V4),
 
+    /** If reports were discarded, a resync books the excess of each open order's CumQty as one fill. */
+    MISSED_FILL_RECOVERY(Versions.V4),
+
     /** A gap fill in a full slot window is followed by a TestRequest. */
     TEST_REQUEST_AFTER_GAP_FILL(Versions.V4),
 

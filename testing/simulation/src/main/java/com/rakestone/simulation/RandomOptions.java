@@ -62,8 +62,8 @@ final class RandomOptions {
                 .toList();
     }
 
-    /** Makes every venue, or only the first, a FIX venue with a random dialect. */
-    static void drawFixVenues(RandomGenerator random, ClusterOptions options) {
+    /** Makes every venue, or only the first, a FIX venue with a random dialect and one of {@code sequenceResets}. */
+    static void drawFixVenues(RandomGenerator random, ClusterOptions options, List<String> sequenceResets) {
         // A delayed reset is a venue break that loses reports. FixScenarioTest has one.
         options.refusesDelayedResets = true;
         boolean isMixed = random.nextInt(4) == 0;
@@ -76,7 +76,7 @@ final class RandomOptions {
                                 "possible_duplicates="
                                         + Choices.pickElement(
                                                 random, List.of("resend", "resend", "gap-fill", "resend-unflagged")),
-                                "sequence_reset=" + Choices.pickElement(random, List.of("logon", "never")),
+                                "sequence_reset=" + Choices.pickElement(random, sequenceResets),
                                 "max_requests_per_second=" + (random.nextInt(8) == 0 ? random.nextInt(200, 1000) : 0),
                                 "symbols=" + (random.nextBoolean() ? "['AAA=BBB', 'BBB=B.N']" : "[]"),
                                 "max_gap_fill_number=" + (isMixed ? 10_000 : 100),

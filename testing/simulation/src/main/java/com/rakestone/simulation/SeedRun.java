@@ -26,8 +26,10 @@ public final class SeedRun implements ClusterListener {
     private static final Duration SINGLE_FAULT_DURATION = Duration.ofMillis(1500);
 
     private static final int SEEDS_PER_RESTORE_RUN = 12;
+    private static final int SEEDS_PER_SCHEDULED_RESET_RUN = 4;
 
     private final int phaseCount;
+    private final boolean hasScheduledResets;
     private final boolean hasBulkCancel;
     private final boolean hasRelaySchedule;
     private final boolean hasOverload;
@@ -42,7 +44,8 @@ public final class SeedRun implements ClusterListener {
 
     private long trafficEndTimeNs;
 
-    private SeedRun(long seed, Layout layout, boolean hasFixVenues) {
+    private SeedRun(long seed, Layout layout, boolean hasFixVenues, boolean hasScheduledResets) {
+        this.hasScheduledResets = hasScheduledResets;
         RandomGenerator optionsRandom = new SplittableRandom(seed);
         phaseCount = optionsRandom.nextInt(6) == 0 ? 2 : 1;
         hasBulkCancel = optionsRandom.nextInt(100) == 0;
@@ -58,7 +61,9 @@ public final class SeedRun implements ClusterListener {
         }
         RandomOptions.drawValuations(optionsRandom, options);
         if (hasFixVenues) {
-            RandomOptions.drawFixVenues(optionsRandom, options);
+            RandomOptions.drawFixVenues(
+                    optionsRandom, options, hasScheduledResets ? List.of("scheduled") : List.of("logon", "never"));
+            options.requiresNumberOneAfterReset = hasScheduledResets && optionsRandom.nextBoolean();
             if (optionsRandom.nextInt(3) == 0 && !hasBulkCancel) {
                 RandomOptions.addFixSpares(optionsRandom, options);
             }
@@ -88,7 +93,7 @@ public final class SeedRun implements ClusterListener {
 
     public static SeedResult runSeed(long seed, Layout layout, VenueProtocolName protocol) {
         boolean hasFixVenues = protocol == VenueProtocolName.FIX;
-        SeedRun run = new SeedRun(seed, layout, hasFixVenues);
+        SeedRun run = new SeedRun(seed, layout, hasFixVenues, false);
         Throwable failure = null;
         try {
             run.runPhases();
@@ -96,6 +101,13 @@ public final class SeedRun implements ClusterListener {
             RandomGenerator restoreRandom = new SplittableRandom(~seed);
             if (restoreRandom.nextInt(SEEDS_PER_RESTORE_RUN) == 0 && !hasFixVenues) {
                 new RestoreRun(restoreRandom, layout, run.paths).runRestores();
+            }
+            if (hasFixVenues && seed % SEEDS_PER_SCHEDULED_RESET_RUN == 0) {
+                SeedRun scheduledRun = new SeedRun(~seed, layout, true, true);
+                scheduledRun.runPhases();
+                scheduledRun.paths.getCounts().keySet().stream()
+                        .filter(name -> name.contains("SCHEDULED_RESET"))
+                        .forEach(name -> run.paths.countPath("schedule", "SCHEDULED_RESET"));
             }
         } catch (AssertionError | RuntimeException cause) {
             failure = cause;
@@ -119,6 +131,10 @@ public final class SeedRun implements ClusterListener {
             for (int phaseIndex = 0; phaseIndex < phaseCount; phaseIndex++) {
                 runRandomFaults(phaseIndex);
             }
+        }
+        if (hasScheduledResets) {
+            operator.rollDay();
+            cluster.runUntilSettled();
         }
         requireProgress();
         operator.closeLastDay();

@@ -1,5 +1,6 @@
 package com.rakestone.engine.order;
 
+import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.PermissionTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
@@ -35,8 +36,12 @@ public final class SessionNotifier {
 
     /** The events of a day start with the outages that continue from the previous one. */
     public void notifyNewDay() {
-        if (hasPairedEvents()) {
-            state.sessions.streamIds().forEach(sessionId -> recordAnnouncement(sessionId, false));
+        if (!hasPairedEvents()) {
+            return;
+        }
+        state.sessions.streamIds().forEach(sessionId -> recordAnnouncement(sessionId, false));
+        // A restore resets every session before a strategy can log on.
+        if (!state.group.isSet(GroupTable.IS_RESTORING)) {
             state.sessions.streamIds().forEach(this::notifyChange);
         }
     }

@@ -62,6 +62,9 @@ public final class SequencedSessionTable extends SmallTable {
     public static final Column PREVIOUS_CONFIRMED_SLOT = LAYOUT.addLong("previous_confirmed_slot");
     public static final Column PREVIOUS_INBOUND_NUMBER = LAYOUT.addLong("previous_inbound_number");
 
+    /** A reset or a skipped number may have discarded fills of open orders. The end of a resync clears it. */
+    public static final Column HAS_DISCARDED_REPORTS = LAYOUT.addFlag("has_discarded_reports");
+
     /** The latest expected inbound number whose message was garbled, and on how many connections. */
     public static final Column GARBLED_NUMBER = LAYOUT.addLong("garbled_number");
 

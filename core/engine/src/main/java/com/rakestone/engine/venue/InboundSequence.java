@@ -40,6 +40,7 @@ final class InboundSequence {
     private final Connections connections;
     private final NumberingResets resets;
     private final SequencedReports reports;
+    private final MissedFills missedFills;
 
     /** {@code message} holds each message while it is applied. */
     InboundSequence(
@@ -55,6 +56,7 @@ final class InboundSequence {
         state = services.state();
         layers = state.sequencedSessions;
         slots = new Slots(services);
+        missedFills = new MissedFills(services, reportEntries, restore, slots);
         resets = new NumberingResets(services, message, connections);
         reports = new SequencedReports(services, message, reportEntries, restore, slots);
     }
@@ -94,6 +96,7 @@ final class InboundSequence {
         }
         layers.set(sessionId, NEXT_INBOUND_NUMBER, number + 1);
         if (message.argument == 0) {
+            MissedFills.recordDiscardedReports(state, sessionId);
             services.alarms()
                     .raiseBreak(
                             sessionId,
@@ -193,6 +196,7 @@ final class InboundSequence {
                                 message.text.toString());
             default -> {
                 if (message.isReport() && !pollRepeatedReport(sessionId)) {
+                    missedFills.bookMissedQuantity(sessionId, message);
                     reports.applyReport(sessionId);
                 }
             }
@@ -283,6 +287,7 @@ final class InboundSequence {
                     message.argument,
                     "a SequenceReset lowers the expected " + expectedNumber + " to " + message.argument);
         } else if (message.argument > expectedNumber) {
+            MissedFills.recordDiscardedReports(state, sessionId);
             services.alarms()
                     .raiseBreak(
                             sessionId,

@@ -100,6 +100,7 @@ public final class SessionResets {
         if (sessions.isSequenced(sessionId) && layers.isSet(sessionId, SequencedSessionTable.HAS_NUMBERING_BREAK)) {
             layers.setFlag(sessionId, SequencedSessionTable.HAS_NUMBERING_BREAK, false);
             layers.setFlag(sessionId, SequencedSessionTable.IS_RESET_PENDING, true);
+            MissedFills.recordDiscardedReports(state, sessionId);
         }
     }
 
@@ -129,6 +130,9 @@ public final class SessionResets {
         sessions.setFlag(sessionId, IS_DETACHED, false);
         if (sessions.isSet(sessionId, IS_RESYNC_REQUESTED)) {
             sessions.setFlag(sessionId, IS_RESYNC_REQUESTED, false);
+            if (sessions.isSequenced(sessionId)) {
+                state.sequencedSessions.setFlag(sessionId, SequencedSessionTable.HAS_DISCARDED_REPORTS, false);
+            }
             services.alarms().endBreak(sessionId);
             notifier.notifyBreakEnd(sessionId);
         }

@@ -60,6 +60,9 @@ public final class ClusterOptions {
     /** Whether a FIX venue refuses a Logon with ResetSeqNumFlag that a later connection's logon has overtaken. */
     public boolean refusesDelayedResets;
 
+    /** Whether a FIX venue with new numbers answers a Logon with a higher number by a Logout, not a ResendRequest. */
+    public boolean requiresNumberOneAfterReset;
+
     public int strategyStageCount = 1;
     public long snapshotIntervalEntries = 1_000_000;
 

@@ -1,5 +1,7 @@
 package com.rakestone.simulation.cluster;
 
+import quickfix.field.MsgSeqNum;
+import quickfix.RejectLogon;
 import com.rakestone.config.VenueConfiguration;
 import com.rakestone.fixvenue.FixMarket;
 import com.rakestone.fixvenue.FixVenueOptions;
@@ -166,6 +168,16 @@ final class FixAcceptor {
         @Override
         public void onLogout(SessionID id) {
             market.onLogout(id);
+        }
+
+        @Override
+        public void fromAdmin(Message message, SessionID id) throws FieldNotFound, RejectLogon {
+            if (cluster.getOptions().requiresNumberOneAfterReset
+                    && message.getHeader().getString(MsgType.FIELD).equals(MsgType.LOGON)
+                    && message.getHeader().getInt(MsgSeqNum.FIELD) > 1
+                    && getSession(id).getExpectedTargetNum() == 1) {
+                throw new RejectLogon("the first Logon must have MsgSeqNum 1");
+            }
         }
 
         @Override

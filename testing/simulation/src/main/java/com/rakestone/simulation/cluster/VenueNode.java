@@ -1,5 +1,9 @@
 package com.rakestone.simulation.cluster;
 
+import com.rakestone.config.FixVenueSettings;
+import com.rakestone.fixvenue.FixVenueOptions;
+import quickfix.field.MsgType;
+import quickfix.MessageUtils;
 import com.rakestone.checker.history.LedgerSource;
 import com.rakestone.checker.history.RowSource;
 import com.rakestone.checker.history.VenueRow;
@@ -64,6 +68,30 @@ public final class VenueNode extends Node {
     public void setIgnoresNextOrder(boolean ignoresNextOrder) {
         if (fixAcceptor != null) {
             fixAcceptor.ignoresNextOrder = ignoresNextOrder;
+        }
+    }
+
+    public boolean hasScheduledReset() {
+        return isFix() && configuration.getFix().sequenceReset() == FixVenueSettings.SequenceReset.SCHEDULED;
+    }
+
+    /** Restarts the numbers of a stopped FIX venue's session, unless that would discard a report from {@code firstUnreadNumber} on. */
+    public boolean tryResetNumbers(int sessionId, long firstUnreadNumber) {
+        MessageStore store = fixStores.get(
+                FixVenueOptions.create(cluster.getConfiguration(), getName()).sessions().get(sessionId));
+        if (store == null || isRunning()) {
+            return false;
+        }
+        try {
+            List<String> unreadMessages = new ArrayList<>();
+            store.get((int) firstUnreadNumber, store.getNextSenderMsgSeqNum() - 1, unreadMessages);
+            if (!unreadMessages.stream().allMatch(text -> MessageUtils.isAdminMessage(MessageUtils.getStringField(text, MsgType.FIELD)))) {
+                return false;
+            }
+            store.reset();
+            return true;
+        } catch (IOException cause) {
+            throw new UncheckedIOException(cause);
         }
     }
 

@@ -68,6 +68,9 @@ final class DayOperations {
     void openNextDay(boolean isRepeated) {
         cluster.runUntil(() -> cluster.getStrategies().stream()
                 .allMatch(strategy -> strategy.getLog().getTradingDay() == commonDay));
+        if (closedGroupIds.containsAll(daysByGroupId.keySet())) {
+            ScheduledResets.restartVenues(cluster, counter);
+        }
         int nextDay = addDays(commonDay, 1);
         for (GroupResult result : openDay(nextDay)) {
             daysByGroupId.put(result.groupId(), nextDay);

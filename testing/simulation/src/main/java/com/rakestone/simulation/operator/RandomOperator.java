@@ -106,6 +106,12 @@ public final class RandomOperator {
         risk.removeRestrictions();
     }
 
+    /** Closes the day and opens the next. The faults must have stopped. */
+    public void rollDay() {
+        days.closeDay();
+        days.finishRoll();
+    }
+
     public void closeLastDay() {
         days.closeDay();
         days.awaitClosedDay();

@@ -1,5 +1,6 @@
 package com.rakestone.simulation.scenario;
 
+import com.rakestone.simulation.operator.ScheduledResets;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.checker.history.TraceRow;
@@ -139,6 +140,26 @@ class FixScenarioTest extends ClusterScenario {
 
         assertThat(logonCount).hasValue(2);
         assertThat(logoutCount).hasValue(0);
+        settleAndCheck();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void scheduledResetNeedsNoOperatorAndRaisesAnAlarm(boolean requiresNumberOne) {
+        options.requiresNumberOneAfterReset = requiresNumberOne;
+        startFixCluster("sequence_reset=scheduled");
+        awaitEvent(sendOrder(strategy, venue, CROSSING_PRICE), EventType.FILLED);
+        executeCommand(new Command.CloseDay());
+        cluster.runUntil(group::isDayClosed);
+
+        ScheduledResets.restartVenues(cluster, name -> {});
+        openNextDay();
+        cluster.runFor(Duration.ofMillis(500));
+
+        awaitEvent(sendOrder(), EventType.ACCEPTED);
+        assertThat(primary.getEngine().getSummary().alarms())
+                .extracting(Alarm::kind)
+                .containsExactly(Alarm.Kind.RECONCILIATION_NEEDED);
         settleAndCheck();
     }
 

@@ -1,0 +1,86 @@
+package com.rakestone.engine.venue;
+
+import static com.rakestone.engine.table.SlotTable.NO_ROW;
+
+import com.rakestone.engine.order.EngineServices;
+import com.rakestone.engine.state.OrderTable;
+import com.rakestone.engine.state.SequencedSessionTable;
+import com.rakestone.engine.state.SessionTable;
+import com.rakestone.engine.state.State;
+import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.Rule;
+import com.rakestone.protocol.sbe.InboundType;
+import com.rakestone.protocol.sbe.VenueOrderStatus;
+
+/**
+ * Books the fills of open orders whose reports the venue has discarded. A resync cancels each order, and the answer shows
+ * its filled quantity. The execution IDs and the single prices are lost, so the difference is one fill without an ID.
+ */
+final class MissedFills {
+    private final InboundMessage fill = new InboundMessage();
+    private final EngineServices services;
+    private final State state;
+    private final OrderTable orders;
+    private final ExecutedOrders executedOrders;
+    private final SequencedReports reports;
+
+    MissedFills(EngineServices services, ReportEntries reportEntries, JournalRestore restore, Slots slots) {
+        this.services = services;
+        state = services.state();
+        orders = state.orders;
+        executedOrders = new ExecutedOrders(state);
+        reports = new SequencedReports(services, fill, reportEntries, restore, slots);
+    }
+
+    /** Records that reports of the session may be lost for good. */
+    static void recordDiscardedReports(State state, int sessionId) {
+        if (state.group.isActive(Rule.MISSED_FILL_RECOVERY)) {
+            state.sequencedSessions.setFlag(sessionId, SequencedSessionTable.HAS_DISCARDED_REPORTS, true);
+        }
+    }
+
+    /** Precedes the booking of {@code report}. A held execution may be part of the difference, so none is booked then. */
+    void bookMissedQuantity(int sessionId, InboundMessage report) {
+        if (!state.sequencedSessions.isSet(sessionId, SequencedSessionTable.HAS_DISCARDED_REPORTS)
+                || !state.sessions.isSet(sessionId, SessionTable.IS_RESYNC_REQUESTED)
+                || state.heldExecutions.size() > 0) {
+            return;
+        }
+        int order = executedOrders.findLiveOrder(sessionId, report);
+        if (order == NO_ROW || !orders.isSet(order, OrderTable.IS_OPEN)) {
+            return;
+        }
+        long bookedQuantity = orders.getFilledQuantity(order);
+        long quantity = getEarlierFilledQuantity(order, report) - bookedQuantity;
+        if (quantity <= 0) {
+            return;
+        }
+        boolean hasAveragePrice = bookedQuantity == 0 && report.averagePrice > 0;
+        fill.reset(InboundType.FILLED, report.sequenceNumber, false);
+        fill.tradingDay = report.tradingDay;
+        fill.strategyId = report.strategyId;
+        fill.clientOrderId = report.clientOrderId;
+        fill.quantity = quantity;
+        fill.price = hasAveragePrice ? report.averagePrice : orders.get(order, OrderTable.PRICE);
+        fill.venueOrderId = report.venueOrderId;
+        fill.text = "discarded fills, at the " + (hasAveragePrice ? "average" : "limit") + " price";
+        services.alarms()
+                .raiseReconciliationNeeded(
+                        sessionId,
+                        "quantity " + quantity + " of order " + report.clientOrderId + " of strategy " + report.strategyId
+                                + " is booked for " + fill.text);
+        reports.applyReport(sessionId);
+        services.events().discardVenueDetails();
+    }
+
+    /** Returns what had been filled before {@code report}, or at most 0 if it does not show that. */
+    private long getEarlierFilledQuantity(int order, InboundMessage report) {
+        if (report.isExecution()) {
+            return report.type == InboundType.FILLED ? report.cumulativeQuantity - Math.max(0, report.quantity) : 0;
+        }
+        boolean isFilled = report.orderStatus == VenueOrderStatus.FILLED && orders.getPendingReplaceCount(order) == 0;
+        return report.cumulativeQuantity == InboundMessage.ABSENT && isFilled
+                ? orders.get(order, OrderTable.QUANTITY)
+                : report.cumulativeQuantity;
+    }
+}
