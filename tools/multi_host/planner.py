@@ -224,6 +224,8 @@ def format_configuration(plan: Plan, arguments: argparse.Namespace) -> Iterator[
     files = {"key_directory": "keys", "symbols_file": "symbols.csv", "limits_file": "limits.csv"}
     yield format_table("", version=1, cluster_id=secrets.randbits(52) + 1, durability=arguments.durability, **files)
     yield from arguments.set
+    if arguments.venue_protocol == "fix" and not any("kill_frozen_primary" in line for line in arguments.set):
+        yield "gateway.kill_frozen_primary = false"  # PAUSE tests a primary that resumes.
     for gateway in plan.gateways:
         if gateway.replica_id == 0:
             yield format_table("groups", id=gateway.group_id)

@@ -1,5 +1,6 @@
 """A local cluster that is controlled through the `rakestone` command and signals."""
 
+import contextlib
 import json
 import os
 import signal
@@ -77,6 +78,15 @@ class Cluster:
         (pid,) = read_pids(self.directory, f"gateway-{group_id}-{replica_id}")
         os.kill(pid, signal_number)
 
+    def resume_gateway(self, group_id: int, replica_id: int) -> None:
+        """Send SIGCONT, unless the watchdog of a group with FIX sessions has killed the frozen gateway."""
+        if not self.has_fix_venues():
+            self.send_signal(group_id, replica_id, signal.SIGCONT)
+            return
+        with contextlib.suppress(ProcessLookupError):
+            for pid in read_pids(self.directory, f"gateway-{group_id}-{replica_id}"):
+                os.kill(pid, signal.SIGCONT)
+
     def wipe_replica(self, group_id: int, replica_id: int) -> None:
         wipe_data_directory(self.directory / f"data/gateway-{group_id}-{replica_id}")
 
@@ -97,7 +107,7 @@ class Cluster:
             address = trade.getsockname()
             text += f'address = "{address[1]}"\n'
             if is_fix:
-                text += f'protocol = "fix"\n[venues.fix]\ntarget_comp_id = "{name}"\nsequence_reset = "logon"\n'
+                text += f'protocol = "fix"\n[venues.fix]\ntarget_comp_id = "{name}"\n'
             else:
                 text += f'cancel_address = "{cancel.getsockname()[1]}"\n'
         for session in configuration["sessions"]:

@@ -146,6 +146,15 @@ public record ClusterConfiguration(
         return sessions.stream().filter(session -> session.group() == groupId).toList();
     }
 
+    /** Returns whether a child process kills the group's primary if it freezes. */
+    public boolean hasWatchdog(int groupId) {
+        return gateway.watchdogTimeoutMs() > 0
+                || (gateway.killFrozenPrimary()
+                        && durability == Durability.DISK
+                        && getSessionsOfGroup(groupId).stream()
+                                .anyMatch(session -> getVenue(session.venue()).isFix()));
+    }
+
     /** Returns a copy with assignments such as {@code gateway.spin=off} or {@code durability=memory} applied. */
     public ClusterConfiguration withOverrides(List<String> assignments) {
         return Toml.applyOverrides(this, ClusterConfiguration.class, assignments);

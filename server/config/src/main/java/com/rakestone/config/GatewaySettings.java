@@ -31,9 +31,10 @@ import java.util.Optional;
  * @param trustDiskAfterReboot resumes trading without {@code force-join} when a host reboots while another is gone, if
  *     two disks and every venue agree. Off by default because an old copy of a disk that lacks only entries that no
  *     venue has seen passes those checks. Turn it on if disks are never rolled back (journal/forced-join.md)
- * @param watchdogTimeoutMs a child process kills a primary that stalls this long, which frees its FIX logons seconds
- *     earlier. 0 by default, because a stall then costs a restart. Set 250 with FIX venues if systemd restarts the
- *     gateway (journal/fix-adapter.md)
+ * @param killFrozenPrimary in a group with a FIX session and disk durability, a child process kills a primary that has
+ *     had no runnable thread for 250 ms, which frees its logons seconds earlier (journal/bugs/fix-frozen-primary.md)
+ * @param watchdogTimeoutMs that child process instead kills a primary that stalls this long for any cause. 0 by default,
+ *     because a lack of CPU then costs a restart. Set 250 if the gateway has its own CPUs (journal/fix-adapter.md)
  * @param witnessDirectory a tmpfs directory, outside every data directory
  */
 public record GatewaySettings(
@@ -52,6 +53,7 @@ public record GatewaySettings(
         Optional<Path> archiveDirectory,
         @Default("1024") @Range(min = 1) int lowDiskSpaceMib,
         @Default("false") boolean trustDiskAfterReboot,
+        @Default("true") boolean killFrozenPrimary,
         @Default("0") @Range(max = 60_000) int watchdogTimeoutMs,
         @Default("'/dev/shm'") Path witnessDirectory) {
     public static final GatewaySettings DEFAULTS = Toml.createDefaults(GatewaySettings.class);

@@ -96,6 +96,14 @@ class FixConfigurationTest {
     }
 
     @Test
+    void groupWithAFixSessionHasAWatchdogByDefault() {
+        ClusterConfiguration configuration = readEditedFile("", "");
+
+        assertThat(configuration.hasWatchdog(1)).isTrue();
+        assertThat(configuration.withOverrides(List.of("durability=memory")).hasWatchdog(1)).isFalse();
+    }
+
+    @Test
     void watchdogIsRefusedWhereAKillLosesData() {
         ClusterConfiguration configuration =
                 readEditedFile("", "").withOverrides(List.of("gateway.watchdog_timeout_ms=250"));

@@ -37,6 +37,7 @@ public final class GatewayProcess implements AutoCloseable {
     private static final long CATCH_UP_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
     private static final long CATCH_UP_POLL_INTERVAL_MS = 20;
     private static final Duration LIVENESS_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration FREEZE_TIMEOUT = Duration.ofMillis(250);
 
     private final Gateway gateway;
     private final GatewayThreads threads;
@@ -88,7 +89,9 @@ public final class GatewayProcess implements AutoCloseable {
             threads.start(gateway.getAgents(), gateway.getChannels(), process::onStageFailure);
             // Last, so that loading its classes does not delay a restarted replica's recovery.
             monitoring.startServing();
-            process.startWatchdog(Duration.ofMillis(configuration.gateway().watchdogTimeoutMs()));
+            if (configuration.hasWatchdog(groupId)) {
+                process.startWatchdog(Duration.ofMillis(configuration.gateway().watchdogTimeoutMs()));
+            }
             return process;
         } catch (RuntimeException failure) {
             CloseHelper.closeAll(failure::addSuppressed, threads, gateway, monitoring);
@@ -149,14 +152,14 @@ public final class GatewayProcess implements AutoCloseable {
         termination.complete(Optional.empty());
     }
 
-    private synchronized void startWatchdog(Duration timeout) {
-        if (!timeout.isZero()) {
-            watchdog = new Watchdog(
-                    ProcessHandle.current().pid(),
-                    timeout,
-                    gateway.getChannels().venue().watchdogProgress,
-                    this::isPrimary);
-        }
+    /** With a {@code stallTimeout} of zero, only a freeze is a stall. */
+    private synchronized void startWatchdog(Duration stallTimeout) {
+        watchdog = new Watchdog(
+                ProcessHandle.current().pid(),
+                stallTimeout.isZero() ? FREEZE_TIMEOUT : stallTimeout,
+                !stallTimeout.isZero(),
+                gateway.getChannels().venue().watchdogProgress,
+                new ReplaceablePrimary(this::isPrimary, () -> gateway.callReplica(Replica::getStatus), System::nanoTime));
     }
 
     private void onStageFailure(Throwable failure) {

@@ -28,7 +28,14 @@ final class Watchdog implements AutoCloseable {
      */
     private static final String SCRIPT = """
             trap '' HUP INT TERM
-            pid=$1 tick_seconds=$2 max_tick_count=$3 role= tick_count=0
+            pid=$1 tick_seconds=$2 max_tick_count=$3 kills_runnable=$4 role= tick_count=0
+            has_runnable_thread() {
+              local file status
+              for file in /proc/"$pid"/task/*/stat; do
+                read -r status <"$file" && [[ ${status##*) } == R* ]] && return
+              done 2>/dev/null
+              false
+            }
             while :; do
               heartbeat=
               read -r -N 1 -t "$tick_seconds" heartbeat
@@ -38,9 +45,11 @@ final class Watchdog implements AutoCloseable {
                 role=$heartbeat tick_count=0
               elif ((status <= 128)); then
                 exit
-              elif [[ $role == p ]] && ((++tick_count >= max_tick_count)); then
+              elif [[ $role != p ]] || { [[ $kills_runnable == false ]] && has_runnable_thread; }; then
+                tick_count=0
+              elif ((++tick_count >= max_tick_count)); then
                 kill -s KILL "$pid"
-                echo "The watchdog killed process $pid, a primary that exceeded watchdog_timeout_ms" >&2
+                echo "The watchdog killed process $pid, a primary that had stalled" >&2
                 exit
               fi
             done
@@ -53,9 +62,12 @@ final class Watchdog implements AutoCloseable {
         return thread;
     });
 
-    /** Kills {@code pid} once {@code progress} has not been recorded for {@code timeout} since {@code isPrimary} was true. */
+    /**
+     * Kills {@code pid} once {@code progress} has not been recorded for {@code timeout} since {@code isPrimary} was true.
+     * Unless {@code killsRunnableProcess}, a thread that runs or waits for a CPU counts as progress.
+     */
     @SuppressWarnings("FutureReturnValueIgnored") // sendHeartbeat handles its failure.
-    Watchdog(long pid, Duration timeout, ProgressFlag progress, BooleanSupplier isPrimary) {
+    Watchdog(long pid, Duration timeout, boolean killsRunnableProcess, ProgressFlag progress, BooleanSupplier isPrimary) {
         long tickNs = timeout.toNanos() / TICKS_PER_TIMEOUT;
         String tickSeconds = BigDecimal.valueOf(tickNs, 9).toPlainString();
         try {
@@ -66,11 +78,12 @@ final class Watchdog implements AutoCloseable {
                             "rakestone-gateway-watchdog",
                             Long.toString(pid),
                             tickSeconds,
-                            Integer.toString(TICKS_PER_TIMEOUT))
+                            Integer.toString(TICKS_PER_TIMEOUT),
+ Boolean.toString(killsRunnableProcess))
                     .redirectError(ProcessBuilder.Redirect.INHERIT)
                     .start();
         } catch (IOException cause) {
-            throw new UncheckedIOException("cannot start bash for watchdog_timeout_ms", cause);
+            throw new UncheckedIOException("cannot start bash for the watchdog; install it, or set gateway.kill_frozen_primary = false", cause);
         }
         heartbeats.scheduleWithFixedDelay(
                 () -> sendHeartbeat(progress, isPrimary), 0, tickNs / 2, TimeUnit.NANOSECONDS);

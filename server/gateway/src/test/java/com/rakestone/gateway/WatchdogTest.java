@@ -1,5 +1,13 @@
 package com.rakestone.gateway;
 
+import com.rakestone.storage.LogPosition;
+import com.rakestone.replication.ReplicaStatus;
+import com.rakestone.replication.ReplicaRole;
+import com.rakestone.replication.PeerStatus;
+import java.util.stream.Stream;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.gateway.pipeline.ProgressFlag;
@@ -28,9 +36,47 @@ class WatchdogTest {
         }
     }
 
+    @Test
+    void runnablePrimaryIsKilledOnlyOnceItIsStopped() throws IOException, InterruptedException {
+        Process primary = new ProcessBuilder("sh", "-c", "echo; while :; do :; done").start();
+        primary.getInputStream().read();
+        Watchdog watchdog = watchStalledProcess(primary, true);
+        try {
+            assertThat(primary.waitFor(8 * TIMEOUT.toMillis(), TimeUnit.MILLISECONDS))
+                    .isFalse();
+            new ProcessBuilder("sh", "-c", "kill -STOP " + primary.pid()).start().waitFor();
+            assertThat(primary.waitFor(30, TimeUnit.SECONDS)).isTrue();
+        } finally {
+            watchdog.close();
+            primary.destroyForcibly();
+        }
+    }
+
+    @Test
+    void primaryIsReplaceableOnlyWithBothStandbys() {
+        AtomicLong timeNs = new AtomicLong();
+        AtomicReference<ReplicaRole> peerRole = new AtomicReference<>(ReplicaRole.STANDBY);
+        ReplaceablePrimary condition = new ReplaceablePrimary(
+                () -> true, () -> CompletableFuture.completedFuture(createStatus(peerRole.get())), timeNs::get);
+        assertThat(condition.getAsBoolean()).isTrue();
+
+        peerRole.set(ReplicaRole.RECOVERING);
+        timeNs.set(TimeUnit.SECONDS.toNanos(1));
+
+        assertThat(condition.getAsBoolean()).isFalse();
+    }
+
+    private static ReplicaStatus createStatus(ReplicaRole peerRole) {
+        LogPosition position = new LogPosition(1, 1);
+        List<PeerStatus> peers = Stream.of(ReplicaRole.STANDBY, peerRole)
+                .map(role -> new PeerStatus(1, 1, role, null, position, 0, 0, false, ""))
+                .toList();
+        return new ReplicaStatus(0, 1, ReplicaRole.PRIMARY, 1, 0, position, 1, 1, 1, 0, true, false, "", peers);
+    }
+
     private static Watchdog watchStalledProcess(Process process, boolean isPrimary) {
         ProgressFlag progress = new ProgressFlag();
         progress.recordProgress();
-        return new Watchdog(process.pid(), TIMEOUT, progress, () -> isPrimary);
+        return new Watchdog(process.pid(), TIMEOUT, false, progress, () -> isPrimary);
     }
 }

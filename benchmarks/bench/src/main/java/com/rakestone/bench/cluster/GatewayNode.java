@@ -25,7 +25,7 @@ public final class GatewayNode implements AutoCloseable {
         this.groupId = groupId;
         this.replicaId = replicaId;
         node = cluster.getGateway(groupId, replicaId);
-        hasWatchdog = cluster.getConfiguration().gateway().watchdogTimeoutMs() > 0;
+        hasWatchdog = cluster.getConfiguration().hasWatchdog(groupId);
         admin = AdminClient.open(cluster.getConfiguration(), AdminRole.VIEW);
     }
 
