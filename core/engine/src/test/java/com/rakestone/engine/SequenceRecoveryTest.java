@@ -1,10 +1,5 @@
 package com.rakestone.engine;
 
-import com.rakestone.protocol.sbe.VenueOrderStatus;
-import com.rakestone.protocol.sbe.Reason;
-import com.rakestone.protocol.sbe.EventType;
-import com.rakestone.protocol.InboundMessage;
-import com.rakestone.protocol.Event;
 import static com.rakestone.engine.TestOrder.buy;
 import static com.rakestone.protocol.sbe.InboundType.ACCEPTED;
 import static com.rakestone.protocol.sbe.InboundType.LOGON;
@@ -16,11 +11,17 @@ import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.OutboundQueue.Phase;
+import com.rakestone.protocol.Event;
+import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.ColdStartEntryEncoder;
+import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.InboundType;
+import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.protocol.sbe.RestoreEntryEncoder;
 import com.rakestone.protocol.sbe.SequenceResetPolicy;
 import com.rakestone.protocol.sbe.SessionControlType;
+import com.rakestone.protocol.sbe.VenueOrderStatus;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -237,6 +238,68 @@ class SequenceRecoveryTest {
         assertThat(fixture.getActiveAlarms()).containsExactly(Alarm.Kind.RECONCILIATION_NEEDED);
     }
 
+    @Test
+    void detachedOrdersFillThatAResetHasDiscardedIsBooked() {
+        startWithOrder(Versions.V4, ACCEPTED);
+        link.applyControl(SessionControlType.DISCONNECT);
+        closeDay();
+        fixture.applyCommand(new Command.DetachSessions(1));
+        answerLogon(LOGON, 1, 0);
+        answerLogon(LOGON, 1, 0);
+        link.confirmSlots();
+        link.fireTimer(200);
+
+        List<Event> events = link.receive(InboundType.CANCELED, 1, message -> {
+            addOrderState(message, VenueOrderStatus.CANCELED, Versions.V4);
+            message.cumulativeQuantity = 4;
+            message.averagePrice = 19;
+        });
+
+        assertThat(events)
+                .extracting(event -> event.type + " " + event.quantity)
+                .containsExactly("FILLED 4");
+    }
+
+    @Test
+    void detachedSessionWhoseVenueInsistsOnTheFlagGetsItAtAResync() {
+        startWithOrder(Versions.V4, ACCEPTED);
+        link.resetPolicy = SequenceResetPolicy.LOGON_FLAG;
+        link.applyControl(SessionControlType.DISCONNECT);
+        closeDay();
+        fixture.applyCommand(new Command.DetachSessions(1));
+        fixture.applyCommand(new Command.OpenDay(20270111));
+        answerLogon(LOGOUT, 20, 0);
+
+        fixture.applyCommand(new Command.ResyncSessions(1));
+
+        assertThat(connect()).isEqualTo("1 LOGON 1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Versions.V3, Versions.V4})
+    void restoreBooksABustThatFollowedTheVenuesReset(int version) {
+        startWithOrder(version, ACCEPTED);
+        link.receiveExecution(InboundType.FILLED, 1, 71, 0, 10);
+        closeDay();
+        fixture.startEpoch();
+        fixture.applyEntry(new RestoreEntryEncoder().wrap(fixture.body, 0));
+        answerLogon(LOGON, 1, 0);
+
+        assertThat(link.receiveExecution(InboundType.BUSTED, 1, 72, 71, 10)).hasSize(version == Versions.V3 ? 0 : 1);
+    }
+
+    @Test
+    void newSessionWhoseFirstLogonWasLostTriesNumberOneAgain() {
+        fixture = new EngineFixture();
+        link = new SequencedLink(fixture);
+        link.resetPolicy = SequenceResetPolicy.VENUE_SCHEDULE;
+        connect();
+
+        answerLogon(LOGOUT, 1, 0);
+
+        assertThat(connect()).isEqualTo("1 LOGON");
+    }
+
     private static void addOrderState(InboundMessage message, VenueOrderStatus status, int version) {
         message.hasOrderState = version == Versions.V4;
         message.requestId.setId(EngineFixture.FIRST_DAY, 1, 1);
@@ -274,10 +337,14 @@ class SequenceRecoveryTest {
     }
 
     private void openNextDay() {
+        closeDay();
+        fixture.applyCommand(new Command.OpenDay(20270111));
+    }
+
+    private void closeDay() {
         fixture.applyCommand(new Command.CloseDay());
         IntStream.rangeClosed(2, 4).forEach(venueId -> fixture.getVenue(venueId).confirmRequests());
         link.fireTimer(0);
-        fixture.applyCommand(new Command.OpenDay(20270111));
     }
 
     /** Returns the Logon. */

@@ -158,6 +158,10 @@ class SessionAvailabilityTest {
                 .filter(event -> event.type == EventType.SESSION_DOWN || event.type == EventType.SESSION_UP)
                 .map(event -> event.type.name().replace("SESSION_", ""))
                 .toList();
-        return String.join(" ", IntStream.range(0, names.size() / 2).mapToObj(index -> names.get(2 * index)).toList());
+        return String.join(
+                " ",
+                IntStream.range(0, names.size() / 2)
+                        .mapToObj(index -> names.get(2 * index))
+                        .toList());
     }
 }

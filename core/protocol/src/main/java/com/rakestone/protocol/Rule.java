@@ -163,7 +163,10 @@ public enum Rule {
     /** A venue that refuses logons gets ResetSeqNumFlag after a cold start too, or at a resync without a break. */
     RESET_AFTER_REFUSED_LOGON(Versions.V4),
 
-    /** If reports were discarded, a resync books the excess of each open order's CumQty as one fill. */
+    /** A restore's replay skips reports only if the venue's first report is that of the backup's numbering. */
+    REPLAY_NUMBERING_CHECK(Versions.V4),
+
+    /** If reports were discarded, a resync or a detached session books the excess of each order's CumQty as one fill. */
     MISSED_FILL_RECOVERY(Versions.V4),
 
     /** A gap fill in a full slot window is followed by a TestRequest. */

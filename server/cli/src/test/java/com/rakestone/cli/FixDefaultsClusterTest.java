@@ -37,6 +37,8 @@ class FixDefaultsClusterTest extends ClusterTestBase {
         ChildProcess primary = cluster.getGateway(1, awaitPrimaryId()).getChild();
         primary.pause();
         assertThat(primary.getProcess().onExit()).succeedsWithin(TIMEOUT);
-        run("order cancel --strategy 2 --id 3 --orig-id 2 --wait 30").expectDone().expectOutput("CANCELED");
+        run("order cancel --strategy 2 --id 3 --orig-id 2 --wait 30")
+                .expectDone()
+                .expectOutput("CANCELED");
     }
 }

@@ -100,7 +100,8 @@ class FixConfigurationTest {
         ClusterConfiguration configuration = readEditedFile("", "");
 
         assertThat(configuration.hasWatchdog(1)).isTrue();
-        assertThat(configuration.withOverrides(List.of("durability=memory")).hasWatchdog(1)).isFalse();
+        assertThat(configuration.withOverrides(List.of("durability=memory")).hasWatchdog(1))
+                .isFalse();
     }
 
     @Test

@@ -159,7 +159,8 @@ public final class GatewayProcess implements AutoCloseable {
                 stallTimeout.isZero() ? FREEZE_TIMEOUT : stallTimeout,
                 !stallTimeout.isZero(),
                 gateway.getChannels().venue().watchdogProgress,
-                new ReplaceablePrimary(this::isPrimary, () -> gateway.callReplica(Replica::getStatus), System::nanoTime));
+                new ReplaceablePrimary(
+                        this::isPrimary, () -> gateway.callReplica(Replica::getStatus), System::nanoTime));
     }
 
     private void onStageFailure(Throwable failure) {

@@ -1,6 +1,6 @@
 package com.rakestone.gateway;
 
-import com.rakestone.replication.ReplicaRole;
+import com.rakestone.protocol.sbe.ReplicaRole;
 import com.rakestone.replication.ReplicaStatus;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -26,7 +26,8 @@ final class ReplaceablePrimary implements BooleanSupplier {
     private long queryTimeNs;
     private long expiryTimeNs;
 
-    ReplaceablePrimary(BooleanSupplier isPrimary, Supplier<CompletableFuture<ReplicaStatus>> statusQuery, NanoClock clock) {
+    ReplaceablePrimary(
+            BooleanSupplier isPrimary, Supplier<CompletableFuture<ReplicaStatus>> statusQuery, NanoClock clock) {
         this.isPrimary = isPrimary;
         this.statusQuery = statusQuery;
         this.clock = clock;

@@ -67,7 +67,12 @@ final class Watchdog implements AutoCloseable {
      * Unless {@code killsRunnableProcess}, a thread that runs or waits for a CPU counts as progress.
      */
     @SuppressWarnings("FutureReturnValueIgnored") // sendHeartbeat handles its failure.
-    Watchdog(long pid, Duration timeout, boolean killsRunnableProcess, ProgressFlag progress, BooleanSupplier isPrimary) {
+    Watchdog(
+            long pid,
+            Duration timeout,
+            boolean killsRunnableProcess,
+            ProgressFlag progress,
+            BooleanSupplier isPrimary) {
         long tickNs = timeout.toNanos() / TICKS_PER_TIMEOUT;
         String tickSeconds = BigDecimal.valueOf(tickNs, 9).toPlainString();
         try {
@@ -79,11 +84,13 @@ final class Watchdog implements AutoCloseable {
                             Long.toString(pid),
                             tickSeconds,
                             Integer.toString(TICKS_PER_TIMEOUT),
- Boolean.toString(killsRunnableProcess))
+                            Boolean.toString(killsRunnableProcess))
                     .redirectError(ProcessBuilder.Redirect.INHERIT)
                     .start();
         } catch (IOException cause) {
-            throw new UncheckedIOException("cannot start bash for the watchdog; install it, or set gateway.kill_frozen_primary = false", cause);
+            throw new UncheckedIOException(
+                    "cannot start bash for the watchdog; install it, or set gateway.kill_frozen_primary = false",
+                    cause);
         }
         heartbeats.scheduleWithFixedDelay(
                 () -> sendHeartbeat(progress, isPrimary), 0, tickNs / 2, TimeUnit.NANOSECONDS);

@@ -1,20 +1,20 @@
 package com.rakestone.gateway;
 
-import com.rakestone.storage.LogPosition;
-import com.rakestone.replication.ReplicaStatus;
-import com.rakestone.replication.ReplicaRole;
-import com.rakestone.replication.PeerStatus;
-import java.util.stream.Stream;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.gateway.pipeline.ProgressFlag;
+import com.rakestone.protocol.sbe.ReplicaRole;
+import com.rakestone.replication.PeerStatus;
+import com.rakestone.replication.ReplicaStatus;
+import com.rakestone.storage.LogPosition;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class WatchdogTest {
@@ -44,7 +44,9 @@ class WatchdogTest {
         try {
             assertThat(primary.waitFor(8 * TIMEOUT.toMillis(), TimeUnit.MILLISECONDS))
                     .isFalse();
-            new ProcessBuilder("sh", "-c", "kill -STOP " + primary.pid()).start().waitFor();
+            new ProcessBuilder("sh", "-c", "kill -STOP " + primary.pid())
+                    .start()
+                    .waitFor();
             assertThat(primary.waitFor(30, TimeUnit.SECONDS)).isTrue();
         } finally {
             watchdog.close();

@@ -72,7 +72,8 @@ class SimulatorTest {
                 new Simulator(Layout.SHARED, VenueProtocolName.FIX, THREAD_COUNT, 1).runSeeds(1, 12);
 
         assertThat(summary.getFailuresBySeed()).isEmpty();
-        assertThat(summary.getPaths().keySet()).contains("fix_from_venue.8.RESENT", "fix_to_venue.4.RESENT", "schedule.SCHEDULED_RESET");
+        assertThat(summary.getPaths().keySet())
+                .contains("fix_from_venue.8.RESENT", "fix_to_venue.4.RESENT", "schedule.SCHEDULED_RESET");
         assertThat(SeedRun.runSeed(1, Layout.SHARED, VenueProtocolName.FIX))
                 .isEqualTo(SeedRun.runSeed(1, Layout.SHARED, VenueProtocolName.FIX));
     }

@@ -1,7 +1,7 @@
 package com.rakestone.engine.admin;
 
-import com.rakestone.engine.order.SessionNotifier;
 import com.rakestone.engine.order.EngineServices;
+import com.rakestone.engine.order.SessionNotifier;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.RequestTable;

@@ -95,7 +95,8 @@ public final class AdmissionChecks {
             return outcome.deny(Reason.SESSION_DOWN);
         }
         if (SessionTable.SPARE_SESSION_ID.isSet(words, session) && isSentBySpare(candidate)) {
-            return checkQueue(candidate, words, SESSIONS.getOffset((int) SessionTable.SPARE_SESSION_ID.get(words, session)));
+            return checkQueue(
+                    candidate, words, SESSIONS.getOffset((int) SessionTable.SPARE_SESSION_ID.get(words, session)));
         }
         return checkQueue(candidate, words, session);
     }

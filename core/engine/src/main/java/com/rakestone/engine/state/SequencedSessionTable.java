@@ -37,6 +37,12 @@ public final class SequencedSessionTable extends SmallTable {
 
     public static final Column REPLAY_DAY = LAYOUT.addBits("replay_day", Integer.SIZE);
 
+    /** Of the inbound numbering's first report; -1 if it has none yet, and 0 if it started under an earlier version. */
+    public static final Column FIRST_REPORT_HASH = LAYOUT.addLong("first_report_hash");
+
+    /** No report has followed the last restart of NEXT_INBOUND_NUMBER. */
+    public static final Column AWAITS_FIRST_REPORT = LAYOUT.addFlag("awaits_first_report");
+
     /** The requests above this number have no slot, so no primary has sent them. */
     public static final Column LAST_ASSIGNED_NUMBER = LAYOUT.addLong("last_assigned_number");
     /** The latest trading day with a slot for a request, or with a report. */
@@ -62,7 +68,7 @@ public final class SequencedSessionTable extends SmallTable {
     public static final Column PREVIOUS_CONFIRMED_SLOT = LAYOUT.addLong("previous_confirmed_slot");
     public static final Column PREVIOUS_INBOUND_NUMBER = LAYOUT.addLong("previous_inbound_number");
 
-    /** A reset or a skipped number may have discarded fills of open orders. The end of a resync clears it. */
+    /** A reset or a skipped number may have discarded fills of open orders. The end of a resync or a detach clears it. */
     public static final Column HAS_DISCARDED_REPORTS = LAYOUT.addFlag("has_discarded_reports");
 
     /** The latest expected inbound number whose message was garbled, and on how many connections. */

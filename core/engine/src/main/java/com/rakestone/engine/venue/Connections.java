@@ -173,6 +173,10 @@ final class Connections {
                 SequencedSessionTable.REPLAY_DAY,
                 layers.get(sessionId, SequencedSessionTable.LAST_REQUEST_DAY));
         layers.set(sessionId, NEXT_INBOUND_NUMBER, 1);
+        layers.setFlag(
+                sessionId,
+                SequencedSessionTable.AWAITS_FIRST_REPORT,
+                layers.isSet(sessionId, SequencedSessionTable.FIRST_REPORT_HASH));
     }
 
     private void recordEndOfOpenPhase(int sessionId) {

@@ -72,7 +72,7 @@ final class InboundSequence {
             applyLogout(sessionId, awaitsLogon);
         } else if (awaitsLogon ? message.type == InboundType.LOGON : layers.isLoggedOn(sessionId)) {
             if (awaitsLogon) {
-                resets.applyLogonReply(sessionId);
+                resets.confirmNumbering(sessionId);
             }
             checkNumber(sessionId);
         }
@@ -205,6 +205,9 @@ final class InboundSequence {
 
     /** Returns whether a restore's replay repeats a report of the backup. A later day's report shows a new numbering. */
     private boolean pollRepeatedReport(int sessionId) {
+        if (layers.isSet(sessionId, SequencedSessionTable.AWAITS_FIRST_REPORT)) {
+            checkFirstReport(sessionId);
+        }
         if (message.sequenceNumber >= layers.get(sessionId, SequencedSessionTable.REPLAY_END_NUMBER)) {
             return false;
         }
@@ -213,6 +216,18 @@ final class InboundSequence {
             layers.set(sessionId, SequencedSessionTable.REPLAY_END_NUMBER, 0);
         }
         return isRepeated;
+    }
+
+    /** A numbering's first report identifies it, so another one in a replay shows that the venue has reset since the backup. */
+    private void checkFirstReport(int sessionId) {
+        long hash = 31 * (31 * message.sequenceNumber + message.clientOrderId)
+                + InboundMessage.toExecutionId(message.venueExecutionId);
+        long knownHash = layers.get(sessionId, SequencedSessionTable.FIRST_REPORT_HASH);
+        if (knownHash != 0 && knownHash != hash) {
+            layers.set(sessionId, SequencedSessionTable.REPLAY_END_NUMBER, 0);
+        }
+        layers.set(sessionId, SequencedSessionTable.FIRST_REPORT_HASH, hash);
+        layers.setFlag(sessionId, SequencedSessionTable.AWAITS_FIRST_REPORT, false);
     }
 
     /** The venue has read every slot up to the TestRequest, and all that it sent before is applied. */

@@ -13,7 +13,7 @@ import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.VenueOrderStatus;
 
 /**
- * Books the fills of open orders whose reports the venue has discarded. A resync cancels each order, and the answer shows
+ * Books the fills of open orders whose reports the venue has discarded. A resync or a detach cancels each order, and the answer shows
  * its filled quantity. The execution IDs and the single prices are lost, so the difference is one fill without an ID.
  */
 final class MissedFills {
@@ -42,35 +42,46 @@ final class MissedFills {
     /** Precedes the booking of {@code report}. A held execution may be part of the difference, so none is booked then. */
     void bookMissedQuantity(int sessionId, InboundMessage report) {
         if (!state.sequencedSessions.isSet(sessionId, SequencedSessionTable.HAS_DISCARDED_REPORTS)
-                || !state.sessions.isSet(sessionId, SessionTable.IS_RESYNC_REQUESTED)
                 || state.heldExecutions.size() > 0) {
             return;
         }
         int order = executedOrders.findLiveOrder(sessionId, report);
-        if (order == NO_ROW || !orders.isSet(order, OrderTable.IS_OPEN)) {
+        executedOrders.identifyOrder(report, order);
+        if (!executedOrders.isKnown() || !isBeingCanceled(sessionId, order, report)) {
             return;
         }
-        long bookedQuantity = orders.getFilledQuantity(order);
+        // Venues differ in whether a bust or a correction changes CumQty, so the larger reading counts as booked.
+        long bookedQuantity = executedOrders.filledQuantity
+                + Math.max(0, state.sentRequests.getFillAdjustment(report.strategyId, executedOrders.orderId));
         long quantity = getEarlierFilledQuantity(order, report) - bookedQuantity;
-        if (quantity <= 0) {
+        long limitPrice = order == NO_ROW ? report.orderPrice : orders.get(order, OrderTable.PRICE);
+        boolean hasAveragePrice = report.averagePrice > 0 && (bookedQuantity == 0 || limitPrice <= 0);
+        if (quantity <= 0 || (!hasAveragePrice && limitPrice <= 0)) {
             return;
         }
-        boolean hasAveragePrice = bookedQuantity == 0 && report.averagePrice > 0;
         fill.reset(InboundType.FILLED, report.sequenceNumber, false);
         fill.tradingDay = report.tradingDay;
         fill.strategyId = report.strategyId;
         fill.clientOrderId = report.clientOrderId;
         fill.quantity = quantity;
-        fill.price = hasAveragePrice ? report.averagePrice : orders.get(order, OrderTable.PRICE);
+        fill.price = hasAveragePrice ? report.averagePrice : limitPrice;
         fill.venueOrderId = report.venueOrderId;
         fill.text = "discarded fills, at the " + (hasAveragePrice ? "average" : "limit") + " price";
         services.alarms()
                 .raiseReconciliationNeeded(
                         sessionId,
-                        "quantity " + quantity + " of order " + report.clientOrderId + " of strategy " + report.strategyId
-                                + " is booked for " + fill.text);
+                        "quantity " + quantity + " of order " + report.clientOrderId + " of strategy "
+                                + report.strategyId + " is booked for " + fill.text);
         reports.applyReport(sessionId);
         services.events().discardVenueDetails();
+    }
+
+    private boolean isBeingCanceled(int sessionId, int order, InboundMessage report) {
+        return order == NO_ROW
+                ? state.detachedOrders.findOrder(report.strategyId, report.tradingDay, report.clientOrderId) != NO_ROW
+                        && state.sessions.isSet(sessionId, SessionTable.IS_DETACHED)
+                : orders.isSet(order, OrderTable.IS_OPEN)
+                        && state.sessions.isSet(sessionId, SessionTable.IS_RESYNC_REQUESTED);
     }
 
     /** Returns what had been filled before {@code report}, or at most 0 if it does not show that. */
@@ -78,7 +89,9 @@ final class MissedFills {
         if (report.isExecution()) {
             return report.type == InboundType.FILLED ? report.cumulativeQuantity - Math.max(0, report.quantity) : 0;
         }
-        boolean isFilled = report.orderStatus == VenueOrderStatus.FILLED && orders.getPendingReplaceCount(order) == 0;
+        boolean isFilled = report.orderStatus == VenueOrderStatus.FILLED
+                && order != NO_ROW
+                && orders.getPendingReplaceCount(order) == 0;
         return report.cumulativeQuantity == InboundMessage.ABSENT && isFilled
                 ? orders.get(order, OrderTable.QUANTITY)
                 : report.cumulativeQuantity;

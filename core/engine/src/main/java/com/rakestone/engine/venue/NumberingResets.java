@@ -46,8 +46,8 @@ final class NumberingResets {
         slots = new Slots(services);
     }
 
-    /** Follows the reply to the first Logon of a connection, before its number is checked. */
-    void applyLogonReply(int sessionId) {
+    /** The venue has shown that it uses the current numbering, as with its reply to a connection's first Logon. */
+    void confirmNumbering(int sessionId) {
         if (layers.isSet(sessionId, IS_RESET_PENDING)) {
             reportFlaggedReset(sessionId);
         } else if (layers.isSet(sessionId, MAY_NEED_RESET) && layers.isSet(sessionId, PREVIOUS_NEXT_SLOT)) {
@@ -117,7 +117,9 @@ final class NumberingResets {
                 || !state.group.isActive(Rule.RESET_AFTER_REFUSED_LOGON)) {
             return false;
         }
-        if (message.sequenceNumber < expectedNumber || slots.lacksDailyReset(sessionId)) {
+        boolean hasLostFirstLogon =
+                !layers.isSet(sessionId, CONFIRMED_SLOT) && layers.get(sessionId, SequencedSessionTable.LOGON_SLOT) > 1;
+        if (message.sequenceNumber < expectedNumber || hasLostFirstLogon || slots.lacksDailyReset(sessionId)) {
             layers.setFlag(sessionId, MAY_NEED_RESET, true);
         }
         if (!layers.isSet(sessionId, MAY_NEED_RESET) || !mayFollowScheduledReset(sessionId)) {
@@ -133,17 +135,24 @@ final class NumberingResets {
             slots.continueAt(sessionId, layers.get(sessionId, PREVIOUS_NEXT_SLOT));
             layers.set(sessionId, CONFIRMED_SLOT, layers.get(sessionId, PREVIOUS_CONFIRMED_SLOT));
             layers.set(sessionId, NEXT_INBOUND_NUMBER, layers.get(sessionId, PREVIOUS_INBOUND_NUMBER));
+            layers.setFlag(sessionId, SequencedSessionTable.AWAITS_FIRST_REPORT, false);
+            layers.set(sessionId, SequencedSessionTable.FIRST_REPORT_HASH, 0);
             savePreviousNumbers(sessionId, 0, 0, 0);
             return true;
         }
-        if (isVenueAhead && (message.argument > MAX_INITIAL_NUMBER || !slots.isSlotHistoryComplete(sessionId))) {
-            savePreviousNumbers(sessionId, 0, 0, 0);
+        slots.restartInboundNumbering(sessionId);
+        if (!isVenueAhead) {
+            if (layers.isSet(sessionId, MAY_NEED_RESET)) {
+                slots.continueAt(sessionId, 1);
+            }
+            return true;
+        }
+        confirmNumbering(sessionId);
+        if (message.argument > MAX_INITIAL_NUMBER || !slots.isSlotHistoryComplete(sessionId)) {
             return false;
         }
-        slots.restartInboundNumbering(sessionId);
-        if (isVenueAhead || layers.isSet(sessionId, MAY_NEED_RESET)) {
-            slots.continueAt(sessionId, isVenueAhead ? message.argument : 1);
-        }
+        // The venue has consumed a Logon that it refused, or whose reply was lost.
+        slots.continueAt(sessionId, message.argument);
         return true;
     }
 
@@ -226,6 +235,9 @@ final class NumberingResets {
     }
 
     private void raiseAlarm(int sessionId, String problem) {
+        if (sessions.isSet(sessionId, SessionTable.IS_DETACHED)) {
+            MissedFills.recordDiscardedReports(state, sessionId);
+        }
         if (layers.isSet(sessionId, SequencedSessionTable.LAST_REQUEST_DAY)) {
             services.alarms().raiseReconciliationNeeded(sessionId, problem);
         }

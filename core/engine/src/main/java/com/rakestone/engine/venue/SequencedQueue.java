@@ -1,14 +1,14 @@
 package com.rakestone.engine.venue;
 
-import com.rakestone.engine.state.SessionTable;
-import com.rakestone.engine.state.GroupTable;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.api.OutboundQueue;
 import com.rakestone.engine.order.EngineServices;
+import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.OutboundSlotTable;
 import com.rakestone.engine.state.RequestTable;
 import com.rakestone.engine.state.SequencedSessionTable;
+import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.OutboundMessage;
@@ -47,7 +47,8 @@ public final class SequencedQueue implements OutboundQueue {
         return state.sessions.isSequenced(sessionId)
                 && state.sessions.isSet(sessionId, SessionTable.IS_DOWN)
                 && !state.sessions.isRetired(sessionId)
-                && (state.group.isSet(GroupTable.IS_DAY_OPEN) || state.sessions.isSet(sessionId, SessionTable.IS_CLOSING));
+                && (state.group.isSet(GroupTable.IS_DAY_OPEN)
+                        || state.sessions.isSet(sessionId, SessionTable.IS_CLOSING));
     }
 
     @Override

@@ -128,11 +128,11 @@ public final class SessionResets {
                 Math.max(sessions.get(sessionId, LAST_REQUEST_NUMBER), venueRequestNumber));
         sessions.set(sessionId, SessionTable.LAST_ANSWERED_NUMBER, venueRequestNumber);
         sessions.setFlag(sessionId, IS_DETACHED, false);
+        if (sessions.isSequenced(sessionId)) {
+            state.sequencedSessions.setFlag(sessionId, SequencedSessionTable.HAS_DISCARDED_REPORTS, false);
+        }
         if (sessions.isSet(sessionId, IS_RESYNC_REQUESTED)) {
             sessions.setFlag(sessionId, IS_RESYNC_REQUESTED, false);
-            if (sessions.isSequenced(sessionId)) {
-                state.sequencedSessions.setFlag(sessionId, SequencedSessionTable.HAS_DISCARDED_REPORTS, false);
-            }
             services.alarms().endBreak(sessionId);
             notifier.notifyBreakEnd(sessionId);
         }

@@ -1,6 +1,5 @@
 package com.rakestone.engine.venue;
 
-import com.rakestone.protocol.Rule;
 import static com.rakestone.engine.state.OutboundSlotTable.MAX_UNCONFIRMED_COUNT;
 import static com.rakestone.engine.state.SequencedSessionTable.CONFIRMED_SLOT;
 import static com.rakestone.engine.state.SequencedSessionTable.LAST_ASSIGNED_NUMBER;
@@ -20,6 +19,7 @@ import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.OutboundMessage;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.SequenceResetPolicy;
 import java.util.concurrent.TimeUnit;
 
@@ -215,6 +215,10 @@ final class Slots {
         layers.set(sessionId, SequencedSessionTable.NEXT_INBOUND_NUMBER, 1);
         layers.set(sessionId, SequencedSessionTable.REPLAY_END_NUMBER, 0);
         layers.set(sessionId, SequencedSessionTable.GARBLED_NUMBER, 0);
+        if (state.group.isActive(Rule.REPLAY_NUMBERING_CHECK)) {
+            layers.set(sessionId, SequencedSessionTable.FIRST_REPORT_HASH, -1);
+            layers.setFlag(sessionId, SequencedSessionTable.AWAITS_FIRST_REPORT, true);
+        }
     }
 
     /** Forgets every slot, so that none is resent. Their requests stay unanswered. */

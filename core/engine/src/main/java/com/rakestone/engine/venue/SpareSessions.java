@@ -1,6 +1,5 @@
 package com.rakestone.engine.venue;
 
-import com.rakestone.engine.order.SessionNotifier;
 import static com.rakestone.engine.state.SequencedSessionTable.IS_STANDING_BY;
 import static com.rakestone.engine.state.SequencedSessionTable.LAST_MOVE_CHECK_NUMBER;
 import static com.rakestone.engine.state.SequencedSessionTable.LAST_OPEN_TIME_NS;
@@ -8,6 +7,7 @@ import static com.rakestone.engine.state.SequencedSessionTable.LAST_OPEN_TIME_NS
 import com.rakestone.engine.api.OutboundQueue.Phase;
 import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.engine.order.EngineServices;
+import com.rakestone.engine.order.SessionNotifier;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.RequestTable;
 import com.rakestone.engine.state.SequencedSessionTable;

@@ -1,7 +1,5 @@
 package com.rakestone.simulation.cluster;
 
-import quickfix.field.MsgSeqNum;
-import quickfix.RejectLogon;
 import com.rakestone.config.VenueConfiguration;
 import com.rakestone.fixvenue.FixMarket;
 import com.rakestone.fixvenue.FixVenueOptions;
@@ -34,10 +32,12 @@ import quickfix.Message;
 import quickfix.MessageFactory;
 import quickfix.MessageStore;
 import quickfix.MessageUtils;
+import quickfix.RejectLogon;
 import quickfix.Session;
 import quickfix.SessionFactory;
 import quickfix.SessionID;
 import quickfix.UnsupportedMessageType;
+import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
 import quickfix.field.ResetSeqNumFlag;
 

@@ -1,13 +1,11 @@
 package com.rakestone.simulation.cluster;
 
-import com.rakestone.config.FixVenueSettings;
-import com.rakestone.fixvenue.FixVenueOptions;
-import quickfix.field.MsgType;
-import quickfix.MessageUtils;
 import com.rakestone.checker.history.LedgerSource;
 import com.rakestone.checker.history.RowSource;
 import com.rakestone.checker.history.VenueRow;
+import com.rakestone.config.FixVenueSettings;
 import com.rakestone.config.VenueConfiguration;
+import com.rakestone.fixvenue.FixVenueOptions;
 import com.rakestone.storage.memory.MemoryDisk;
 import com.rakestone.storage.memory.SimulatedCrashException;
 import com.rakestone.venue.DirectCancelClient;
@@ -29,7 +27,9 @@ import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quickfix.MessageStore;
+import quickfix.MessageUtils;
 import quickfix.SessionID;
+import quickfix.field.MsgType;
 
 /** A venue's host. It reads the ledger as the venue writes it. */
 public final class VenueNode extends Node {
@@ -77,15 +77,17 @@ public final class VenueNode extends Node {
 
     /** Restarts the numbers of a stopped FIX venue's session, unless that would discard a report from {@code firstUnreadNumber} on. */
     public boolean tryResetNumbers(int sessionId, long firstUnreadNumber) {
-        MessageStore store = fixStores.get(
-                FixVenueOptions.create(cluster.getConfiguration(), getName()).sessions().get(sessionId));
+        MessageStore store = fixStores.get(FixVenueOptions.create(cluster.getConfiguration(), getName())
+                .sessions()
+                .get(sessionId));
         if (store == null || isRunning()) {
             return false;
         }
         try {
             List<String> unreadMessages = new ArrayList<>();
             store.get((int) firstUnreadNumber, store.getNextSenderMsgSeqNum() - 1, unreadMessages);
-            if (!unreadMessages.stream().allMatch(text -> MessageUtils.isAdminMessage(MessageUtils.getStringField(text, MsgType.FIELD)))) {
+            if (!unreadMessages.stream()
+                    .allMatch(text -> MessageUtils.isAdminMessage(MessageUtils.getStringField(text, MsgType.FIELD)))) {
                 return false;
             }
             store.reset();

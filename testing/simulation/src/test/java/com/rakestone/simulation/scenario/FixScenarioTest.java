@@ -1,6 +1,5 @@
 package com.rakestone.simulation.scenario;
 
-import com.rakestone.simulation.operator.ScheduledResets;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.checker.history.TraceRow;
@@ -14,6 +13,7 @@ import com.rakestone.simulation.cluster.ClusterListener;
 import com.rakestone.simulation.cluster.GatewayNode;
 import com.rakestone.simulation.cluster.Node;
 import com.rakestone.simulation.cluster.WireFrame;
+import com.rakestone.simulation.operator.ScheduledResets;
 import com.rakestone.venue.ledger.LedgerRow;
 import com.rakestone.venue.ledger.LedgerRowType;
 import java.time.Duration;
