@@ -28,6 +28,7 @@ class FakeReplica:
         self.stated_generations: list[int] = []
         self.logons: list[tuple[int, ...]] = []
         self.request_ids: list[int] = []
+        self.cancels: list[tuple[int, ...]] = []
         self._listener = socket.create_server(("127.0.0.1", 0))
         self._listener.setblocking(False)
         self.address: tuple[str, int] = self._listener.getsockname()
@@ -125,6 +126,8 @@ class FakeReplica:
                 self.logons.append(_wire.LOGON.unpack(body))
             case _:
                 self.request_ids += struct.unpack_from("<q", body)
+                if message_type == MessageType.CANCEL_ORDER:
+                    self.cancels.append(_wire.CANCEL_ORDER.unpack(body))
 
 
 def encode_ack(sequence: int, client_order_id: int) -> bytes:

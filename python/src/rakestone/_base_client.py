@@ -5,7 +5,8 @@ import selectors
 import time
 import warnings
 import weakref
-from collections.abc import Callable, Collection, Iterator
+from collections import deque
+from collections.abc import Callable, Collection, Iterator, MutableSequence
 from contextlib import contextmanager, suppress
 from decimal import Decimal
 from struct import Struct
@@ -39,13 +40,15 @@ _clients: "weakref.WeakSet[BaseClient]" = weakref.WeakSet()
 
 
 class BaseClient:
+    _event_queue_type: type[list[Event]] | type[deque[Event]] = list
+
     def __init__(self, configuration: ClientConfiguration, options: ClientOptions | None = None) -> None:
         """Create a client without waiting for its logons."""
         self.configuration = configuration
         self._options = options or ClientOptions()
         trusted_certificates = load_trusted_certificates(configuration)
         self._selector = selectors.DefaultSelector()
-        self._undelivered_events: list[Event] = []
+        self._undelivered_events: MutableSequence[Event] = self._event_queue_type()
         self._sessions = {
             group_id: GroupSession(
                 group_id, configuration, self._options, self._selector, self._undelivered_events, trusted_certificates
@@ -133,14 +136,15 @@ class BaseClient:
     def cancel_order(self, *, venue: str, orig_client_order_id: int, client_order_id: int | None = None) -> int:
         """Queue a cancel. `venue` is the order's venue, which selects the group."""
         require_integer("orig_client_order_id", orig_client_order_id, 1)
-        sessions = (self._sessions[self._get_route(venue).group_id],)
+        session = self._sessions[self._get_route(venue).group_id]
+        target_id = session.pending.resolve_target(orig_client_order_id)
         return self._queue_request(
-            sessions,
-            lambda orders, request_id: orders.add_amendment(request_id, orig_client_order_id),
+            (session,),
+            lambda orders, request_id: orders.add_amendment(request_id, target_id),
             MessageType.CANCEL_ORDER,
             _wire.CANCEL_ORDER,
             client_order_id,
-            orig_client_order_id,
+            target_id,
         )
 
     def replace_order(
@@ -157,14 +161,15 @@ class BaseClient:
         require_integer("orig_client_order_id", orig_client_order_id, 1)
         require_integer("quantity", quantity)
         price_units = convert_price(price)
-        sessions = (self._sessions[self._get_route(venue).group_id],)
+        session = self._sessions[self._get_route(venue).group_id]
+        target_id = session.pending.resolve_target(orig_client_order_id)
         return self._queue_request(
-            sessions,
-            lambda orders, request_id: orders.add_amendment(request_id, orig_client_order_id),
+            (session,),
+            lambda orders, request_id: orders.add_amendment(request_id, target_id),
             MessageType.REPLACE_ORDER,
             _wire.REPLACE_ORDER,
             client_order_id,
-            orig_client_order_id,
+            target_id,
             quantity,
             price_units,
             _resolve_creation_time(creation_time_ns),
@@ -177,7 +182,11 @@ class BaseClient:
         )
 
     def discard_unsent_orders(self) -> list[int]:
-        """Remove the queued new orders and replaces that have never been sent, and return their IDs. Cancels stay."""
+        """Remove the queued new orders and replaces that have never been sent, and return their IDs.
+
+        Cancels, and retries of pending requests, stay. A request that names a removed replace is sent with that
+        replace's target.
+        """
         return call_uninterrupted(
             lambda: [key for session in self._sessions.values() for key in session.discard_unsent_orders()]
         )

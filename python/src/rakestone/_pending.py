@@ -2,7 +2,9 @@
 
 from collections import deque
 
-from ._wire import HEADER, TYPE_SHIFT, MessageType
+from ._wire import CANCEL_ORDER, HEADER, TYPE_SHIFT, MessageType, encode_frame
+
+_MAX_DISCARDED_TARGET_COUNT = 65_536
 
 
 class PendingRequests:
@@ -12,6 +14,7 @@ class PendingRequests:
         self._frames: dict[int, bytes] = {}
         self._serials_by_id: dict[int, list[int]] = {}
         self._unsent_serials: deque[int] = deque()
+        self._discarded_targets_by_id: dict[int, int] = {}
         self._last_serial = 0
         self._highest_sent_serial = 0
 
@@ -29,6 +32,7 @@ class PendingRequests:
     def add_request(self, client_order_id: int, frame: bytes) -> None:
         self._last_serial = serial = self._last_serial + 1
         self._frames[serial] = frame
+        self._discarded_targets_by_id.pop(client_order_id, None)
         self._serials_by_id.setdefault(client_order_id, []).append(serial)
         self._unsent_serials.append(serial)
 
@@ -41,18 +45,35 @@ class PendingRequests:
                 del self._serials_by_id[client_order_id]
 
     def discard_unsent_orders(self) -> list[int]:
-        """Remove the new orders and replaces that have never been sent, and return their IDs."""
-        discarded_ids = []
-        for client_order_id, serials in list(self._serials_by_id.items()):
-            for serial in [serial for serial in serials if serial > self._highest_sent_serial]:
-                message_type = HEADER.unpack_from(self._frames[serial])[0] >> TYPE_SHIFT
-                if message_type in (MessageType.NEW_ORDER, MessageType.REPLACE_ORDER):
-                    del self._frames[serial]
-                    serials.remove(serial)
-                    discarded_ids.append(client_order_id)
-            if not serials:
-                del self._serials_by_id[client_order_id]
-        return discarded_ids
+        """Remove the new orders and replaces that have never been sent, and return their IDs.
+
+        A retry of a request that awaits its answer stays. A cancel of a removed replace gets that replace's target.
+        """
+        if len(self._discarded_targets_by_id) >= _MAX_DISCARDED_TARGET_COUNT:
+            self._discarded_targets_by_id.clear()
+        discarded_ids: dict[int, None] = {}
+        for serial, frame in [item for item in self._frames.items() if item[0] > self._highest_sent_serial]:
+            message_type = HEADER.unpack_from(frame)[0] >> TYPE_SHIFT
+            if message_type == MessageType.CANCEL_ALL:
+                continue
+            # A replace starts with the fields of a cancel.
+            request_id, target_id = CANCEL_ORDER.unpack_from(frame, HEADER.size)
+            target_id = self.resolve_target(target_id)
+            serials = self._serials_by_id[request_id]
+            if message_type == MessageType.CANCEL_ORDER:
+                self._frames[serial] = encode_frame(message_type, CANCEL_ORDER.pack(request_id, target_id))
+            elif serials[0] == serial:
+                del self._frames[serials.pop(0)]
+                if not serials:
+                    del self._serials_by_id[request_id]
+                if message_type == MessageType.REPLACE_ORDER and request_id not in discarded_ids:
+                    self._discarded_targets_by_id[request_id] = target_id
+                discarded_ids[request_id] = None
+        return list(discarded_ids)
+
+    def resolve_target(self, target_id: int) -> int:
+        """Return `target_id`, unless it is the ID of a discarded replace, which the gateway does not know."""
+        return self._discarded_targets_by_id.get(target_id, target_id)
 
     def mark_all_unsent(self) -> None:
         self._unsent_serials = deque(self._frames)

@@ -3,6 +3,7 @@
 import secrets
 import selectors
 import struct
+from collections.abc import MutableSequence
 
 from . import _wire
 from ._connection import ReplicaConnection
@@ -29,7 +30,7 @@ class GroupSession:
         configuration: ClientConfiguration,
         options: ClientOptions,
         selector: selectors.BaseSelector,
-        undelivered_events: list[Event],
+        undelivered_events: MutableSequence[Event],
         trusted_certificates: TrustedCertificates | None,
     ) -> None:
         self.group_id = group_id
@@ -125,6 +126,11 @@ class GroupSession:
                 self.stream.cache.orders.discard_request(request_id)
         return discarded_ids
 
+    def renew_logon(self) -> None:
+        """Reconnect, because only a new logon tells how many events remain."""
+        if self._logon_connection:
+            self._logon_connection.disconnect("the logon is renewed")
+
     def close(self) -> None:
         self.stream.is_closed = True
         for connection in self._epochs:
@@ -145,8 +151,9 @@ class GroupSession:
             elif message_type == MessageType.LOGOUT:
                 self._handle_logout(connection, body)
             elif message_type == MessageType.REFUSAL:
-                # A relayed connection is optional, and the primary may have no capacity for it.
-                error_type = ConnectionError if connection.is_relayed else ProtocolError
+                # A gateway of release 0.3.0 also refuses a connection above its limit, which is temporary.
+                is_final = _wire.REFUSAL.unpack_from(body)[0] == _wire.REFUSAL_MALFORMED_FRAME
+                error_type = ProtocolError if is_final and not connection.is_relayed else ConnectionError
                 raise error_type(_wire.decode_detail(_wire.REFUSAL, body))
             elif connection is self._logon_connection:
                 self._handle_logon_frame(connection, message_type, body)
@@ -178,13 +185,15 @@ class GroupSession:
                 self._paths.handle_answer()
             elif message_type == MessageType.JOURNAL_GENERATION:
                 self.stream.record_generation(body)
+            elif message_type == MessageType.CURRENT_TRADING_DAY:
+                self.stream.record_current_day(body)
             elif self.stream.observed and message_type == MessageType.WALL_CLOCK_OFFSET:
                 self.stream.observed.add_offset(body)
         elif cache and message_type in NOTICE_TYPES:
             self._undelivered_events += cache.risk_status.apply_notice(message_type, body)
         elif message_type == MessageType.SEND_WINDOW:
             (self._send_window,) = _wire.SEND_WINDOW.unpack(body)
-        else:
+        elif message_type != MessageType.PERMISSION_NOTICE:
             self.stream.apply_image_frame(message_type, body)
 
     def _handle_logout(self, connection: ReplicaConnection, body: bytes) -> None:

@@ -31,6 +31,10 @@ class EventStream:
         """Whether the cache receives the executions that precede its state image."""
         self._is_reading_earlier_day = False
         """Whether the cache starts in an earlier trading day, whose remaining executions come first."""
+        self._next_trading_day = 0
+        """The day that follows the earlier one; 0 from a gateway that does not announce it."""
+        self._earlier_day_end: ResumePoint | None = None
+        """The end of the earlier day, until the next logon is accepted."""
 
     def attach_cache(self, cache: GroupCache, start_point: ResumePoint) -> None:
         self.cache = cache
@@ -39,16 +43,19 @@ class EventStream:
 
     def get_cache_point(self) -> ResumePoint:
         """Return the point after which the next client of the cache adds executions."""
-        return ResumePoint(self.trading_day, self.last_sequence, self.journal_generation)
+        return self._earlier_day_end or ResumePoint(self.trading_day, self.last_sequence, self.journal_generation)
 
     def handle_day_end(self, was_logon_accepted: bool) -> bool:
         """Apply a logout with WRONG_TRADING_DAY, and return whether the cache needs another logon."""
         if not (self.cache and self._needs_image):
             return False
         if self._is_reading_earlier_day:
-            if not was_logon_accepted:
+            # A replay ends early if a day roll has deleted its events.
+            if not was_logon_accepted or self.last_sequence < (self._logon_sequence or 0):
                 return False
-            self.trading_day = self.last_sequence = self.journal_generation = 0
+            self._earlier_day_end = self.get_cache_point()
+            self.trading_day = self._next_trading_day
+            self.last_sequence = self.journal_generation = 0
         self._instance_number = 0
         self._is_reading_earlier_day = not self._is_reading_earlier_day
         return True
@@ -85,7 +92,7 @@ class EventStream:
             grace_period_ms or 0,
             flags,
         )
-        self._announced_generation = 0
+        self._announced_generation = self._next_trading_day = 0
         logon_frame = _wire.encode_frame(MessageType.LOGON, body)
         if not self.journal_generation:
             return logon_frame
@@ -96,12 +103,18 @@ class EventStream:
         """Apply the `JournalGeneration` that precedes a `LogonAccepted`."""
         (self._announced_generation,) = _wire.JOURNAL_GENERATION.unpack(body)
 
+    def record_current_day(self, body: bytes) -> None:
+        """Apply the `CurrentTradingDay` that precedes the `LogonAccepted` of an earlier day."""
+        (current_day,) = _wire.CURRENT_TRADING_DAY.unpack(body)
+        self._next_trading_day = 0 if current_day == self.trading_day else current_day
+
     def accept_logon(self, expected_epoch: int, body: bytes) -> bool:
         """Apply a `LogonAccepted`, or return False if it answers an earlier logon."""
         epoch, *fields = _wire.LOGON_ACCEPTED.unpack(body)
         if epoch != expected_epoch:
             return False
         self._instance_number, self._logon_sequence, self.highest_client_order_id, self.trading_day = fields
+        self._earlier_day_end = None
         if self.cache:
             self._require_cache_point_in_history(self._logon_sequence or 0)
             self.cache.risk_status.begin_logon()

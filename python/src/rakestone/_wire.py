@@ -1,4 +1,4 @@
-"""Frame layouts of protocol version 3."""
+"""Frame layouts of protocol version 4."""
 
 from enum import IntEnum, IntFlag
 from functools import lru_cache
@@ -8,10 +8,11 @@ from typing import Any
 from .instructions import decode_instructions
 from .messages import AccountLimits, Event, EventType, OpenOrder, Position, Reason, Side, TimeInForce, VenueDetails
 
-PROTOCOL_VERSION = 3
+PROTOCOL_VERSION = 4
 ROLE_STRATEGY = 2
 ROLE_OBSERVER = 9
 LOGOUT_NOT_PRIMARY = 1
+REFUSAL_MALFORMED_FRAME = 5
 BODY_LENGTH_MASK = 0xFFFFFF
 TYPE_SHIFT = 24
 INSTRUCTIONS_FLAG = 0x80
@@ -44,6 +45,8 @@ class MessageType(IntEnum):
     SCOPE_LIMIT_NOTICE = 34
     NAMED_ACK_EVENT = 35
     WALL_CLOCK_OFFSET = 36
+    CURRENT_TRADING_DAY = 37
+    PERMISSION_NOTICE = 38
     JOURNAL_GENERATION = 40
     SEND_WINDOW = 41
     HELLO = 240
@@ -75,6 +78,7 @@ CANCEL_ALL = Struct("<q")
 STRATEGY_HEARTBEAT = Struct("<q")
 ROLE_ANNOUNCEMENT = Struct("<q")
 JOURNAL_GENERATION = Struct("<q")
+CURRENT_TRADING_DAY = Struct("<i")
 LOGON_ACCEPTED = Struct("<qqqqi")
 SEND_WINDOW = Struct("<i")
 LOGOUT = Struct("<qBH")

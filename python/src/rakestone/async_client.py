@@ -1,6 +1,7 @@
 """The strategy's interface to the gateway, for asyncio."""
 
 import asyncio
+from collections import deque
 from collections.abc import AsyncIterator, Callable
 from contextlib import suppress
 from os import PathLike
@@ -13,7 +14,10 @@ from .messages import Event, TerminationReason
 from .options import ClientOptions
 
 MAX_UNDELIVERED_EVENT_COUNT = 16_384
-"""With this many events waiting, the client suspends its I/O as if it were not polled. It loses none."""
+"""With this many events waiting, an observer or an initial replay suspends its I/O. It loses none."""
+
+EVENT_QUEUE_CAPACITY = 1_000_000
+"""A client that trades keeps reading, for its heartbeats and its cache. It terminates with this many events waiting."""
 
 
 class AsyncGatewayClient(BaseClient):
@@ -22,12 +26,15 @@ class AsyncGatewayClient(BaseClient):
     The requests of one pass of the loop leave together, in the next pass.
     """
 
+    _event_queue_type = deque
+
     def __init__(self, configuration: ClientConfiguration, options: ClientOptions | None = None) -> None:
         """Create a client on the running loop, without waiting for its logons."""
         self._loop = asyncio.get_running_loop()
         super().__init__(configuration, options)
         self._progress = asyncio.Event()
         self._is_flush_scheduled = self._is_reading = False
+        self._can_suspend_io = self._options.is_observer or self._options.resume_points is not None
         self._is_bounded = True
         """False while a method waits for frames that only more reading can deliver."""
         self._selector_descriptor: int = self._selector.fileno()  # type: ignore[attr-defined,unused-ignore]
@@ -70,7 +77,9 @@ class AsyncGatewayClient(BaseClient):
             if not self._undelivered_events:
                 await self._wait_until(lambda: bool(self._undelivered_events), None)
             if self._undelivered_events:
-                yield self._undelivered_events.pop(0)
+                event = self._undelivered_events[0]
+                del self._undelivered_events[0]
+                yield event
             elif self._termination is not None:
                 if self._termination.reason is TerminationReason.CLOSED and self._termination.__cause__ is None:
                     return
@@ -105,8 +114,16 @@ class AsyncGatewayClient(BaseClient):
         self._handle_readiness()
 
     def _handle_readiness(self) -> None:
-        has_capacity = len(self._undelivered_events) < MAX_UNDELIVERED_EVENT_COUNT or not self._is_bounded
-        self._set_reading(has_capacity and self._termination is None)
+        event_count = len(self._undelivered_events) if self._is_bounded else 0
+        self._can_suspend_io &= self._options.is_observer or not self.is_ready
+        if event_count >= EVENT_QUEUE_CAPACITY and not self._can_suspend_io:
+            error = ClientTerminatedError(
+                TerminationReason.CLOSED, f"{event_count} events are unread; consume them with poll or async for"
+            )
+            error.__cause__ = BufferError(f"the event queue has a capacity of {EVENT_QUEUE_CAPACITY}")
+            self._terminate(error)
+        is_suspended = self._can_suspend_io and event_count >= MAX_UNDELIVERED_EVENT_COUNT
+        self._set_reading(not is_suspended and self._termination is None)
         if self._is_reading:
             self._run_io(0)
             self._progress.set()
@@ -119,6 +136,7 @@ class AsyncGatewayClient(BaseClient):
         self._is_reading = is_reading
 
     def _handle_queued_request(self) -> None:
+        self._can_suspend_io = False
         if not self._is_flush_scheduled:
             self._is_flush_scheduled = True
             self._loop.call_soon(self._run_scheduled_flush)

@@ -16,7 +16,8 @@ class PositionCheckpoint:
     """A strategy's own positions at one point in its event sequences. It can be pickled.
 
     A cache that starts from it adds the later executions, provided that it is from the current trading day or the
-    retained previous one. A group without a resume point adds every execution of the current trading day.
+    retained previous one. A group without a resume point adds every execution from the others' trading day on, or of
+    the current day if there is none.
     """
 
     positions: Sequence[Position] = ()
@@ -80,6 +81,8 @@ class OrderCache:
         if not points.keys() <= streams.keys():
             raise ValueError(f"cache has resume points of groups {sorted(points)}, but routes has {sorted(streams)}")
         self._start_points, self._streams, self._groups = points, streams, []
+        # A group that the checkpoint lacks may have executions of the checkpoint's day.
+        default_point = ResumePoint(min((point.trading_day for point in points.values()), default=0))
         for group_id, stream in streams.items():
             self._groups.append(GroupCache(group_id, configuration, self._own_positions))
-            stream.attach_cache(self._groups[-1], points.get(group_id, ResumePoint()))
+            stream.attach_cache(self._groups[-1], points.get(group_id, default_point))

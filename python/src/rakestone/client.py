@@ -61,7 +61,7 @@ class GatewayClient(BaseClient):
             if self._termination is None and time.monotonic() >= deadline_s:
                 break
         # CPython runs signal handlers only at calls and loops, so none can raise between the removal and the return.
-        events = self._undelivered_events[:]
+        events = [*self._undelivered_events]
         del self._undelivered_events[:]
         return events
 

@@ -144,6 +144,17 @@
     <field name="offsetNs" id="2" type="int64" description="Unix time minus journal time"/>
   </sbe:message>
 
+  <!-- From protocol version 4, it precedes LogonAccepted for an observer with the execution history flag. -->
+  <sbe:message name="CurrentTradingDay" id="37">
+    <field name="tradingDay" id="1" type="int32" description="If the logon is accepted, no day with trading lies between its day and this one"/>
+  </sbe:message>
+
+  <!-- From protocol version 4, for an observer key: before LogonAccepted, and before the events that follow a change. -->
+  <sbe:message name="PermissionNotice" id="38">
+    <field name="account" id="1" type="Name" description="An account of the observed strategy; empty if strategyId may have lost any account in this trading day"/>
+    <field name="strategyId" id="2" type="uint16" description="It may trade the account"/>
+  </sbe:message>
+
   <!-- DENIED. -->
   <sbe:message name="DenialEvent" id="25">
     <field name="fields" id="1" type="EventFields"/>

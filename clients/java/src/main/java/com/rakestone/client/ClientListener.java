@@ -17,6 +17,12 @@ public interface ClientListener {
     /** With an {@link OrderCache}: receives the halts and limits at the first logon, and then their changes. */
     default void onRiskNotice(int groupId, RiskNotice notice) {}
 
+    /**
+     * With an observer key, from release 0.4.0 of the gateway: {@code strategyId} may trade {@code account}, which is an
+     * account of the observed strategy. If it is empty, {@code strategyId} may have lost any account in this trading day.
+     */
+    default void onPermission(int groupId, int strategyId, String account) {}
+
     /** Called once if the client stops for good. By default it throws, so that the end cannot go unnoticed. */
     default void onTerminated(ClientTerminatedException termination) {
         throw termination;

@@ -98,7 +98,7 @@ public final class GatewayClient implements AutoCloseable {
         order.requireEncodable();
         VenueRoute route = getRoute(order.getVenue());
         long creationTimeNs = resolveCreationTime(order.getCreationTimeNs());
-        SendResult result = checkCapacity(route.session(), false);
+        SendResult result = checkCapacity(route.session(), order.getClientOrderId(), false);
         if (result == SendResult.QUEUED) {
             route.session().cacheOrder(order);
         }
@@ -117,14 +117,15 @@ public final class GatewayClient implements AutoCloseable {
     /** Queues a cancel of the order at {@code venue} that has, or has had, the ID {@code origClientOrderId}. */
     public SendResult cancelOrder(String venue, long clientOrderId, long origClientOrderId) {
         GroupSession session = getRoute(venue).session();
-        SendResult result = beginAmendment(session, clientOrderId, origClientOrderId, true);
-        if (result == SendResult.QUEUED && !tryShedAmendment(session, clientOrderId, origClientOrderId)) {
+        long targetId = session.getPendingRequests().resolveTarget(origClientOrderId);
+        SendResult result = beginAmendment(session, clientOrderId, targetId, true);
+        if (result == SendResult.QUEUED && !tryShedAmendment(session, clientOrderId, targetId)) {
             int offset =
                     addRequest(session, clientOrderId, CancelOrderEncoder.TEMPLATE_ID, CancelOrderEncoder.BLOCK_LENGTH);
             putLong(
                     session.getPendingRequests().getFrameBytes(),
                     offset + CancelOrderEncoder.origClientOrderIdEncodingOffset(),
-                    origClientOrderId);
+                    targetId);
         }
         return result;
     }
@@ -140,12 +141,13 @@ public final class GatewayClient implements AutoCloseable {
             String venue, long clientOrderId, long origClientOrderId, long quantity, long price, long creationTimeNs) {
         long resolvedTimeNs = resolveCreationTime(creationTimeNs);
         GroupSession session = getRoute(venue).session();
-        SendResult result = beginAmendment(session, clientOrderId, origClientOrderId, false);
-        if (result == SendResult.QUEUED && !tryShedAmendment(session, clientOrderId, origClientOrderId)) {
+        long targetId = session.getPendingRequests().resolveTarget(origClientOrderId);
+        SendResult result = beginAmendment(session, clientOrderId, targetId, false);
+        if (result == SendResult.QUEUED && !tryShedAmendment(session, clientOrderId, targetId)) {
             int offset = addRequest(
                     session, clientOrderId, ReplaceOrderEncoder.TEMPLATE_ID, ReplaceOrderEncoder.BLOCK_LENGTH);
             byte[] bytes = session.getPendingRequests().getFrameBytes();
-            putLong(bytes, offset + ReplaceOrderEncoder.origClientOrderIdEncodingOffset(), origClientOrderId);
+            putLong(bytes, offset + ReplaceOrderEncoder.origClientOrderIdEncodingOffset(), targetId);
             putLong(bytes, offset + ReplaceOrderEncoder.quantityEncodingOffset(), quantity);
             putLong(bytes, offset + ReplaceOrderEncoder.priceEncodingOffset(), price);
             putLong(bytes, offset + ReplaceOrderEncoder.creationTimeNsEncodingOffset(), resolvedTimeNs);
@@ -156,12 +158,14 @@ public final class GatewayClient implements AutoCloseable {
     /** Queues a cancel of all the strategy's orders, in every group or in none. Each group gives its own outcome. */
     public SendResult cancelAll(long clientOrderId) {
         for (GroupSession session : sessions) {
-            SendResult result = checkCapacity(session, true);
+            SendResult result = checkCapacity(session, clientOrderId, true);
             if (result != SendResult.QUEUED) {
                 return result;
             }
         }
         for (GroupSession session : sessions) {
+            // The next instance could resend a shed order that the cancel-all had passed.
+            session.getShedder().queueOpenRun();
             addRequest(session, clientOrderId, CancelAllEncoder.TEMPLATE_ID, CancelAllEncoder.BLOCK_LENGTH);
         }
         return SendResult.QUEUED;
@@ -186,7 +190,8 @@ public final class GatewayClient implements AutoCloseable {
 
     /**
      * Removes the queued new orders and replaces that have never been sent, and returns their IDs. They get no event.
-     * Cancels stay queued. Call it before {@link #close()} when the strategy fails, or that would send them.
+     * Cancels, and retries of pending requests, stay queued. A request that names a removed replace is sent with that
+     * replace's target. Call it before {@link #close()} when the strategy fails, or that would send them.
      */
     public List<Long> discardUnsentOrders() {
         return Arrays.stream(sessions)
@@ -419,14 +424,14 @@ public final class GatewayClient implements AutoCloseable {
 
     private SendResult beginAmendment(
             GroupSession session, long clientOrderId, long origClientOrderId, boolean isCancel) {
-        SendResult result = checkCapacity(session, isCancel);
+        SendResult result = checkCapacity(session, clientOrderId, isCancel);
         if (result == SendResult.QUEUED) {
             session.cacheAmendment(clientOrderId, origClientOrderId);
         }
         return result;
     }
 
-    private SendResult checkCapacity(GroupSession session, boolean isCancel) {
+    private SendResult checkCapacity(GroupSession session, long clientOrderId, boolean isCancel) {
         if (isObserver) {
             throw new IllegalStateException("an observer cannot send requests");
         }
@@ -434,7 +439,7 @@ public final class GatewayClient implements AutoCloseable {
             return SendResult.CLOSED;
         }
         boolean isFull = session.isFull(isCancel)
-                || (hasIdGap && !isCancel && session.getShedder().needsBackPressure());
+                || (!isCancel && session.getShedder().needsBackPressure() && !canShedId(session, clientOrderId));
         return isFull ? SendResult.BACK_PRESSURED : SendResult.QUEUED;
     }
 
@@ -458,26 +463,28 @@ public final class GatewayClient implements AutoCloseable {
 
     private boolean tryShedAmendment(GroupSession session, long clientOrderId, long origClientOrderId) {
         LoadShedder shedder = session.getShedder();
-        if (shedder.isShedOrder(origClientOrderId)) {
-            if (shedder.shedsAmendmentsOf(origClientOrderId) && tryShedRequest(session, clientOrderId, false)) {
-                return true;
-            }
+        if (shedder.shedsAmendmentsOf(origClientOrderId) && tryShedRequest(session, clientOrderId, false)) {
+            return true;
+        }
+        if (shedder.isUnansweredShedId(origClientOrderId)) {
             // If only the amendment were journaled, the next instance could resend the order, and it would trade.
             shedder.queueOpenRun();
         }
         return false;
     }
 
-    /** A shed run denies every unused ID in its range, so only consecutive IDs are shed. */
     private boolean tryShedRequest(GroupSession session, long clientOrderId, boolean isOrder) {
-        boolean isShed = !hasIdGap
-                && clientOrderId == highestSubmittedId + 1
-                && clientOrderId > session.getHighestClientOrderId();
+        boolean isShed = canShedId(session, clientOrderId);
         if (isShed) {
             recordId(clientOrderId);
             session.getShedder().shedRequest(clientOrderId, isOrder);
         }
         return isShed;
+    }
+
+    /** A shed run denies every unused ID in its range, so only consecutive IDs are shed. */
+    private boolean canShedId(GroupSession session, long clientOrderId) {
+        return !hasIdGap && clientOrderId == highestSubmittedId + 1 && clientOrderId > session.getHighestClientOrderId();
     }
 
     private void recordId(long clientOrderId) {

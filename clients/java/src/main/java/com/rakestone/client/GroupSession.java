@@ -1,5 +1,6 @@
 package com.rakestone.client;
 
+import java.util.function.LongPredicate;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventCodec;
 import com.rakestone.protocol.TradingDays;
@@ -38,6 +39,7 @@ final class GroupSession implements AutoCloseable {
     private final SessionIdentity identity;
     private final PendingRequests pendingRequests;
     private final LoadShedder shedder;
+    private final LongPredicate unansweredShedIdFilter;
     private final WritePacer writePacer;
     private final @Nullable GroupCache cache;
     private final @Nullable ObservedOrders observed;
@@ -62,6 +64,7 @@ final class GroupSession implements AutoCloseable {
                 new SessionIdentity(options, route.groupId(), context.random().nextLong(1, Long.MAX_VALUE));
         pendingRequests = new PendingRequests(options.maxPendingRequests());
         shedder = new LoadShedder(pendingRequests);
+        unansweredShedIdFilter = shedder::isUnansweredShedId;
         writePacer = new WritePacer(context.clock());
         cache = options.cache()
                 .map(orderCache -> orderCache.addGroup(route, identity))
@@ -71,8 +74,11 @@ final class GroupSession implements AutoCloseable {
 
     /** Handles inbound frames and timers, and returns the number of frames. */
     int receiveFrames(long nowNs) {
-        // The listener may have thrown, or begun to close the client, between two answers of a run.
+        // The listener may have thrown, or begun to close the client, between two answers of a run or two notices.
         deliverShedAnswers();
+        if (cache != null && state != State.CLOSED) {
+            deliverNotices(cache.riskStatus);
+        }
         int frameCount = 0;
         for (ReplicaLink link : replicas.getLinks()) {
             if (state != State.CLOSED) {
@@ -91,7 +97,7 @@ final class GroupSession implements AutoCloseable {
     /** Sends what the sockets accept, and returns the number of writes. */
     int flush(long nowNs) {
         if (state == State.READY && logonLink != null) {
-            int requestCount = pendingRequests.sendFrames(logonLink.getConnection());
+            int requestCount = pendingRequests.sendFrames(logonLink.getConnection(), unansweredShedIdFilter);
             if (requestCount > 0) {
                 writePacer.onRequests(requestCount);
                 writePacer.onWrite(nowNs);
@@ -128,7 +134,7 @@ final class GroupSession implements AutoCloseable {
     }
 
     List<Long> discardUnsentOrders() {
-        List<Long> discardedIds = pendingRequests.discardUnsentOrders();
+        List<Long> discardedIds = pendingRequests.discardUnsentOrders(unansweredShedIdFilter);
         if (cache != null) {
             discardedIds.forEach(cache.orders::discardRequest);
         }
@@ -152,6 +158,18 @@ final class GroupSession implements AutoCloseable {
         int ownDay = getResumePoint().tradingDay();
         return state != State.CLOSED
                 && (isCatchingUp() || ownDay == tradingDay || Math.min(ownDay, tradingDay) == TradingDays.PREVIOUS);
+    }
+
+    /** Reconnects, because only a new logon tells how many events remain. */
+    void renewLogon() {
+        if (logonLink != null) {
+            logonLink.close();
+            endLogon();
+        }
+    }
+
+    long getLastSequence() {
+        return identity.getLastSequence();
     }
 
     boolean isAwaitingAnswer() {
@@ -259,7 +277,7 @@ final class GroupSession implements AutoCloseable {
                 : logout.reason() != LogoutReason.NOT_PRIMARY;
         if (isFinal
                 && logout.reason() == LogoutReason.WRONG_TRADING_DAY
-                && identity.onDayEnd(state != State.LOGGING_ON)) {
+                && identity.onDayEnd(state != State.LOGGING_ON, logonSequence)) {
             link.setPrimaryEpoch(0);
         } else if (isFinal) {
             terminateSession(TerminationReason.fromLogout(logout.reason()), logout.detail());
@@ -273,11 +291,15 @@ final class GroupSession implements AutoCloseable {
         if (link != logonLink) {
             return;
         }
-        if (state == State.LOGGING_ON) {
+        if (frame.getKind() == InboundFrame.Kind.PERMISSION_NOTICE) {
+            listener.onPermission(route.groupId(), frame.permissionNotice.strategyId(), frame.permissionNotice.account());
+        } else if (state == State.LOGGING_ON) {
             if (frame.getKind() == InboundFrame.Kind.LOGON_ACCEPTED && frame.logonAccepted.epoch() == logonEpoch) {
                 onLogonAccepted(frame.logonAccepted);
             } else if (frame.getKind() == InboundFrame.Kind.JOURNAL_GENERATION) {
                 identity.onJournalGeneration(frame.generation.journalGeneration());
+            } else if (frame.getKind() == InboundFrame.Kind.CURRENT_TRADING_DAY) {
+                identity.onCurrentTradingDay(frame.currentTradingDay.tradingDay());
             } else if (observed != null && frame.getKind() == InboundFrame.Kind.WALL_CLOCK_OFFSET) {
                 observed.addOffset(frame.wallClockOffset);
             }

@@ -1,5 +1,7 @@
 package com.rakestone.client;
 
+import com.rakestone.protocol.sbe.PermissionNoticeDecoder;
+import com.rakestone.protocol.sbe.CurrentTradingDayDecoder;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventCodec;
 import com.rakestone.protocol.sbe.HaltNoticeDecoder;
@@ -30,6 +32,8 @@ final class InboundFrame implements FrameHandler {
     enum Kind {
         ROLE_ANNOUNCEMENT,
         JOURNAL_GENERATION,
+        CURRENT_TRADING_DAY,
+        PERMISSION_NOTICE,
         LOGON_ACCEPTED,
         LOGOUT,
         SEND_WINDOW,
@@ -48,6 +52,8 @@ final class InboundFrame implements FrameHandler {
     final RoleAnnouncementDecoder announcement = new RoleAnnouncementDecoder();
     final LogonAcceptedDecoder logonAccepted = new LogonAcceptedDecoder();
     final JournalGenerationDecoder generation = new JournalGenerationDecoder();
+    final CurrentTradingDayDecoder currentTradingDay = new CurrentTradingDayDecoder();
+    final PermissionNoticeDecoder permissionNotice = new PermissionNoticeDecoder();
     final SendWindowDecoder sendWindow = new SendWindowDecoder();
     final LogoutDecoder logout = new LogoutDecoder();
     final ImageOrderDecoder imageOrder = new ImageOrderDecoder();
@@ -85,6 +91,8 @@ final class InboundFrame implements FrameHandler {
             case RoleAnnouncementDecoder.TEMPLATE_ID -> wrapBody(announcement, buffer, offset, Kind.ROLE_ANNOUNCEMENT);
             case LogonAcceptedDecoder.TEMPLATE_ID -> wrapBody(logonAccepted, buffer, offset, Kind.LOGON_ACCEPTED);
             case JournalGenerationDecoder.TEMPLATE_ID -> wrapBody(generation, buffer, offset, Kind.JOURNAL_GENERATION);
+            case CurrentTradingDayDecoder.TEMPLATE_ID -> wrapBody(currentTradingDay, buffer, offset, Kind.CURRENT_TRADING_DAY);
+            case PermissionNoticeDecoder.TEMPLATE_ID -> wrapBody(permissionNotice, buffer, offset, Kind.PERMISSION_NOTICE);
             case SendWindowDecoder.TEMPLATE_ID -> wrapBody(sendWindow, buffer, offset, Kind.SEND_WINDOW);
             case LogoutDecoder.TEMPLATE_ID -> wrapLogout(buffer, offset);
             case ImageOrderDecoder.TEMPLATE_ID -> wrapBody(imageOrder, buffer, offset, Kind.IMAGE_ORDER);

@@ -16,7 +16,7 @@ import org.agrona.collections.LongHashSet;
  * events are delivered with its outcome, so each denial is final. See journal/overload.md.
  */
 final class LoadShedder {
-    /** A cancel of an older shed order is sent, and denied by the gateway. */
+    /** An amendment of an older shed request is sent, and denied by the gateway. */
     private static final int TRACKED_ID_COUNT = 1 << 20;
 
     /** A run that ends below the highest ID needs a lookup in the gateway, so it is sent only after this delay. */
@@ -34,8 +34,8 @@ final class LoadShedder {
 
     private final LongHashSet unansweredRunIds = new LongHashSet();
 
-    /** Whether each of the IDs up to {@link #lastShedId} is that of a shed order, by its low bits. */
-    private final BitSet shedOrders = new BitSet();
+    /** Whether each of the IDs up to {@link #lastShedId} was shed, by its low bits. */
+    private final BitSet shedIds = new BitSet();
 
     /** The answer to a run, until it and the answers to the run's other requests are delivered. */
     private final Event runAnswer = new Event();
@@ -75,23 +75,30 @@ final class LoadShedder {
     }
 
     /** A sent cancel could overtake an unanswered run in the gateway's backlog, even after the overload. */
-    boolean shedsAmendmentsOf(long shedOrderId) {
-        return sendWindow != 0 || shedOrderId > lastAnsweredRunId;
+    boolean shedsAmendmentsOf(long targetId) {
+        return isShedId(targetId) && (sendWindow != 0 || targetId > lastAnsweredRunId);
     }
 
-    boolean isShedOrder(long clientOrderId) {
+    /** Also returns true for an unanswered run's ID that is too old to be tracked. */
+    boolean isUnansweredShedId(long clientOrderId) {
+        return clientOrderId > lastAnsweredRunId
+                && clientOrderId >= firstShedId
+                && (isShedId(clientOrderId) || clientOrderId <= lastShedId - TRACKED_ID_COUNT);
+    }
+
+    private boolean isShedId(long clientOrderId) {
         return clientOrderId <= lastShedId
                 && clientOrderId > Math.max(0, lastShedId - TRACKED_ID_COUNT)
-                && shedOrders.get(toBitIndex(clientOrderId));
+                && shedIds.get(toBitIndex(clientOrderId));
     }
 
     /** {@code clientOrderId} must be above every earlier ID. The pending requests must have a free slot. */
     void shedRequest(long clientOrderId, boolean isOrder) {
         firstShedId = firstShedId == NO_ID ? clientOrderId : firstShedId;
         for (long id = Math.max(lastShedId, clientOrderId - TRACKED_ID_COUNT) + 1; id < clientOrderId; id++) {
-            shedOrders.clear(toBitIndex(id));
+            shedIds.clear(toBitIndex(id));
         }
-        shedOrders.set(toBitIndex(clientOrderId), isOrder);
+        shedIds.set(toBitIndex(clientOrderId));
         lastShedId = clientOrderId;
         if (openRunId != NO_ID) {
             unconfirmedIds.addLong(openRunId);

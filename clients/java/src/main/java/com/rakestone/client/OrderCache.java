@@ -84,7 +84,7 @@ public final class OrderCache {
     /** Returns what a later process needs to continue the own positions. It is consistent at any time. */
     public PositionCheckpoint createCheckpoint() {
         Map<Integer, ResumePoint> resumePoints = new HashMap<>(startPoints);
-        groupsById.forEach((groupId, group) -> resumePoints.put(groupId, group.identity.getResumePoint()));
+        groupsById.forEach((groupId, group) -> resumePoints.put(groupId, group.identity.getCachePoint()));
         resumePoints.values().removeIf(ResumePoint.START_OF_DAY::equals);
         return new PositionCheckpoint(
                 ownPositions.entrySet().stream()
@@ -110,8 +110,13 @@ public final class OrderCache {
         groupsById.clear();
     }
 
+    /** A group that the checkpoint lacks may have executions of the checkpoint's day. */
     ResumePoint getStartPoint(int groupId) {
-        return startPoints.getOrDefault(groupId, ResumePoint.START_OF_DAY);
+        int firstDay = startPoints.values().stream()
+                .mapToInt(ResumePoint::tradingDay)
+                .min()
+                .orElse(0);
+        return startPoints.getOrDefault(groupId, new ResumePoint(firstDay, 0));
     }
 
     GroupCache addGroup(GroupRoute route, SessionIdentity identity) {

@@ -1,11 +1,18 @@
 package com.rakestone.client;
 
+import java.util.Objects;
+import com.rakestone.protocol.sbe.CancelOrderEncoder;
+import com.rakestone.protocol.sbe.ShedRunEncoder;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.LongPredicate;
+import org.agrona.collections.LongHashSet;
+import org.agrona.collections.Long2ObjectHashMap;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.LittleEndian;
 import com.rakestone.protocol.sbe.NewOrderEncoder;
 import com.rakestone.protocol.sbe.ReplaceOrderEncoder;
 import com.rakestone.transport.Connection;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.agrona.BitUtil;
@@ -28,8 +35,12 @@ final class PendingRequests {
     private static final int CANCEL_RESERVE_DIVISOR = 8;
     private static final long NO_POSITION = -1;
 
+    /** A cancel and a replace have their target at the same offset. */
+    private static final int TARGET_OFFSET = CancelOrderEncoder.origClientOrderIdEncodingOffset();
+
     private final int maxRequestCount;
     private final Long2LongHashMap newestPositionById = new Long2LongHashMap(NO_POSITION);
+    private final Long2ObjectHashMap<Long> discardedTargetsById = new Long2ObjectHashMap<>();
     private final UnsafeBuffer frames;
 
     /** A circular list of the requests with one ID: the newest links to the oldest. NO_POSITION once answered. */
@@ -41,6 +52,9 @@ final class PendingRequests {
     private long firstNeverSentPosition;
     private long endPosition;
     private int size;
+
+    /** The ID of the last ShedRun that the current logon has sent. */
+    private long lastSentRunId;
 
     PendingRequests(int maxRequestCount) {
         this.maxRequestCount = maxRequestCount;
@@ -70,6 +84,9 @@ final class PendingRequests {
         if (endPosition - oldestPosition == nextPositionWithSameId.length) {
             doubleSlotCount();
         }
+        if (!discardedTargetsById.isEmpty()) {
+            discardedTargetsById.remove(clientOrderId);
+        }
         int slot = getSlot(endPosition);
         nextPositionWithSameId[slot] = endPosition++;
         size++;
@@ -87,8 +104,7 @@ final class PendingRequests {
     void completeRequest(long clientOrderId) {
         long position = newestPositionById.isEmpty() ? NO_POSITION : removeFromIndex(clientOrderId);
         for (; position == NO_POSITION && firstUnindexedPosition < firstNeverSentPosition; firstUnindexedPosition++) {
-            long candidateId = LittleEndian.getLong(
-                    getFrameBytes(), getSlot(firstUnindexedPosition) * SLOT_LENGTH + Frame.HEADER_LENGTH);
+            long candidateId = getField(firstUnindexedPosition, 0);
             if (candidateId == clientOrderId) {
                 position = firstUnindexedPosition;
             } else {
@@ -102,32 +118,53 @@ final class PendingRequests {
         }
     }
 
-    /** Removes the new orders and replaces that have never been sent, and returns their IDs. */
-    List<Long> discardUnsentOrders() {
-        List<Long> discardedIds = new ArrayList<>();
+    /**
+     * Removes the new orders and replaces that have never been sent, and returns their IDs. A retry of a request that
+     * awaits its answer stays. A cancel of a removed replace gets that replace's target.
+     */
+    List<Long> discardUnsentOrders(LongPredicate isUnansweredShedId) {
+        if (discardedTargetsById.size() >= maxRequestCount) {
+            discardedTargetsById.clear();
+        }
+        LongHashSet keptIds = new LongHashSet();
+        for (long position = skipAnswered(oldestPosition); position < firstNeverSentPosition; position = skipAnswered(position + 1)) {
+            keptIds.add(getField(position, 0));
+        }
+        Set<Long> discardedIds = new LinkedHashSet<>();
         long keptEndPosition = firstNeverSentPosition;
         for (long position = firstNeverSentPosition; position < endPosition; position++) {
-            int frameOffset = getSlot(position) * SLOT_LENGTH;
-            int type = Frame.getType(frames, frameOffset);
-            if (type == NewOrderEncoder.TEMPLATE_ID || type == ReplaceOrderEncoder.TEMPLATE_ID) {
-                discardedIds.add(LittleEndian.getLong(getFrameBytes(), frameOffset + Frame.HEADER_LENGTH));
-            } else {
-                System.arraycopy(
-                        getFrameBytes(),
-                        frameOffset,
-                        getFrameBytes(),
-                        getSlot(keptEndPosition++) * SLOT_LENGTH,
-                        SLOT_LENGTH);
+            long id = getField(position, 0);
+            int type = getType(position);
+            boolean isRetry = keptIds.contains(id) || isUnansweredShedId.test(id);
+            if (!isRetry && (type == NewOrderEncoder.TEMPLATE_ID || type == ReplaceOrderEncoder.TEMPLATE_ID)) {
+                if (discardedIds.add(id) && type == ReplaceOrderEncoder.TEMPLATE_ID) {
+                    discardedTargetsById.put(id, Long.valueOf(resolveTarget(getField(position, TARGET_OFFSET))));
+                }
+                continue;
             }
+            int frameOffset = getSlot(position) * SLOT_LENGTH;
+            if (type == CancelOrderEncoder.TEMPLATE_ID) {
+                long targetId = resolveTarget(getField(position, TARGET_OFFSET));
+                LittleEndian.putLong(getFrameBytes(), frameOffset + Frame.HEADER_LENGTH + TARGET_OFFSET, targetId);
+            }
+            keptIds.add(id);
+            System.arraycopy(
+                    getFrameBytes(), frameOffset, getFrameBytes(), getSlot(keptEndPosition++) * SLOT_LENGTH, SLOT_LENGTH);
         }
+        size -= (int) (endPosition - keptEndPosition);
         endPosition = keptEndPosition;
-        size -= discardedIds.size();
-        return discardedIds;
+        return List.copyOf(discardedIds);
+    }
+
+    /** Returns {@code targetId}, unless it is the ID of a discarded replace, which the gateway does not know. */
+    long resolveTarget(long targetId) {
+        return discardedTargetsById.isEmpty() ? targetId : Objects.requireNonNullElse(discardedTargetsById.get(targetId), targetId);
     }
 
     /** Makes every pending request unsent, for a new logon. */
     void rewindSendPosition() {
         sendPosition = oldestPosition;
+        lastSentRunId = 0;
     }
 
     /** Counts each request as a new order without instructions. */
@@ -139,20 +176,43 @@ final class PendingRequests {
         return sendPosition < endPosition;
     }
 
-    /** Appends unsent requests, in order, until the connection's send buffer is full. Returns their number. */
-    int sendFrames(Connection connection) {
+    /**
+     * Appends unsent requests, in order, until the connection's send buffer is full. Returns their number. It also stops
+     * at an amendment of a shed request whose run is unanswered, because the gateway could journal the amendment first.
+     */
+    int sendFrames(Connection connection, LongPredicate isUnansweredShedId) {
         int requestCount = 0;
         sendPosition = skipAnswered(Math.max(sendPosition, oldestPosition));
         while (sendPosition < endPosition) {
             int frameOffset = getSlot(sendPosition) * SLOT_LENGTH;
-            if (!connection.offerFrames(frames, frameOffset, Frame.getFrameLength(frames, frameOffset))) {
+            if ((lastSentRunId != 0 && amendsShedRequest(sendPosition, isUnansweredShedId))
+                    || !connection.offerFrames(frames, frameOffset, Frame.getFrameLength(frames, frameOffset))) {
                 break;
+            }
+            if (getType(sendPosition) == ShedRunEncoder.TEMPLATE_ID) {
+                lastSentRunId = getField(sendPosition, 0);
             }
             firstNeverSentPosition = Math.max(firstNeverSentPosition, sendPosition + 1);
             sendPosition = skipAnswered(sendPosition + 1);
             requestCount++;
         }
         return requestCount;
+    }
+
+    private boolean amendsShedRequest(long position, LongPredicate isUnansweredShedId) {
+        int type = getType(position);
+        long targetId = getField(position, TARGET_OFFSET);
+        return (type == CancelOrderEncoder.TEMPLATE_ID || type == ReplaceOrderEncoder.TEMPLATE_ID)
+                && targetId <= lastSentRunId
+                && isUnansweredShedId.test(targetId);
+    }
+
+    private int getType(long position) {
+        return Frame.getType(frames, getSlot(position) * SLOT_LENGTH);
+    }
+
+    private long getField(long position, int bodyOffset) {
+        return LittleEndian.getLong(getFrameBytes(), getSlot(position) * SLOT_LENGTH + Frame.HEADER_LENGTH + bodyOffset);
     }
 
     private void addToIndex(long clientOrderId, long position) {

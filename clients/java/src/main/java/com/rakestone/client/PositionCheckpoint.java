@@ -7,7 +7,8 @@ import java.util.Map;
  * A strategy's own positions at one point in its event sequences. An {@link OrderCache} that starts from it adds the later
  * executions, provided that it is from the current trading day or the retained previous one.
  *
- * @param resumePoints by group ID; a group without one adds every execution of the current trading day
+ * @param resumePoints by group ID; a group without one adds every execution from the others' trading day on, or of the current
+ *     day if there is none
  */
 public record PositionCheckpoint(List<StateImage.Position> positions, Map<Integer, ResumePoint> resumePoints) {
     public PositionCheckpoint {

@@ -41,6 +41,10 @@ final class ReplicaLink implements AutoCloseable {
     private final Dialer dialer;
     private final StrategyHeartbeatEncoder heartbeat = new StrategyHeartbeatEncoder();
     private @Nullable Connection connection;
+
+    /** A refusal after the handshake, with which a gateway of release 0.3.0 reports its connection limit. */
+    private @Nullable String temporaryFailure;
+
     private long primaryEpoch;
     private long lastAnnouncedEpoch;
     private long lastPollTimeNs;
@@ -68,8 +72,12 @@ final class ReplicaLink implements AutoCloseable {
         // A long gap between polls is this process's own pause, so it does not count as the replica's silence.
         long elapsedNs = Math.min(nowNs - lastPollTimeNs, MAX_POLL_INTERVAL_NS);
         lastPollTimeNs = nowNs;
+        boolean wasConnected = connection != null;
         connection = pollDialer(nowNs);
         if (connection == null) {
+            if (wasConnected && dialer.getLastRefusal() == RefusalReason.NOT_AUTHORIZED) {
+                temporaryFailure = dialer.getLastFailure();
+            }
             primaryEpoch = 0;
             responsiveDurationNs = 0;
             isAbandoned = false;
@@ -185,7 +193,7 @@ final class ReplicaLink implements AutoCloseable {
 
     @Nullable
     RefusalReason getLastRefusal() {
-        return dialer.getLastRefusal();
+        return dialer.getLastFailure().equals(temporaryFailure) ? null : dialer.getLastRefusal();
     }
 
     String describeStatus() {

@@ -1,5 +1,6 @@
 package com.rakestone.client;
 
+import org.jspecify.annotations.Nullable;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.JournalGenerationEncoder;
 import com.rakestone.protocol.sbe.LogonAcceptedDecoder;
@@ -26,6 +27,12 @@ final class SessionIdentity {
     /** The cache starts in an earlier trading day, whose remaining executions precede the state image. */
     private boolean isReadingEarlierDay;
 
+    /** The day that follows the earlier one; 0 from a gateway that does not announce it. */
+    private int nextTradingDay;
+
+    /** The end of the earlier day, until the next logon is accepted. */
+    private @Nullable ResumePoint earlierDayEnd;
+
     SessionIdentity(ClientOptions options, int groupId, long instanceId) {
         this.options = options;
         this.instanceId = instanceId;
@@ -41,6 +48,7 @@ final class SessionIdentity {
     /** Appends a Logon to the connection's send buffer. Returns false if it does not fit. */
     boolean offerLogon(Connection connection, long epoch) {
         announcedGeneration = 0;
+        nextTradingDay = 0;
         if (journalGeneration != 0) {
             if (connection.getSendSpace() < Frame.HEADER_LENGTH + JournalGenerationEncoder.BLOCK_LENGTH) {
                 return false;
@@ -75,7 +83,12 @@ final class SessionIdentity {
         announcedGeneration = generation;
     }
 
+    void onCurrentTradingDay(int currentDay) {
+        nextTradingDay = currentDay == tradingDay ? 0 : currentDay;
+    }
+
     void onLogonAccepted(LogonAcceptedDecoder reply) {
+        earlierDayEnd = null;
         journalGeneration = announcedGeneration;
         instanceNumber = reply.instanceNumber();
         tradingDay = reply.tradingDay();
@@ -107,13 +120,17 @@ final class SessionIdentity {
         return isReadingEarlierDay;
     }
 
-    /** Handles a logout with WRONG_TRADING_DAY, and returns whether the cache needs another logon. */
-    boolean onDayEnd(boolean wasLogonAccepted) {
-        if (!needsExecutionHistory() || (isReadingEarlierDay && !wasLogonAccepted)) {
+    /**
+     * Handles a logout with WRONG_TRADING_DAY, and returns whether the cache needs another logon. A replay ends before
+     * {@code logonSequence} if a day roll has deleted its events.
+     */
+    boolean onDayEnd(boolean wasLogonAccepted, long logonSequence) {
+        if (!needsExecutionHistory() || (isReadingEarlierDay && (!wasLogonAccepted || lastSequence < logonSequence))) {
             return false;
         }
         if (isReadingEarlierDay) {
-            tradingDay = 0;
+            earlierDayEnd = getResumePoint();
+            tradingDay = nextTradingDay;
             lastSequence = 0;
             journalGeneration = 0;
         }
@@ -128,6 +145,11 @@ final class SessionIdentity {
 
     long getLastSequence() {
         return lastSequence;
+    }
+
+    /** Returns the point after which the cache's next client adds executions. */
+    ResumePoint getCachePoint() {
+        return earlierDayEnd != null ? earlierDayEnd : getResumePoint();
     }
 
     ResumePoint getResumePoint() {

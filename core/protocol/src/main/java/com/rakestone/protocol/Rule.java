@@ -195,6 +195,12 @@ public enum Rule {
     PACED_DEFICIT_POLLS(Versions.V4),
 
     // Version 4: strategies' requests and events.
+    /** A superseded instance is refused the previous day's events, whose outcomes it would take for its own. */
+    SUPERSESSION_OUTLASTS_DAY(Versions.V4),
+    /** A group that has never ended a day with trading accepts a cache's checkpoint from the start of an earlier day. */
+    EMPTY_HISTORY_OF_NEW_GROUP(Versions.V4),
+    /** Each strategy records whether it has kept all of its accounts since the trading day opened. */
+    KEPT_ACCOUNTS_RECORD(Versions.V4),
 
     // Version 4: executions.
     /** A FIX execution is booked to the order behind any of its ClOrdIDs, after a search of the history if necessary. */

@@ -8,7 +8,7 @@ import java.util.Locale;
  * selects the protocol, and the handshake selects the highest version that both ends speak.
  */
 public enum WireProtocol {
-    STRATEGY(1, 3),
+    STRATEGY(1, 4),
     VENUE(2, 3),
     REPLICATION(2, 3),
     GROUP(2, 2),

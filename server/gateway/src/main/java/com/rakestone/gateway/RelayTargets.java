@@ -1,5 +1,6 @@
 package com.rakestone.gateway;
 
+import com.rakestone.gateway.strategy.StrategyAcceptor;
 import com.rakestone.config.GroupConfiguration;
 import com.rakestone.gateway.pipeline.EventChannel;
 import com.rakestone.gateway.pipeline.SequencerChannel;
@@ -37,11 +38,10 @@ final class RelayTargets implements Relay.TargetSource {
 
     @Override
     public @Nullable InetSocketAddress findTarget(Principal principal) {
-        Role role = principal.role() == Role.OBSERVER ? Role.STRATEGY : principal.role();
-        if (principal.keyGeneration() < eventChannel.referenceData.getMinKeyGeneration(role, principal.id())) {
+        if (StrategyAcceptor.isRevoked(principal, eventChannel.referenceData)) {
             return null;
         }
-        return role == Role.STRATEGY ? findPrimaryAddress() : venueStage.findVenueAddress(principal);
+        return principal.role() == Role.VENUE_TRADE ? venueStage.findVenueAddress(principal) : findPrimaryAddress();
     }
 
     private @Nullable InetSocketAddress findPrimaryAddress() {

@@ -1,5 +1,6 @@
 package com.rakestone.engine.admin;
 
+import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.SessionNotifier;
 import com.rakestone.engine.state.AccountTable;
@@ -88,6 +89,8 @@ final class DayCommands {
             logons.logOutStrategy(
                     strategyId, LogoutReason.WRONG_TRADING_DAY, "trading day " + tradingDay + " has opened");
             state.strategies.resetDailyState(strategyId);
+            state.strategies.setFlag(
+                    strategyId, StrategyTable.HAS_KEPT_ACCOUNTS, state.group.isActive(Rule.KEPT_ACCOUNTS_RECORD));
         }
         state.shedRanges.deleteAllRows();
         state.sentRequests.deleteAllRows();

@@ -1,5 +1,8 @@
 package com.rakestone.engine.admin;
 
+import java.util.HashSet;
+import java.util.Set;
+import com.rakestone.engine.state.PermissionTable;
 import static com.rakestone.engine.admin.Validation.requireId;
 import static com.rakestone.engine.admin.Validation.requireName;
 
@@ -124,6 +127,7 @@ final class TopologyCommands {
     private void replaceStrategies(List<Topology.Strategy> strategies) {
         int[] oldIds = state.strategies.streamIds().toArray();
         IntStream.of(oldIds).forEach(state.strategies::removeId);
+        recordLostAccounts(strategies);
         state.permissions.deleteAllRows();
         for (Topology.Strategy strategy : strategies) {
             state.strategies.addId(strategy.strategyId());
@@ -140,6 +144,18 @@ final class TopologyCommands {
                         "strategy " + strategyId + " was removed from the topology");
             }
         }
+    }
+
+    private void recordLostAccounts(List<Topology.Strategy> strategies) {
+        Map<Integer, Set<String>> accountsByStrategy = new HashMap<>();
+        strategies.forEach(strategy -> accountsByStrategy.computeIfAbsent(strategy.strategyId(), id -> new HashSet<>()).addAll(strategy.accounts()));
+        state.permissions.forEachRow(row -> {
+            int strategyId = state.permissions.getInt(row, PermissionTable.STRATEGY_ID);
+            String account = state.accounts.getName(state.permissions.getInt(row, PermissionTable.ACCOUNT_ID));
+            if (!accountsByStrategy.getOrDefault(strategyId, Set.of()).contains(account)) {
+                state.strategies.setFlag(strategyId, StrategyTable.HAS_KEPT_ACCOUNTS, false);
+            }
+        });
     }
 
     private Topology.Sharing decodeSharing() {

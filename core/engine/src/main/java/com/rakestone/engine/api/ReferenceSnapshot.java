@@ -23,7 +23,11 @@ public record ReferenceSnapshot(
         List<KeyIdentity> adminKeys,
         long journalGeneration,
         boolean hasStaleKeys,
-        int activeVersion) {
+        int activeVersion,
+        List<Permission> permissions) {
+    /** An empty {@code account} stands for any account that the strategy may have lost in the trading day. */
+    public record Permission(int strategyId, String account) {}
+
     public static final ReferenceSnapshot EMPTY =
             new ReferenceSnapshot(0, new NameTable(), new NameTable(), List.of(), List.of(), List.of(), List.of());
 
@@ -47,6 +51,21 @@ public record ReferenceSnapshot(
                 0,
                 false,
                 Versions.SUPPORTED.max());
+    }
+
+    /** Describes a group without permissions. */
+    public ReferenceSnapshot(
+            int tradingDay,
+            NameTable accounts,
+            NameTable symbols,
+            List<Topology.Session> sessions,
+            List<Integer> strategyIds,
+            List<Command.RevokeKeys> revocations,
+            List<KeyIdentity> adminKeys,
+            long journalGeneration,
+            boolean hasStaleKeys,
+            int activeVersion) {
+        this(tradingDay, accounts, symbols, sessions, strategyIds, revocations, adminKeys, journalGeneration, hasStaleKeys, activeVersion, List.of());
     }
 
     /** Returns the lowest generation of this key that is still valid; 0 if none was revoked. */

@@ -1,5 +1,9 @@
 package com.rakestone.engine.state;
 
+import com.rakestone.engine.api.ReferenceSnapshot.Permission;
+import java.util.List;
+import java.util.Comparator;
+import java.util.stream.Stream;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.KeyedTable;
 
@@ -14,5 +18,17 @@ public final class PermissionTable extends KeyedTable {
 
     public boolean isPermitted(int strategyId, int accountId) {
         return findRow(strategyId, accountId) != NO_ROW;
+    }
+
+    List<Permission> listPermissions(StrategyTable strategies, AccountTable accounts) {
+        Stream<Permission> current = streamRows()
+                .mapToObj(row -> new Permission(getInt(row, STRATEGY_ID), accounts.getName(getInt(row, ACCOUNT_ID))));
+        Stream<Permission> former = strategies
+                .streamIds()
+                .filter(strategyId -> !strategies.isSet(strategyId, StrategyTable.HAS_KEPT_ACCOUNTS))
+                .mapToObj(strategyId -> new Permission(strategyId, ""));
+        return Stream.concat(current, former)
+                .sorted(Comparator.comparingInt(Permission::strategyId).thenComparing(Permission::account))
+                .toList();
     }
 }

@@ -234,7 +234,8 @@ public final class State {
                 keys.listAdminKeys(),
                 group.get(GroupTable.JOURNAL_GENERATION),
                 group.isSet(GroupTable.HAS_STALE_KEYS),
-                group.getActiveVersion());
+                group.getActiveVersion(),
+                permissions.listPermissions(strategies, accounts));
     }
 
     private void migrateFormat8Order(int order) {

@@ -103,6 +103,9 @@ public final class StrategyTable extends TopologyTable {
     public static final Column LAST_ORDER_TIME_NS = LAYOUT.addLong("last_order_time_ns");
     public static final Column IDENTICAL_ORDER_COUNT = LAYOUT.addLong("identical_order_count");
 
+    /** The strategy has lost no account since the trading day opened, so its permissions cover all of its events. */
+    public static final Column HAS_KEPT_ACCOUNTS = LAYOUT.addFlag("has_kept_accounts");
+
     StrategyTable(int initialCapacity) {
         super(LAYOUT, initialCapacity + 1);
     }

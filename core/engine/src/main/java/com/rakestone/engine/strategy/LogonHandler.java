@@ -58,7 +58,7 @@ public final class LogonHandler {
                     entry.tradingDay()));
             return;
         }
-        if (!checkGeneration(entry) || !checkResumePoint(entry)) {
+        if (!checkGeneration(entry) || !checkEndedDayInstance(entry) || !checkResumePoint(entry)) {
             return;
         }
         if (entry.flags().cache() && entry.flags().observer() && !entry.flags().executionHistory()) {
@@ -155,7 +155,26 @@ public final class LogonHandler {
         return entry.flags().executionHistory()
                 && !entry.flags().stateImage()
                 && entry.tradingDay() != state.group.getTradingDay()
-                && state.nonTradingDays.containsId(entry.tradingDay());
+                && (state.nonTradingDays.containsId(entry.tradingDay()) || precedesFirstTradingDay(entry));
+    }
+
+    /** A checkpoint can be older than the group. */
+    private boolean precedesFirstTradingDay(LogonEntryDecoder entry) {
+        return state.group.isActive(Rule.EMPTY_HISTORY_OF_NEW_GROUP)
+                && entry.tradingDay() > 0
+                && entry.tradingDay() < state.group.getTradingDay()
+                && entry.lastSequence() == 0
+                && !state.group.isSet(GroupTable.PREVIOUS_TRADING_DAY)
+                && !state.group.isSet(GroupTable.JOURNAL_GENERATION);
+    }
+
+    /** The successor may have used the IDs of the instance's pending requests, and WRONG_TRADING_DAY invites a restart. */
+    private boolean checkEndedDayInstance(LogonEntryDecoder entry) {
+        return !state.group.isActive(Rule.SUPERSESSION_OUTLASTS_DAY)
+                || entry.flags().observer()
+                || entry.tradingDay() == state.group.getTradingDay()
+                || !strategies.isSet(entry.strategyId(), StrategyTable.INSTANCE_ID)
+                || checkSupersession(entry);
     }
 
     /** A client that states no generation may continue only as the instance that has logged on since the restore. */
@@ -207,6 +226,10 @@ public final class LogonHandler {
                     "instanceId " + entry.instanceId() + " must not be 0 and gracePeriodMs " + entry.gracePeriodMs()
                             + " must not be negative");
         }
+        return checkSupersession(entry);
+    }
+
+    private boolean checkSupersession(LogonEntryDecoder entry) {
         return !strategies.isSuperseded(entry.strategyId(), entry.instanceId(), entry.instanceNumber())
                 || refuseLogon(entry, LogoutReason.SESSION_SUPERSEDED, describeSupersession(entry.strategyId()));
     }

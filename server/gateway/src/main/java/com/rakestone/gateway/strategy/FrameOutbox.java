@@ -1,5 +1,8 @@
 package com.rakestone.gateway.strategy;
 
+import java.util.function.Consumer;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
 import com.rakestone.gateway.pipeline.RecordBacklog;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.ImageOrderEncoder;
@@ -16,6 +19,9 @@ import org.agrona.concurrent.UnsafeBuffer;
  * its state image. {@link StrategyAgent} bounds the sum of the backlogs.
  */
 final class FrameOutbox {
+    /** The protocol version that adds the frames of {@link #sendVersion4Message}. */
+    static final int VERSION_4 = 4;
+
     private static final int BACKLOG_BLOCK_CAPACITY = 8 * 1024;
 
     private static final int MIN_SEND_WINDOW_VERSION = 3;
@@ -78,6 +84,22 @@ final class FrameOutbox {
         int length = Frame.getFrameLength(buffer, frameOffset);
         if (connection.isOpen() && (hasBacklog() || !connection.offerFrames(buffer, frameOffset, length))) {
             backlog.appendRecord(buffer, frameOffset, length);
+        }
+    }
+
+    /** As {@link #sendFrame}, for the message that {@code fieldWriter} completes. */
+    <E extends MessageEncoderFlyweight> void sendMessage(E encoder, Consumer<E> fieldWriter) {
+        ExpandableArrayBuffer frame = new ExpandableArrayBuffer();
+        encoder.wrap(frame, Frame.HEADER_LENGTH);
+        fieldWriter.accept(encoder);
+        Frame.putHeader(frame, 0, encoder.sbeTemplateId(), encoder.encodedLength());
+        sendFrame(frame, 0);
+    }
+
+    /** As {@link #sendMessage}. A client of an earlier protocol version is sent nothing. */
+    <E extends MessageEncoderFlyweight> void sendVersion4Message(E encoder, Consumer<E> fieldWriter) {
+        if (getProtocolVersion() >= VERSION_4) {
+            sendMessage(encoder, fieldWriter);
         }
     }
 

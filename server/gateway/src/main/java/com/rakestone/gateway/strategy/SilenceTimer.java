@@ -14,6 +14,11 @@ final class SilenceTimer {
         return silentTickCount <= RESPONSIVE_TICK_COUNT;
     }
 
+    /** Returns 0 while the strategy is responsive. */
+    int getStaleTickCount() {
+        return isResponsive() ? 0 : silentTickCount;
+    }
+
     boolean hasRecentFrame() {
         return silentTickCount <= RECENT_TICK_COUNT;
     }

@@ -1,5 +1,9 @@
 package com.rakestone.gateway.strategy;
 
+import com.rakestone.engine.api.ReferenceSnapshot;
+import com.rakestone.gateway.pipeline.EventChannel;
+import com.rakestone.transport.Credential;
+import org.jspecify.annotations.Nullable;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.gateway.pipeline.ProgressFlag;
 import com.rakestone.gateway.pipeline.StageChannels;
@@ -24,6 +28,7 @@ public final class StrategyAcceptor implements Agent, AutoCloseable {
     private final ClusterSecret secret;
     private final CredentialSource strategyKeys;
     private final ProgressFlag stageProgress;
+    private final EventChannel eventChannel;
     private final BiConsumer<Principal, Connection> dispatcher;
 
     public StrategyAcceptor(
@@ -33,6 +38,7 @@ public final class StrategyAcceptor implements Agent, AutoCloseable {
             BufferSizes bufferSizes,
             StageChannels channels) {
         this.secret = secret;
+        eventChannel = channels.events();
         stageProgress = channels.admin().acceptorProgress;
         // Whether the strategy exists and its key is current is decided by the state machine, at the logon.
         strategyKeys = principal -> WireProtocol.ofRole(principal.role()) == WireProtocol.STRATEGY
@@ -53,11 +59,23 @@ public final class StrategyAcceptor implements Agent, AutoCloseable {
 
     /** Accepts requests for a tunnel from strategies, and from replicas that present a venue's trading key. */
     public void setRelay(Relay relay) {
-        acceptor.setRelay(
-                relay,
-                principal -> principal.role() == Role.VENUE_TRADE
-                        ? secret.deriveCredential(principal)
-                        : strategyKeys.findCredential(principal));
+        acceptor.setRelay(relay, this::findRelayCredential);
+    }
+
+    /** An observer key is revoked with its strategy's key. */
+    public static boolean isRevoked(Principal principal, ReferenceSnapshot referenceData) {
+        Role role = principal.role() == Role.OBSERVER ? Role.STRATEGY : principal.role();
+        return principal.keyGeneration() < referenceData.getMinKeyGeneration(role, principal.id());
+    }
+
+    /** The tunnels of a revoked key would count against the limit of its replacement. */
+    private @Nullable Credential findRelayCredential(Principal principal) {
+        if (isRevoked(principal, eventChannel.referenceData)) {
+            return null;
+        }
+        return principal.role() == Role.VENUE_TRADE
+                ? secret.deriveCredential(principal)
+                : strategyKeys.findCredential(principal);
     }
 
     /** Any thread may call it. */

@@ -6,7 +6,6 @@ import com.rakestone.gateway.pipeline.Notification;
 import com.rakestone.gateway.pipeline.RoleChange;
 import com.rakestone.gateway.pipeline.StrategyChannel;
 import com.rakestone.protocol.Frame;
-import com.rakestone.protocol.sbe.RefusalReason;
 import com.rakestone.transport.IntervalTimer;
 import com.rakestone.transport.TransportContext;
 import java.util.ArrayList;
@@ -23,14 +22,7 @@ import org.agrona.concurrent.Agent;
 /** Serves the connections of a share of the strategies. */
 public final class StrategyAgent implements Agent, AutoCloseable {
     static final long TICK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(25);
-    private static final int MAX_CONNECTIONS_PER_STRATEGY = 16;
     private static final int CHUNK_LIMIT = 16;
-
-    /** Besides its observers, each strategy can open this many connections, however many the others have. */
-    private static final int RESERVED_CONNECTIONS_PER_STRATEGY = 2;
-
-    /** From this count on, a stage adopts only reserved connections. */
-    private static final int MAX_CONNECTIONS_PER_STAGE = 1024;
 
     /** A backlog grows without flow control by the orders and positions that change during its state image. */
     static final long MAX_BACKLOG_BYTES_PER_STAGE = 16 << 20;
@@ -39,6 +31,7 @@ public final class StrategyAgent implements Agent, AutoCloseable {
     private static final long SOCKET_WRITE_DURATION_NS = TimeUnit.MICROSECONDS.toNanos(15);
 
     private final StageState stage;
+    private final ConnectionLimits connectionLimits;
     private final StrategyChannel channel;
     private final TransportContext transport;
     private final IntervalTimer timer;
@@ -57,6 +50,7 @@ public final class StrategyAgent implements Agent, AutoCloseable {
         this.transport = transport;
         lastSendTimeNs = transport.clock().nanoTime();
         stage = new StageState(context, channel, transport.clock(), options);
+        connectionLimits = new ConnectionLimits(stage);
         timer = new IntervalTimer(TICK_INTERVAL_NS, transport.clock().nanoTime());
     }
 
@@ -97,34 +91,17 @@ public final class StrategyAgent implements Agent, AutoCloseable {
         removeClosedSessions();
         List<StrategySession> ownSessions =
                 sessionsByStrategy.computeIfAbsent(arrival.principal().id(), strategyId -> new ArrayList<>());
-        int connectionLimit = sessions.size() < MAX_CONNECTIONS_PER_STAGE
-                ? MAX_CONNECTIONS_PER_STRATEGY
-                : RESERVED_CONNECTIONS_PER_STRATEGY
-                        + stage.observerPermits.getCount(arrival.principal().id());
-        if (ownSessions.size() >= connectionLimit && !tryEvictSession(ownSessions)) {
-            arrival.connection()
-                    .refuse(
-                            RefusalReason.NOT_AUTHORIZED,
-                            arrival.principal() + " is at its limit of " + connectionLimit + " connections");
-            return 1;
-        }
         arrival.connection().attach(transport.poller());
         StrategySession session = new StrategySession(stage, arrival.principal(), arrival.connection());
         session.checkAccess(referenceData);
-        ownSessions.add(session);
-        sessions.add(session);
-        return 1;
-    }
-
-    /** A working client logs on to a primary at once, so a connection without a logon yields to a new one. */
-    private boolean tryEvictSession(List<StrategySession> candidates) {
-        for (StrategySession session : candidates) {
-            if (stage.servingEpoch != 0 && !session.hasRequestedLogon()) {
-                session.disconnectClient("the strategy is at its connection limit, and this one has no logon");
-                return true;
-            }
+        if (session.isOpen() && connectionLimits.tryAdmitSession(session, ownSessions, sessions.size())) {
+            ownSessions.add(session);
+            sessions.add(session);
+        } else {
+            // A client takes a Refusal as final, but the limit is temporary.
+            session.close();
         }
-        return false;
+        return 1;
     }
 
     /** Disconnects the sessions with the largest backlogs until the sum is within its limit. */

@@ -1,5 +1,6 @@
 package com.rakestone.gateway.strategy;
 
+import com.rakestone.protocol.sbe.CurrentTradingDayEncoder;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.gateway.pipeline.LogoutFrames;
 import com.rakestone.gateway.pipeline.Notification;
@@ -29,7 +30,6 @@ import com.rakestone.transport.Principal;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** One authenticated strategy connection: its heartbeats, and at most one logon per epoch. */
@@ -52,6 +52,7 @@ final class StrategySession implements FrameHandler, AutoCloseable {
     private final ImageTransfer image;
     private final CreationTimes creationTimes;
     private final SilenceTimer silenceTimer = new SilenceTimer();
+    private @Nullable PermissionNotifier permissionNotifier;
 
     /** Set from a Logon until it ends. */
     private long logonToken = NO_TOKEN;
@@ -64,7 +65,7 @@ final class StrategySession implements FrameHandler, AutoCloseable {
     /** The journal generation that the client has stated for its next Logon, or 0. */
     private long statedGeneration;
 
-    private boolean hasObserverPermit;
+    private boolean isObserving;
     private boolean isAnnouncementDue = true;
     private boolean hasSentSinceTick;
     private int receivedCount;
@@ -96,6 +97,22 @@ final class StrategySession implements FrameHandler, AutoCloseable {
 
     boolean hasRequestedLogon() {
         return logonToken != NO_TOKEN;
+    }
+
+    Role getRole() {
+        return principal.role();
+    }
+
+    boolean isOpen() {
+        return connection.isOpen();
+    }
+
+    boolean isObserving() {
+        return isObserving;
+    }
+
+    int getStaleTickCount() {
+        return silenceTimer.getStaleTickCount();
     }
 
     long getBacklogBytes() {
@@ -217,7 +234,7 @@ final class StrategySession implements FrameHandler, AutoCloseable {
 
     /** Disconnects a revoked key, with or without a logon, and ends an observer's logon that is no longer valid. */
     void checkAccess(ReferenceSnapshot referenceData) {
-        if (principal.keyGeneration() >= referenceData.getMinKeyGeneration(Role.STRATEGY, getStrategyId())) {
+        if (!StrategyAcceptor.isRevoked(principal, referenceData)) {
             checkObserverAccess(referenceData);
             return;
         }
@@ -229,6 +246,9 @@ final class StrategySession implements FrameHandler, AutoCloseable {
 
     /** The state machine ends trading logons itself, but keeps no record of observers. */
     private void checkObserverAccess(ReferenceSnapshot referenceData) {
+        if (permissionNotifier != null) {
+            permissionNotifier.sendNewPermissions(referenceData.permissions());
+        }
         if (logon == null || !logon.isObserver()) {
             return;
         }
@@ -302,14 +322,20 @@ final class StrategySession implements FrameHandler, AutoCloseable {
                     request.epoch(),
                     LogoutReason.PROTOCOL_ERROR,
                     "a cache or an observer key needs 'rakestone activate-version 3'");
-        } else if (request.flags().observer() && !stage.observerPermits.tryAcquirePermit(getStrategyId())) {
+        } else if (needsObserverPermit(request) && !stage.observerPermits.tryAcquirePermit(this, request.instanceId())) {
             sendLogout(
                     request.epoch(), LogoutReason.PROTOCOL_ERROR, stage.observerPermits.describeUsage(getStrategyId()));
         } else if (!stage.logonOrder.tryRecordLogon(getStrategyId(), connectionNumber, request)) {
             // An instance that still runs connects again, and then supersedes the other.
             connection.close("another instance has logged on since this connection was opened");
         } else {
-            hasObserverPermit = request.flags().observer();
+            isObserving = request.flags().observer();
+            if (isObserving && request.flags().executionHistory()) {
+                announceTradingDay();
+            } else if (getRole() == Role.OBSERVER) {
+                permissionNotifier = new PermissionNotifier(getStrategyId(), outbox);
+                permissionNotifier.sendNewPermissions(stage.context.referenceData().get().permissions());
+            }
             logonToken = stage.createLogonToken(getStrategyId());
             if (request.flags().stateImage()) {
                 image.beginImage(logonToken);
@@ -327,6 +353,17 @@ final class StrategySession implements FrameHandler, AutoCloseable {
                     logonToken,
                     statedGeneration != 0 && statedGeneration == getJournalGeneration());
         }
+    }
+
+    /** A trading client observes only to read its cache's executions of an earlier day. */
+    private boolean needsObserverPermit(LogonDecoder request) {
+        return request.flags().observer() && !(getRole() == Role.STRATEGY && request.flags().executionHistory());
+    }
+
+    /** The day precedes the Logon's entry, so a later roll cannot hide a day from the client. */
+    private void announceTradingDay() {
+        int tradingDay = stage.context.referenceData().get().tradingDay();
+        outbox.sendVersion4Message(new CurrentTradingDayEncoder(), message -> message.tradingDay(tradingDay));
     }
 
     /** Handles LogonAccepted, a risk notice, a part of a state image, or Logout. */
@@ -350,7 +387,7 @@ final class StrategySession implements FrameHandler, AutoCloseable {
             return;
         }
         if (type == LogonAcceptedDecoder.TEMPLATE_ID && getJournalGeneration() != 0) {
-            outbox.sendFrame(encodeGeneration(getJournalGeneration()), 0);
+            outbox.sendMessage(new JournalGenerationEncoder(), message -> message.journalGeneration(getJournalGeneration()));
         }
         outbox.sendFrame(buffer, frameOffset);
         if (type == LogonAcceptedDecoder.TEMPLATE_ID) {
@@ -386,14 +423,6 @@ final class StrategySession implements FrameHandler, AutoCloseable {
         return stage.context.referenceData().get().journalGeneration();
     }
 
-    private static DirectBuffer encodeGeneration(long generation) {
-        UnsafeBuffer frame = new UnsafeBuffer(new byte[Frame.HEADER_LENGTH + JournalGenerationEncoder.BLOCK_LENGTH]);
-        int bodyOffset =
-                Frame.putHeader(frame, 0, JournalGenerationEncoder.TEMPLATE_ID, JournalGenerationEncoder.BLOCK_LENGTH);
-        new JournalGenerationEncoder().wrap(frame, bodyOffset).journalGeneration(generation);
-        return frame;
-    }
-
     private void announceRole() {
         int offset = connection.claim(RoleAnnouncementEncoder.TEMPLATE_ID, RoleAnnouncementEncoder.BLOCK_LENGTH);
         if (offset != Connection.BACK_PRESSURED) {
@@ -415,10 +444,11 @@ final class StrategySession implements FrameHandler, AutoCloseable {
         if (logon != null) {
             logon.close();
         }
-        if (hasObserverPermit) {
-            hasObserverPermit = false;
-            stage.observerPermits.releasePermit(getStrategyId());
+        if (isObserving) {
+            isObserving = false;
+            stage.observerPermits.releasePermit(this);
         }
+        permissionNotifier = null;
         image.endImage();
         logonToken = NO_TOKEN;
         logon = null;

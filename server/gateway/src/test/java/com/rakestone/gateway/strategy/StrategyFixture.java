@@ -80,6 +80,9 @@ final class StrategyFixture {
     boolean isClientReading = true;
     boolean isObserver;
     boolean requestsExecutionHistory;
+    Role role = Role.STRATEGY;
+    int keyGeneration = 1;
+    long instanceId;
 
     /** A frozen client neither reads nor writes. */
     boolean isClientFrozen;
@@ -91,7 +94,7 @@ final class StrategyFixture {
     private final Executable memoryLookups;
     private final Executable diskLookups;
     private final StrategyAgent stage;
-    private final StrategyAcceptor acceptor;
+    final StrategyAcceptor acceptor;
     private long lastSequence;
 
     StrategyFixture() {
@@ -140,7 +143,7 @@ final class StrategyFixture {
 
     /** Completes a handshake without running the strategy stage. */
     void connectClient() {
-        Credential credential = SECRET.deriveCredential(new Principal(Role.STRATEGY, STRATEGY_ID, 1));
+        Credential credential = SECRET.deriveCredential(new Principal(role, STRATEGY_ID, keyGeneration));
         Dialer dialer = new Dialer(environment.transport, ADDRESS, credential, BUFFER_SIZES, 0);
         environment.runCycles(5, () -> {
             client = dialer.poll(environment.getTimeNs());
@@ -155,6 +158,7 @@ final class StrategyFixture {
     void sendLogon(long resumeSequence, boolean requestsImage) {
         client.claimMessage(new LogonEncoder())
                 .epoch(EPOCH)
+                .instanceId(instanceId)
                 .lastSequence(resumeSequence)
                 .flags()
                 .clear()

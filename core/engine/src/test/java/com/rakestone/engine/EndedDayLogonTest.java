@@ -1,0 +1,87 @@
+package com.rakestone.engine;
+
+import static com.rakestone.engine.EngineFixture.FIRST_DAY;
+import static com.rakestone.engine.TestOrder.buy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rakestone.engine.api.Capacities;
+import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.ReferenceSnapshot.Permission;
+import com.rakestone.engine.api.Topology;
+import com.rakestone.protocol.sbe.LogonEntryEncoder;
+import com.rakestone.protocol.sbe.LogoutReason;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What clients learn about an ended trading day. */
+class EndedDayLogonTest {
+    private static final Topology TOPOLOGY = EngineFixture.createTopology(Capacities.DEFAULTS);
+    private static final int NEXT_DAY = 20270111;
+    private static final long TOKEN = 77;
+
+    @ParameterizedTest
+    @CsvSource({"3, true, true", "4, true, false", "4, false, true"})
+    void supersededInstanceGetsNoEventOfItsDayFromVersion4(int version, boolean hasSuccessor, boolean expectsAcceptance) {
+        EngineFixture group = new EngineFixture(TOPOLOGY, version);
+        if (hasSuccessor) {
+            group.applyEntry(group.prepareLogon(1).instanceId(9));
+        }
+        group.openOrder(buy(1, 10, 20));
+        closeDay(group);
+        group.applyCommand(new Command.OpenDay(NEXT_DAY));
+
+        group.applyEntry(group.prepareLogon(1).instanceNumber(1).tradingDay(FIRST_DAY).connectionToken(TOKEN));
+
+        assertThat(isAccepted(group)).isEqualTo(expectsAcceptance);
+        assertThat(group.output.logouts.contains(new RecordingOutput.Logout(TOKEN, LogoutReason.SESSION_SUPERSEDED)))
+                .isEqualTo(!expectsAcceptance);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, false, false", "4, false, true", "4, true, false"})
+    void newGroupHasNoExecutionOfAnEarlierDayFromVersion4(int version, boolean hasEndedDay, boolean expectsAcceptance) {
+        EngineFixture group = new EngineFixture(TOPOLOGY, version);
+        group.openOrder(buy(1, 10, 20));
+        if (hasEndedDay) {
+            closeDay(group);
+            group.applyCommand(new Command.OpenDay(NEXT_DAY));
+        }
+        LogonEntryEncoder logon = group.prepareLogon(1).tradingDay(FIRST_DAY - 1).connectionToken(TOKEN);
+        logon.flags().observer(true).executionHistory(true);
+
+        group.applyEntry(logon);
+
+        assertThat(isAccepted(group)).isEqualTo(expectsAcceptance);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, true", "4, false"})
+    void strategyThatLostAnAccountIsListedUntilTheNextDay(int version, boolean listsEveryStrategy) {
+        EngineFixture group = new EngineFixture(TOPOLOGY, version);
+        List<Topology.Strategy> strategies = List.of(new Topology.Strategy(1, List.of("OTHER")), TOPOLOGY.strategies().get(1));
+        closeDay(group);
+
+        group.applyCommand(new Command.ApplyTopology(new Topology(
+                TOPOLOGY.rulesVersion(), TOPOLOGY.capacities(), TOPOLOGY.sessions(), TOPOLOGY.routes(), strategies, TOPOLOGY.sharing())));
+
+        assertThat(mayHaveLostAccount(group, 1)).isTrue();
+        assertThat(mayHaveLostAccount(group, 2)).isEqualTo(listsEveryStrategy);
+        group.applyCommand(new Command.OpenDay(NEXT_DAY));
+        assertThat(mayHaveLostAccount(group, 1)).isEqualTo(listsEveryStrategy);
+    }
+
+    private static boolean mayHaveLostAccount(EngineFixture group, int strategyId) {
+        return group.engine.copyReferenceData().permissions().contains(new Permission(strategyId, ""));
+    }
+
+    private static boolean isAccepted(EngineFixture group) {
+        return group.output.logons.stream().anyMatch(logon -> logon.connectionToken() == TOKEN);
+    }
+
+    private static void closeDay(EngineFixture group) {
+        group.applyCommand(new Command.CloseDay());
+        IntStream.rangeClosed(1, 4).forEach(venueId -> group.getVenue(venueId).confirmRequests());
+    }
+}
