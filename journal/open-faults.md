@@ -18,7 +18,6 @@ With no idle CPU time, orders waited up to 1,767 ms just after all three replica
 These came from the last check's review:
 
 - `config apply` can give a group a share of 0 of a strategy's limit without a warning, as with a rate of 1 and two groups. That group then denies the strategy's orders.
-- A Java client with decreasing IDs neither sheds nor applies the send window's back-pressure.
 - In the test venue, `FixMarket.advanceTime` can take a request that `fromApp` has just queued, so a crash can leave a file store with the number of an unrecorded request.
 - On a broken path to a FIX venue, orders waited 3,342 ms without a `SESSION_DOWN` denial, because the adapter's timeout is 3 s.
 - `tools/multi-host-namespaces --promise-check` needs `--load-hosts 192.0.2.5`.
@@ -49,7 +48,6 @@ See [tls.md](tls.md#latency-and-failover).
 See [retries.md](retries.md#slow-lookups) and [overload.md](overload.md).
 
 - While the lookup of a replace's ID waits for the disk, so do the strategy's replaces of older orders, without a limit.
-- By reading, a shed order's cancel with a non-consecutive ID can overtake its run in the gateway's backlog, which knows only the run's last ID. If the strategy then crashes before the run is journaled, its next instance can resend that order.
 - A shed ID has no fingerprint. An order that reuses it with other fields gets the denial, not `ID_CONFLICT`.
 - For a client of 0.2.0, a sudden and constant network delay counts as age for only 0.1 s, because it looks like a suspension.
 

@@ -3,7 +3,15 @@
 from unittest import mock
 
 from fake_replica import TRADING_DAY
-from rakestone import ClientOptions, ClientTerminatedError, OrderCache, PositionCheckpoint, ResumePoint, TerminationReason, _wire
+from rakestone import (
+    ClientOptions,
+    ClientTerminatedError,
+    OrderCache,
+    PositionCheckpoint,
+    ResumePoint,
+    TerminationReason,
+    _wire,
+)
 from rakestone._wire import LogonFlags, MessageType
 from session_fixture import SessionTestCase
 

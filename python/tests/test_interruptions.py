@@ -64,7 +64,9 @@ class UnreadEventsTest(unittest.IsolatedAsyncioTestCase):
         self.primary = FakeReplica()
         self.primary.epoch = 3
         self.addCleanup(self.primary.close)
-        configuration = ClientConfiguration(Key.parse(KEY_TEXT), ["A"], {"ALPHA": Route(1, 1)}, {1: [self.primary.address]})
+        configuration = ClientConfiguration(
+            Key.parse(KEY_TEXT), ["A"], {"ALPHA": Route(1, 1)}, {1: [self.primary.address]}
+        )
         self.client = AsyncGatewayClient(configuration, options)
         self.addAsyncCleanup(self.client.close, 0)
         await self.wait_until(lambda: self.primary.logons)

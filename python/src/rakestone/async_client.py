@@ -26,7 +26,7 @@ class AsyncGatewayClient(BaseClient):
     The requests of one pass of the loop leave together, in the next pass.
     """
 
-    _event_queue_type = deque
+    _event_queue_type = deque[Event]
 
     def __init__(self, configuration: ClientConfiguration, options: ClientOptions | None = None) -> None:
         """Create a client on the running loop, without waiting for its logons."""

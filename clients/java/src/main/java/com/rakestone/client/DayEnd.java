@@ -55,7 +55,8 @@ final class DayEnd {
     private void renewActiveLogons(int tradingDay) {
         hasRenewedLogons = true;
         for (int index = 0; index < sessions.length; index++) {
-            if (sessions[index].isDeliveringDay(tradingDay) && sessions[index].getLastSequence() > startSequences[index]) {
+            if (sessions[index].isDeliveringDay(tradingDay)
+                    && sessions[index].getLastSequence() > startSequences[index]) {
                 sessions[index].renewLogon();
                 waitDurationNs = 0;
             }

@@ -484,7 +484,9 @@ public final class GatewayClient implements AutoCloseable {
 
     /** A shed run denies every unused ID in its range, so only consecutive IDs are shed. */
     private boolean canShedId(GroupSession session, long clientOrderId) {
-        return !hasIdGap && clientOrderId == highestSubmittedId + 1 && clientOrderId > session.getHighestClientOrderId();
+        return !hasIdGap
+                && clientOrderId == highestSubmittedId + 1
+                && clientOrderId > session.getHighestClientOrderId();
     }
 
     private void recordId(long clientOrderId) {

@@ -1,6 +1,5 @@
 package com.rakestone.client;
 
-import java.util.function.LongPredicate;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventCodec;
 import com.rakestone.protocol.TradingDays;
@@ -13,6 +12,7 @@ import com.rakestone.protocol.sbe.Role;
 import com.rakestone.transport.TransportContext;
 import com.rakestone.transport.WritePacer;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A strategy's session with one group. It follows the primary, delivers events in sequence and resends requests. */
@@ -292,7 +292,8 @@ final class GroupSession implements AutoCloseable {
             return;
         }
         if (frame.getKind() == InboundFrame.Kind.PERMISSION_NOTICE) {
-            listener.onPermission(route.groupId(), frame.permissionNotice.strategyId(), frame.permissionNotice.account());
+            listener.onPermission(
+                    route.groupId(), frame.permissionNotice.strategyId(), frame.permissionNotice.account());
         } else if (state == State.LOGGING_ON) {
             if (frame.getKind() == InboundFrame.Kind.LOGON_ACCEPTED && frame.logonAccepted.epoch() == logonEpoch) {
                 onLogonAccepted(frame.logonAccepted);

@@ -1,9 +1,8 @@
 package com.rakestone.client;
 
-import com.rakestone.protocol.sbe.PermissionNoticeDecoder;
-import com.rakestone.protocol.sbe.CurrentTradingDayDecoder;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventCodec;
+import com.rakestone.protocol.sbe.CurrentTradingDayDecoder;
 import com.rakestone.protocol.sbe.HaltNoticeDecoder;
 import com.rakestone.protocol.sbe.ImageEndDecoder;
 import com.rakestone.protocol.sbe.ImageOrderDecoder;
@@ -13,6 +12,7 @@ import com.rakestone.protocol.sbe.LimitsNoticeDecoder;
 import com.rakestone.protocol.sbe.LogonAcceptedDecoder;
 import com.rakestone.protocol.sbe.LogoutDecoder;
 import com.rakestone.protocol.sbe.NamedAckEventDecoder;
+import com.rakestone.protocol.sbe.PermissionNoticeDecoder;
 import com.rakestone.protocol.sbe.RiskStatusEndDecoder;
 import com.rakestone.protocol.sbe.RoleAnnouncementDecoder;
 import com.rakestone.protocol.sbe.ScopeLimitNoticeDecoder;
@@ -91,8 +91,10 @@ final class InboundFrame implements FrameHandler {
             case RoleAnnouncementDecoder.TEMPLATE_ID -> wrapBody(announcement, buffer, offset, Kind.ROLE_ANNOUNCEMENT);
             case LogonAcceptedDecoder.TEMPLATE_ID -> wrapBody(logonAccepted, buffer, offset, Kind.LOGON_ACCEPTED);
             case JournalGenerationDecoder.TEMPLATE_ID -> wrapBody(generation, buffer, offset, Kind.JOURNAL_GENERATION);
-            case CurrentTradingDayDecoder.TEMPLATE_ID -> wrapBody(currentTradingDay, buffer, offset, Kind.CURRENT_TRADING_DAY);
-            case PermissionNoticeDecoder.TEMPLATE_ID -> wrapBody(permissionNotice, buffer, offset, Kind.PERMISSION_NOTICE);
+            case CurrentTradingDayDecoder.TEMPLATE_ID ->
+                wrapBody(currentTradingDay, buffer, offset, Kind.CURRENT_TRADING_DAY);
+            case PermissionNoticeDecoder.TEMPLATE_ID ->
+                wrapBody(permissionNotice, buffer, offset, Kind.PERMISSION_NOTICE);
             case SendWindowDecoder.TEMPLATE_ID -> wrapBody(sendWindow, buffer, offset, Kind.SEND_WINDOW);
             case LogoutDecoder.TEMPLATE_ID -> wrapLogout(buffer, offset);
             case ImageOrderDecoder.TEMPLATE_ID -> wrapBody(imageOrder, buffer, offset, Kind.IMAGE_ORDER);

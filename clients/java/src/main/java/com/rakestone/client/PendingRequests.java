@@ -1,22 +1,22 @@
 package com.rakestone.client;
 
-import java.util.Objects;
-import com.rakestone.protocol.sbe.CancelOrderEncoder;
-import com.rakestone.protocol.sbe.ShedRunEncoder;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.function.LongPredicate;
-import org.agrona.collections.LongHashSet;
-import org.agrona.collections.Long2ObjectHashMap;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.LittleEndian;
+import com.rakestone.protocol.sbe.CancelOrderEncoder;
 import com.rakestone.protocol.sbe.NewOrderEncoder;
 import com.rakestone.protocol.sbe.ReplaceOrderEncoder;
+import com.rakestone.protocol.sbe.ShedRunEncoder;
 import com.rakestone.transport.Connection;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.LongPredicate;
 import org.agrona.BitUtil;
 import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongHashSet;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -127,7 +127,9 @@ final class PendingRequests {
             discardedTargetsById.clear();
         }
         LongHashSet keptIds = new LongHashSet();
-        for (long position = skipAnswered(oldestPosition); position < firstNeverSentPosition; position = skipAnswered(position + 1)) {
+        for (long position = skipAnswered(oldestPosition);
+                position < firstNeverSentPosition;
+                position = skipAnswered(position + 1)) {
             keptIds.add(getField(position, 0));
         }
         Set<Long> discardedIds = new LinkedHashSet<>();
@@ -149,7 +151,11 @@ final class PendingRequests {
             }
             keptIds.add(id);
             System.arraycopy(
-                    getFrameBytes(), frameOffset, getFrameBytes(), getSlot(keptEndPosition++) * SLOT_LENGTH, SLOT_LENGTH);
+                    getFrameBytes(),
+                    frameOffset,
+                    getFrameBytes(),
+                    getSlot(keptEndPosition++) * SLOT_LENGTH,
+                    SLOT_LENGTH);
         }
         size -= (int) (endPosition - keptEndPosition);
         endPosition = keptEndPosition;
@@ -158,7 +164,9 @@ final class PendingRequests {
 
     /** Returns {@code targetId}, unless it is the ID of a discarded replace, which the gateway does not know. */
     long resolveTarget(long targetId) {
-        return discardedTargetsById.isEmpty() ? targetId : Objects.requireNonNullElse(discardedTargetsById.get(targetId), targetId);
+        return discardedTargetsById.isEmpty()
+                ? targetId
+                : Objects.requireNonNullElse(discardedTargetsById.get(targetId), targetId);
     }
 
     /** Makes every pending request unsent, for a new logon. */
@@ -212,7 +220,8 @@ final class PendingRequests {
     }
 
     private long getField(long position, int bodyOffset) {
-        return LittleEndian.getLong(getFrameBytes(), getSlot(position) * SLOT_LENGTH + Frame.HEADER_LENGTH + bodyOffset);
+        return LittleEndian.getLong(
+                getFrameBytes(), getSlot(position) * SLOT_LENGTH + Frame.HEADER_LENGTH + bodyOffset);
     }
 
     private void addToIndex(long clientOrderId, long position) {

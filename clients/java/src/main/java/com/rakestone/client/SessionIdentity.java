@@ -1,6 +1,5 @@
 package com.rakestone.client;
 
-import org.jspecify.annotations.Nullable;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.JournalGenerationEncoder;
 import com.rakestone.protocol.sbe.LogonAcceptedDecoder;
@@ -9,6 +8,7 @@ import com.rakestone.protocol.sbe.Role;
 import com.rakestone.transport.Connection;
 import java.time.Duration;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** What a client instance carries from one logon in a group to the next, and the Logon message that states it. */
 final class SessionIdentity {

@@ -23,7 +23,8 @@ class EndedDayLogonTest {
 
     @ParameterizedTest
     @CsvSource({"3, true, true", "4, true, false", "4, false, true"})
-    void supersededInstanceGetsNoEventOfItsDayFromVersion4(int version, boolean hasSuccessor, boolean expectsAcceptance) {
+    void supersededInstanceGetsNoEventOfItsDayFromVersion4(
+            int version, boolean hasSuccessor, boolean expectsAcceptance) {
         EngineFixture group = new EngineFixture(TOPOLOGY, version);
         if (hasSuccessor) {
             group.applyEntry(group.prepareLogon(1).instanceId(9));
@@ -32,7 +33,8 @@ class EndedDayLogonTest {
         closeDay(group);
         group.applyCommand(new Command.OpenDay(NEXT_DAY));
 
-        group.applyEntry(group.prepareLogon(1).instanceNumber(1).tradingDay(FIRST_DAY).connectionToken(TOKEN));
+        group.applyEntry(
+                group.prepareLogon(1).instanceNumber(1).tradingDay(FIRST_DAY).connectionToken(TOKEN));
 
         assertThat(isAccepted(group)).isEqualTo(expectsAcceptance);
         assertThat(group.output.logouts.contains(new RecordingOutput.Logout(TOKEN, LogoutReason.SESSION_SUPERSEDED)))
@@ -48,7 +50,8 @@ class EndedDayLogonTest {
             closeDay(group);
             group.applyCommand(new Command.OpenDay(NEXT_DAY));
         }
-        LogonEntryEncoder logon = group.prepareLogon(1).tradingDay(FIRST_DAY - 1).connectionToken(TOKEN);
+        LogonEntryEncoder logon =
+                group.prepareLogon(1).tradingDay(FIRST_DAY - 1).connectionToken(TOKEN);
         logon.flags().observer(true).executionHistory(true);
 
         group.applyEntry(logon);
@@ -60,11 +63,18 @@ class EndedDayLogonTest {
     @CsvSource({"3, true", "4, false"})
     void strategyThatLostAnAccountIsListedUntilTheNextDay(int version, boolean listsEveryStrategy) {
         EngineFixture group = new EngineFixture(TOPOLOGY, version);
-        List<Topology.Strategy> strategies = List.of(new Topology.Strategy(1, List.of("OTHER")), TOPOLOGY.strategies().get(1));
+        List<Topology.Strategy> strategies = List.of(
+                new Topology.Strategy(1, List.of("OTHER")),
+                TOPOLOGY.strategies().get(1));
         closeDay(group);
 
         group.applyCommand(new Command.ApplyTopology(new Topology(
-                TOPOLOGY.rulesVersion(), TOPOLOGY.capacities(), TOPOLOGY.sessions(), TOPOLOGY.routes(), strategies, TOPOLOGY.sharing())));
+                TOPOLOGY.rulesVersion(),
+                TOPOLOGY.capacities(),
+                TOPOLOGY.sessions(),
+                TOPOLOGY.routes(),
+                strategies,
+                TOPOLOGY.sharing())));
 
         assertThat(mayHaveLostAccount(group, 1)).isTrue();
         assertThat(mayHaveLostAccount(group, 2)).isEqualTo(listsEveryStrategy);

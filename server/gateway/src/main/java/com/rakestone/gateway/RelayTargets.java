@@ -1,10 +1,10 @@
 package com.rakestone.gateway;
 
-import com.rakestone.gateway.strategy.StrategyAcceptor;
 import com.rakestone.config.GroupConfiguration;
 import com.rakestone.gateway.pipeline.EventChannel;
 import com.rakestone.gateway.pipeline.SequencerChannel;
 import com.rakestone.gateway.session.VenueStage;
+import com.rakestone.gateway.strategy.StrategyAcceptor;
 import com.rakestone.protocol.sbe.Role;
 import com.rakestone.replication.Replica;
 import com.rakestone.transport.Principal;

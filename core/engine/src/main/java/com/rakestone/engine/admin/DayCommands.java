@@ -1,6 +1,5 @@
 package com.rakestone.engine.admin;
 
-import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.SessionNotifier;
 import com.rakestone.engine.state.AccountTable;
@@ -9,6 +8,7 @@ import com.rakestone.engine.state.RequestTable;
 import com.rakestone.engine.state.ReviewTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
+import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.engine.strategy.LogonHandler;
 import com.rakestone.engine.table.SlotTable;

@@ -1,8 +1,5 @@
 package com.rakestone.engine.admin;
 
-import java.util.HashSet;
-import java.util.Set;
-import com.rakestone.engine.state.PermissionTable;
 import static com.rakestone.engine.admin.Validation.requireId;
 import static com.rakestone.engine.admin.Validation.requireName;
 
@@ -12,6 +9,7 @@ import com.rakestone.engine.api.EngineOutput;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.GroupTable;
+import com.rakestone.engine.state.PermissionTable;
 import com.rakestone.engine.state.RouteTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
@@ -28,9 +26,11 @@ import com.rakestone.protocol.sbe.StagedSharingDecoder;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Changes who may trade where: sessions, routes, permissions and capacities. */
@@ -148,7 +148,9 @@ final class TopologyCommands {
 
     private void recordLostAccounts(List<Topology.Strategy> strategies) {
         Map<Integer, Set<String>> accountsByStrategy = new HashMap<>();
-        strategies.forEach(strategy -> accountsByStrategy.computeIfAbsent(strategy.strategyId(), id -> new HashSet<>()).addAll(strategy.accounts()));
+        strategies.forEach(strategy -> accountsByStrategy
+                .computeIfAbsent(strategy.strategyId(), id -> new HashSet<>())
+                .addAll(strategy.accounts()));
         state.permissions.forEachRow(row -> {
             int strategyId = state.permissions.getInt(row, PermissionTable.STRATEGY_ID);
             String account = state.accounts.getName(state.permissions.getInt(row, PermissionTable.ACCOUNT_ID));

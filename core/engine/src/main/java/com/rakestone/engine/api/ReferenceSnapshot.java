@@ -65,7 +65,18 @@ public record ReferenceSnapshot(
             long journalGeneration,
             boolean hasStaleKeys,
             int activeVersion) {
-        this(tradingDay, accounts, symbols, sessions, strategyIds, revocations, adminKeys, journalGeneration, hasStaleKeys, activeVersion, List.of());
+        this(
+                tradingDay,
+                accounts,
+                symbols,
+                sessions,
+                strategyIds,
+                revocations,
+                adminKeys,
+                journalGeneration,
+                hasStaleKeys,
+                activeVersion,
+                List.of());
     }
 
     /** Returns the lowest generation of this key that is still valid; 0 if none was revoked. */

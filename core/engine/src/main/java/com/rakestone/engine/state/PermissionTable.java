@@ -1,11 +1,11 @@
 package com.rakestone.engine.state;
 
 import com.rakestone.engine.api.ReferenceSnapshot.Permission;
-import java.util.List;
-import java.util.Comparator;
-import java.util.stream.Stream;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.KeyedTable;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** The set of (strategy ID, account ID) pairs that may trade. */
 public final class PermissionTable extends KeyedTable {

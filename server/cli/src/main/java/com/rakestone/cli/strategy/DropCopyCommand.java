@@ -5,22 +5,13 @@ import com.rakestone.admin.Outcome;
 import com.rakestone.cli.BaseCommand;
 import com.rakestone.cli.ConfigurationOption;
 import com.rakestone.cli.ExitCodes;
-import com.rakestone.client.ClientListener;
 import com.rakestone.client.ClientOptions;
-import com.rakestone.client.ClientTerminatedException;
-import com.rakestone.client.GatewayClient;
 import com.rakestone.client.GroupRoute;
-import com.rakestone.client.ResumePoint;
-import com.rakestone.client.TerminationReason;
+import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.KeyDirectory;
-import com.rakestone.config.StrategyClients;
-import com.rakestone.config.StrategyConfiguration;
-import com.rakestone.protocol.Event;
 import com.rakestone.transport.TransportContext;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -28,9 +19,8 @@ import java.util.TreeSet;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import tools.jackson.databind.node.ObjectNode;
 
-/** {@code rakestone drop-copy}. It observes each strategy that may trade one of the accounts. */
+/** {@code rakestone drop-copy}. */
 @Command(
         name = "drop-copy",
         description = {
@@ -39,6 +29,7 @@ import tools.jackson.databind.node.ObjectNode;
         })
 public final class DropCopyCommand extends BaseCommand {
     private static final long MAX_BLOCK_MS = 20;
+    private static final Duration FILE_CHECK_INTERVAL = Duration.ofSeconds(1);
 
     @Mixin
     final ConfigurationOption configuration = new ConfigurationOption();
@@ -57,114 +48,83 @@ public final class DropCopyCommand extends BaseCommand {
     Duration timeout = Duration.ofSeconds(10);
 
     private long progressTimeNs = System.nanoTime();
+    private long lastEventCount;
+    private long fileCheckTimeNs = System.nanoTime();
+    private long lastModificationTimeMs;
 
     @Override
     public Integer call() {
-        List<Observer> observers = new ArrayList<>();
+        requireTradedAccounts();
+        DropCopyPrinter printer = new DropCopyPrinter(accounts, getOutput(), getErrorOutput());
         TransportContext context = TransportContext.createTcp();
-        try {
-            selectStrategies().forEach(strategy -> observers.add(new Observer(strategy, context)));
-            while (!getOutput().checkError() && (!checkProgress(observers) || isFollowing)) {
+        try (DropCopy dropCopy = new DropCopy(accounts, this::buildOptions, printer, context)) {
+            dropCopy.addStrategies(configuration.get());
+            while (!getOutput().checkError() && !isFinished(dropCopy, printer)) {
+                rereadConfiguration(dropCopy, printer);
                 context.poller().poll();
-                if (observers.stream()
-                                .mapToInt(observer -> observer.client.poll())
-                                .sum()
-                        == 0) {
+                if (dropCopy.poll() == 0) {
                     context.poller().await(MAX_BLOCK_MS);
                 }
             }
         } finally {
-            observers.forEach(observer -> observer.client.close());
             context.poller().close();
+        }
+        StrategyCommand.requireWrittenOutput(getOutput(), Outcome.REFUSED);
+        if (!printer.listOmissions().isEmpty()) {
+            throw new AdminException(
+                    Outcome.REFUSED,
+                    "the output is incomplete; use 'audit export': " + String.join("; ", printer.listOmissions()));
         }
         return ExitCodes.DONE;
     }
 
-    private List<StrategyConfiguration> selectStrategies() {
-        List<StrategyConfiguration> strategies = configuration.get().strategies().stream()
-                .filter(strategy -> !Collections.disjoint(accounts, strategy.accounts()))
-                .toList();
+    private void requireTradedAccounts() {
         for (String account : accounts) {
-            if (strategies.stream().noneMatch(strategy -> strategy.accounts().contains(account))) {
+            if (configuration.get().strategies().stream()
+                    .noneMatch(strategy -> strategy.accounts().contains(account))) {
                 throw new InvalidInputException("no strategy trades --account '" + account + "'");
             }
         }
-        return strategies;
     }
 
-    /** Returns whether every observer has the events up to its logon. */
-    private boolean checkProgress(List<Observer> observers) {
-        Optional<Observer> waiting = observers.stream()
-                .filter(observer -> !observer.client.isReady())
-                .findFirst();
-        if (waiting.isEmpty()) {
+    private ClientOptions.Builder buildOptions(int strategyId, GroupRoute route) {
+        KeyDirectory keys = new KeyDirectory(configuration.get());
+        return ClientOptions.builder(keys.loadKey(keys.getObserverKeyFile(strategyId)), List.of(route))
+                .tls(configuration.get().createTlsClient());
+    }
+
+    /** Only the file has the addresses of a group that the accounts gain. */
+    private void rereadConfiguration(DropCopy dropCopy, DropCopyPrinter printer) {
+        if (!isFollowing || System.nanoTime() - fileCheckTimeNs < FILE_CHECK_INTERVAL.toNanos()) {
+            return;
+        }
+        fileCheckTimeNs = System.nanoTime();
+        long modificationTimeMs = configuration.getFile().toFile().lastModified();
+        if (modificationTimeMs != lastModificationTimeMs) {
+            lastModificationTimeMs = modificationTimeMs;
+            try {
+                dropCopy.addStrategies(ClusterConfiguration.read(configuration.getFile()));
+            } catch (InvalidInputException failure) {
+                printer.printWarning("the changed configuration is ignored: " + failure.getMessage());
+            }
+        }
+    }
+
+    /** A gap ends --follow too, once the retained events are printed. */
+    private boolean isFinished(DropCopy dropCopy, DropCopyPrinter printer) {
+        boolean continues = isFollowing && !printer.hasGap();
+        Optional<String> pendingSource = dropCopy.findPendingSource();
+        if (pendingSource.isEmpty() || dropCopy.getReplayedEventCount() > lastEventCount) {
+            lastEventCount = dropCopy.getReplayedEventCount();
             progressTimeNs = System.nanoTime();
         } else if (System.nanoTime() - progressTimeNs > timeout.toNanos()) {
-            String message = "no primary sent the events of strategy "
-                    + waiting.get().strategy.id() + " (" + waiting.get().client.describeStatus() + ")";
-            if (!isFollowing) {
-                throw new AdminException(Outcome.UNKNOWN, message);
+            printer.listOmissions().forEach(printer::printWarning);
+            if (!continues) {
+                throw new AdminException(Outcome.UNKNOWN, pendingSource.get());
             }
-            getErrorOutput().println("rakestone: " + message);
+            printer.printWarning(pendingSource.get());
             progressTimeNs = System.nanoTime();
         }
-        return waiting.isEmpty();
-    }
-
-    private final class Observer implements ClientListener {
-        final StrategyConfiguration strategy;
-        GatewayClient client;
-
-        private final ClientOptions.Builder options;
-        private final List<GroupRoute> routes;
-        private final TransportContext context;
-        private final boolean hasOnlySelectedAccounts;
-
-        Observer(StrategyConfiguration strategy, TransportContext context) {
-            this.strategy = strategy;
-            this.context = context;
-            hasOnlySelectedAccounts = accounts.containsAll(strategy.accounts());
-            KeyDirectory keys = new KeyDirectory(configuration.get());
-            routes = StrategyClients.buildRoutes(configuration.get(), strategy.id());
-            options = ClientOptions.builder(keys.loadKey(keys.getObserverKeyFile(strategy.id())), routes)
-                    .tls(configuration.get().createTlsClient())
-                    .observer(true)
-                    .replayFromStartOfDay()
-                    .maxPendingRequests(1);
-            client = new GatewayClient(options.build(), this, context);
-        }
-
-        @Override
-        public void onEvent(int groupId, Event event) {
-            progressTimeNs = System.nanoTime();
-            if (!isSelected(event)) {
-                return;
-            }
-            ObjectNode line = StrategyCommand.convertToJson(groupId, event)
-                    .put("strategy", strategy.id())
-                    .put("trading_day", client.getResumePoint(groupId).tradingDay());
-            getOutput().println(line);
-        }
-
-        /** An execution without names may belong to a selected account. */
-        private boolean isSelected(Event event) {
-            if (event.executedOrder != null) {
-                return accounts.contains(event.executedOrder.account());
-            }
-            return event.order == null
-                    ? hasOnlySelectedAccounts || event.executionId != 0
-                    : accounts.contains(event.order.account());
-        }
-
-        @Override
-        public void onTerminated(ClientTerminatedException termination) {
-            if (termination.getReason() != TerminationReason.WRONG_TRADING_DAY) {
-                throw new AdminException(
-                        Outcome.REFUSED, "strategy " + strategy.id() + ": " + termination.getMessage());
-            }
-            routes.forEach(route -> options.resumeFrom(route.groupId(), client.getResumePoint(route.groupId())));
-            options.resumeFrom(termination.getGroupId(), ResumePoint.START_OF_DAY);
-            client = new GatewayClient(options.build(), this, context);
-        }
+        return pendingSource.isEmpty() && !continues;
     }
 }

@@ -63,6 +63,12 @@ abstract class RequestCommand extends StrategyCommand {
         return clientOrderId;
     }
 
+    /** The request may have been acked. */
+    @Override
+    final Outcome getWriteFailureOutcome() {
+        return Outcome.UNKNOWN;
+    }
+
     @Override
     final int runClient() {
         Map<Integer, Integer> checkedDaysByGroupId = checkRequestDay();

@@ -18,8 +18,10 @@ import com.rakestone.config.KeyDirectory;
 import com.rakestone.config.StrategyClients;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.OrderState;
+import com.rakestone.protocol.TradingDays;
 import com.rakestone.protocol.VenueDetails;
 import com.rakestone.transport.Credential;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -62,9 +64,21 @@ abstract class StrategyCommand extends BaseCommand {
     @Override
     public final Integer call() {
         try {
-            return runClient();
+            int exitCode = runClient();
+            requireWrittenOutput(getOutput(), getWriteFailureOutcome());
+            return exitCode;
         } catch (ClientTerminatedException termination) {
             throw new AdminException(Outcome.REFUSED, String.valueOf(termination.getMessage()));
+        }
+    }
+
+    Outcome getWriteFailureOutcome() {
+        return Outcome.REFUSED;
+    }
+
+    static void requireWrittenOutput(PrintWriter output, Outcome failureOutcome) {
+        if (output.checkError()) {
+            throw new AdminException(failureOutcome, "the output is incomplete, because a write to it failed");
         }
     }
 
@@ -121,6 +135,13 @@ abstract class StrategyCommand extends BaseCommand {
             replayEvents(buildOptions(List.of(route)).resumeFrom(route.groupId(), resumePoint), listener, client -> {});
         } catch (ClientTerminatedException termination) {
             requireEndOfDay(termination);
+            if (resolveTradingDay(route, TradingDays.PREVIOUS) != resumePoint.tradingDay()) {
+                throw new AdminException(
+                        Outcome.REFUSED,
+                        "group " + route.groupId()
+                                + " ended a later day during the replay, and no longer retains trading day "
+                                + resumePoint.tradingDay());
+            }
         }
     }
 

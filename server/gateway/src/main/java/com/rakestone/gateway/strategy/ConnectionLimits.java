@@ -24,8 +24,9 @@ final class ConnectionLimits {
     /** Returns whether {@code arrival} may join the sessions of its strategy. It may disconnect one of them. */
     boolean tryAdmitSession(StrategySession arrival, List<StrategySession> strategySessions, int stageSessionCount) {
         Role role = arrival.getRole();
-        List<StrategySession> keySessions =
-                strategySessions.stream().filter(session -> session.getRole() == role).toList();
+        List<StrategySession> keySessions = strategySessions.stream()
+                .filter(session -> session.getRole() == role)
+                .toList();
         int limit = stageSessionCount < MAX_CONNECTIONS_PER_STAGE
                 ? MAX_CONNECTIONS_PER_KEY
                 : RESERVED_CONNECTIONS_PER_KEY + stage.observerPermits.getCount(arrival.getStrategyId());

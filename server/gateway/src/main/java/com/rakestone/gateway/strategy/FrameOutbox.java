@@ -1,8 +1,5 @@
 package com.rakestone.gateway.strategy;
 
-import java.util.function.Consumer;
-import org.agrona.ExpandableArrayBuffer;
-import org.agrona.sbe.MessageEncoderFlyweight;
 import com.rakestone.gateway.pipeline.RecordBacklog;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.ImageOrderEncoder;
@@ -10,8 +7,11 @@ import com.rakestone.protocol.sbe.SendWindowEncoder;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
 import com.rakestone.transport.Connection;
+import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
 
 /**
  * The sending side of a strategy connection. Frames that cannot be read again from the event history wait in a backlog

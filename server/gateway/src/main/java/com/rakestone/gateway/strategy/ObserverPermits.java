@@ -34,7 +34,8 @@ final class ObserverPermits {
 
     /** Does nothing if {@code session} holds no permit. */
     void releasePermit(StrategySession session) {
-        if (getPermits(session.getStrategyId()).removeIf(permit -> permit.holder().equals(session))) {
+        if (getPermits(session.getStrategyId())
+                .removeIf(permit -> permit.holder().equals(session))) {
             totalCount--;
         }
     }

@@ -1,10 +1,8 @@
 package com.rakestone.gateway.strategy;
 
+import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.gateway.pipeline.EventChannel;
-import com.rakestone.transport.Credential;
-import org.jspecify.annotations.Nullable;
-import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.gateway.pipeline.ProgressFlag;
 import com.rakestone.gateway.pipeline.StageChannels;
 import com.rakestone.gateway.pipeline.StrategyChannel;
@@ -14,6 +12,7 @@ import com.rakestone.transport.Acceptor;
 import com.rakestone.transport.BufferSizes;
 import com.rakestone.transport.ClusterSecret;
 import com.rakestone.transport.Connection;
+import com.rakestone.transport.Credential;
 import com.rakestone.transport.CredentialSource;
 import com.rakestone.transport.Principal;
 import com.rakestone.transport.Relay;
@@ -21,6 +20,7 @@ import com.rakestone.transport.TransportContext;
 import java.net.InetSocketAddress;
 import java.util.function.BiConsumer;
 import org.agrona.concurrent.Agent;
+import org.jspecify.annotations.Nullable;
 
 /** Authenticates strategies off the order path, and hands each connection to the stage that owns its strategy. */
 public final class StrategyAcceptor implements Agent, AutoCloseable {

@@ -1,11 +1,11 @@
 package com.rakestone.gateway.strategy;
 
-import com.rakestone.protocol.sbe.CurrentTradingDayEncoder;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.gateway.pipeline.LogoutFrames;
 import com.rakestone.gateway.pipeline.Notification;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.Versions;
+import com.rakestone.protocol.sbe.CurrentTradingDayEncoder;
 import com.rakestone.protocol.sbe.HaltNoticeDecoder;
 import com.rakestone.protocol.sbe.ImageEndDecoder;
 import com.rakestone.protocol.sbe.ImageOrderDecoder;
@@ -322,7 +322,8 @@ final class StrategySession implements FrameHandler, AutoCloseable {
                     request.epoch(),
                     LogoutReason.PROTOCOL_ERROR,
                     "a cache or an observer key needs 'rakestone activate-version 3'");
-        } else if (needsObserverPermit(request) && !stage.observerPermits.tryAcquirePermit(this, request.instanceId())) {
+        } else if (needsObserverPermit(request)
+                && !stage.observerPermits.tryAcquirePermit(this, request.instanceId())) {
             sendLogout(
                     request.epoch(), LogoutReason.PROTOCOL_ERROR, stage.observerPermits.describeUsage(getStrategyId()));
         } else if (!stage.logonOrder.tryRecordLogon(getStrategyId(), connectionNumber, request)) {
@@ -334,7 +335,8 @@ final class StrategySession implements FrameHandler, AutoCloseable {
                 announceTradingDay();
             } else if (getRole() == Role.OBSERVER) {
                 permissionNotifier = new PermissionNotifier(getStrategyId(), outbox);
-                permissionNotifier.sendNewPermissions(stage.context.referenceData().get().permissions());
+                permissionNotifier.sendNewPermissions(
+                        stage.context.referenceData().get().permissions());
             }
             logonToken = stage.createLogonToken(getStrategyId());
             if (request.flags().stateImage()) {
@@ -357,7 +359,8 @@ final class StrategySession implements FrameHandler, AutoCloseable {
 
     /** A trading client observes only to read its cache's executions of an earlier day. */
     private boolean needsObserverPermit(LogonDecoder request) {
-        return request.flags().observer() && !(getRole() == Role.STRATEGY && request.flags().executionHistory());
+        return request.flags().observer()
+                && !(getRole() == Role.STRATEGY && request.flags().executionHistory());
     }
 
     /** The day precedes the Logon's entry, so a later roll cannot hide a day from the client. */
@@ -387,7 +390,8 @@ final class StrategySession implements FrameHandler, AutoCloseable {
             return;
         }
         if (type == LogonAcceptedDecoder.TEMPLATE_ID && getJournalGeneration() != 0) {
-            outbox.sendMessage(new JournalGenerationEncoder(), message -> message.journalGeneration(getJournalGeneration()));
+            outbox.sendMessage(
+                    new JournalGenerationEncoder(), message -> message.journalGeneration(getJournalGeneration()));
         }
         outbox.sendFrame(buffer, frameOffset);
         if (type == LogonAcceptedDecoder.TEMPLATE_ID) {

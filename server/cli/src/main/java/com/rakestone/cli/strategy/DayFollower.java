@@ -1,0 +1,135 @@
+package com.rakestone.cli.strategy;
+
+import com.rakestone.client.ClientListener;
+import com.rakestone.client.ClientOptions;
+import com.rakestone.client.ClientTerminatedException;
+import com.rakestone.client.GatewayClient;
+import com.rakestone.client.ResumePoint;
+import com.rakestone.client.TerminationReason;
+import com.rakestone.protocol.Event;
+import com.rakestone.protocol.TradingDays;
+import com.rakestone.transport.TransportContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Observes one strategy in one group, from the start of the current trading day and through the later ones. It has one
+ * client at a time, so it takes one of the strategy's observer permits.
+ */
+final class DayFollower implements AutoCloseable {
+    /** Receives the events, and learns of those that the group no longer retains. */
+    interface Listener extends ClientListener {
+        /** Events from the end of {@code lastDay} up to the start of {@code retainedDay} may be missing. */
+        void onMissedDays(int lastDay, int retainedDay);
+    }
+
+    private enum Step {
+        FIND_CURRENT_DAY,
+        /** It follows the current day, so that no day with trading can lie between the two unnoticed. */
+        FIND_RETAINED_DAY,
+        READ_DAY
+    }
+
+    private final ClientOptions.Builder options;
+    private final int groupId;
+    private final Listener listener;
+    private final TransportContext context;
+    private GatewayClient client;
+    private Step step = Step.FIND_RETAINED_DAY;
+    private @Nullable ClientTerminatedException termination;
+
+    // Each is 0 until it is known.
+    private int currentDay;
+    private int retainedDay;
+    private int lastReadDay;
+
+    private boolean isReadingMissedDay;
+
+    DayFollower(ClientOptions.Builder options, int groupId, Listener listener, TransportContext context) {
+        this.options = options;
+        this.groupId = groupId;
+        this.listener = listener;
+        this.context = context;
+        client = createClient(TradingDays.PREVIOUS);
+    }
+
+    /** Throws {@link ClientTerminatedException} for any reason but the end of a day. */
+    int poll() {
+        int workCount = client.poll();
+        if (termination != null && termination.getReason() != TerminationReason.WRONG_TRADING_DAY) {
+            throw termination;
+        }
+        if (termination != null || (step != Step.READ_DAY && getTradingDay() > 0)) {
+            advanceStep(Math.max(0, getTradingDay()));
+        }
+        return workCount;
+    }
+
+    /** Returns whether the events of the current day up to the logon have arrived. */
+    boolean isReady() {
+        return step == Step.READ_DAY && !isReadingMissedDay && client.isReady();
+    }
+
+    int getTradingDay() {
+        return client.getResumePoint(groupId).tradingDay();
+    }
+
+    String describeStatus() {
+        return client.describeStatus();
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+
+    private void advanceStep(int tradingDay) {
+        switch (step) {
+            case FIND_CURRENT_DAY -> {
+                currentDay = tradingDay;
+                startStep(Step.FIND_RETAINED_DAY, TradingDays.PREVIOUS);
+            }
+            case FIND_RETAINED_DAY -> {
+                isReadingMissedDay = lastReadDay != 0 && tradingDay != retainedDay && tradingDay != lastReadDay;
+                retainedDay = tradingDay;
+                if (isReadingMissedDay) {
+                    listener.onMissedDays(lastReadDay, retainedDay);
+                }
+                startStep(Step.READ_DAY, isReadingMissedDay ? retainedDay : currentDay);
+            }
+            case READ_DAY -> {
+                lastReadDay = tradingDay;
+                startStep(Step.FIND_CURRENT_DAY, 0);
+            }
+        }
+    }
+
+    private void startStep(Step nextStep, int tradingDay) {
+        client.close();
+        step = nextStep;
+        termination = null;
+        client = createClient(tradingDay);
+    }
+
+    private GatewayClient createClient(int tradingDay) {
+        ClientListener stepListener = new ClientListener() {
+            @Override
+            public void onEvent(int eventGroupId, Event event) {
+                if (step == Step.READ_DAY) {
+                    listener.onEvent(eventGroupId, event);
+                }
+            }
+
+            @Override
+            public void onPermission(int noticeGroupId, int strategyId, String account) {
+                listener.onPermission(noticeGroupId, strategyId, account);
+            }
+
+            @Override
+            public void onTerminated(ClientTerminatedException cause) {
+                termination = cause;
+            }
+        };
+        return new GatewayClient(
+                options.resumeFrom(groupId, new ResumePoint(tradingDay, 0)).build(), stepListener, context);
+    }
+}

@@ -1,0 +1,75 @@
+package com.rakestone.cli.strategy;
+
+import com.rakestone.protocol.Event;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Prints the events of the selected accounts, and records what it cannot print. */
+final class DropCopyPrinter {
+    private final Set<String> accounts;
+    private final PrintWriter output;
+    private final PrintWriter errors;
+    private final Map<Integer, Long> unattributedCountsByStrategy = new TreeMap<>();
+    private final List<String> gaps = new ArrayList<>();
+
+    DropCopyPrinter(Set<String> accounts, PrintWriter output, PrintWriter errors) {
+        this.accounts = accounts;
+        this.output = output;
+        this.errors = errors;
+    }
+
+    /** Returns whether {@code event} was printed. {@code strategyAccounts} are those that its strategy may trade. */
+    boolean printEvent(int strategyId, Set<String> strategyAccounts, int groupId, int tradingDay, Event event) {
+        boolean isSelected;
+        if (event.executedOrder != null) {
+            isSelected = accounts.contains(event.executedOrder.account());
+        } else if (event.order != null) {
+            isSelected = accounts.contains(event.order.account());
+        } else {
+            boolean hasSelectedAccount = strategyAccounts.stream().anyMatch(accounts::contains);
+            isSelected = hasSelectedAccount && accounts.containsAll(strategyAccounts);
+            if (hasSelectedAccount && !isSelected && !event.isOutcome() && event.clientOrderId != 0) {
+                countUnattributedEvent(strategyId, groupId, event);
+            }
+        }
+        if (isSelected) {
+            output.println(StrategyCommand.convertToJson(groupId, event)
+                    .put("strategy", strategyId)
+                    .put("trading_day", tradingDay));
+        }
+        return isSelected;
+    }
+
+    void printWarning(String message) {
+        errors.println("rakestone: " + message);
+    }
+
+    void recordGap(String description) {
+        gaps.add(description);
+    }
+
+    boolean hasGap() {
+        return !gaps.isEmpty();
+    }
+
+    /** Returns an empty list if the output is complete. */
+    List<String> listOmissions() {
+        List<String> omissions = new ArrayList<>(gaps);
+        unattributedCountsByStrategy.forEach((strategyId, count) -> omissions.add(
+                count + " events of strategy " + strategyId + " were omitted, because their account is unknown"));
+        return omissions;
+    }
+
+    private void countUnattributedEvent(int strategyId, int groupId, Event event) {
+        if (unattributedCountsByStrategy.merge(strategyId, 1L, Long::sum) == 1) {
+            printWarning(
+                    "the events of strategy " + strategyId + " whose account is unknown are omitted, such as those of"
+                            + " orders from before version 3; 'audit export' has them. The first is " + event
+                            + " group=" + groupId);
+        }
+    }
+}

@@ -1,0 +1,125 @@
+package com.rakestone.cli.strategy;
+
+import static com.rakestone.cli.strategy.DropCopyFixture.ACCOUNT;
+import static com.rakestone.cli.strategy.DropCopyFixture.CROSSING_PRICE;
+import static com.rakestone.cli.strategy.DropCopyFixture.RESTING_PRICE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rakestone.config.Layout;
+import com.rakestone.engine.api.Command;
+import com.rakestone.protocol.VersionRange;
+import com.rakestone.protocol.Versions;
+import com.rakestone.simulation.cluster.ClusterOptions;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DropCopyTest {
+    private final ClusterOptions options = DropCopyFixture.createOptions();
+
+    @Test
+    void orderKeepsItsEventsWhenAnotherGroupRollsLater() {
+        options.builder.layout(Layout.PER_VENUE);
+        DropCopyFixture fixture = new DropCopyFixture(1, options);
+        fixture.startDropCopy();
+        fixture.closeDay();
+        Command open = new Command.OpenConfirmedDay(fixture.tradingDay + 1);
+
+        fixture.cluster.getOperator().executeCommand(1, open);
+        fixture.submitOrder(1, ACCOUNT, 10, RESTING_PRICE);
+        fixture.cluster.runFor(Duration.ofSeconds(6));
+        fixture.cluster.getOperator().executeCommand(2, open);
+        fixture.awaitDropCopy();
+        fixture.sendRequest(1, (client, id) -> client.cancelOrder("ALPHA", id, 1));
+
+        assertThat(fixture.listOrderEvents()).containsExactly("ACKED 10", "ACCEPTED 0", "ACKED 0", "CANCELED 10");
+        assertThat(fixture.printer.listOmissions()).isEmpty();
+    }
+
+    @Test
+    void strategyThatGainsTheAccountIsObserved() {
+        DropCopyFixture fixture = new DropCopyFixture(1, options);
+        fixture.startDropCopy();
+
+        setAccountsOfSecondStrategy(fixture, "ACCOUNT2", ACCOUNT);
+        fixture.submitOrder(2, ACCOUNT, 7, CROSSING_PRICE);
+        fixture.submitOrder(2, "ACCOUNT2", 9, CROSSING_PRICE);
+        fixture.awaitDropCopy();
+
+        assertThat(listFills(fixture)).containsExactly("FILLED 7");
+    }
+
+    /** Before version 4, a strategy can lose an account while the day is open. */
+    @ParameterizedTest
+    @ValueSource(ints = {Versions.V3, Versions.V4})
+    void strategyThatHasLostTheAccountIsObserved(int version) {
+        options.versions = new VersionRange(Versions.V1, version);
+        options.builder.strategies(DropCopyFixture.createStrategies(List.of("ACCOUNT2", ACCOUNT)));
+        DropCopyFixture fixture = new DropCopyFixture(1, options);
+        fixture.submitOrder(2, ACCOUNT, 7, CROSSING_PRICE);
+        fixture.closeDay();
+        setAccountsOfSecondStrategy(fixture, "ACCOUNT2");
+
+        fixture.startDropCopy();
+
+        assertThat(listFills(fixture)).containsExactly("FILLED 7");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void missedDayWithTradingIsPrintedAndReported(boolean hasMissedDayTraded) {
+        DropCopyFixture fixture = new DropCopyFixture(1, options);
+        fixture.startDropCopy();
+        fixture.submitOrder(1, ACCOUNT, 1, CROSSING_PRICE);
+
+        fixture.isPaused = true;
+        fixture.rollDay();
+        if (hasMissedDayTraded) {
+            fixture.submitOrder(1, ACCOUNT, 2, CROSSING_PRICE);
+        }
+        fixture.rollDay();
+        fixture.submitOrder(1, ACCOUNT, 3, CROSSING_PRICE);
+        fixture.isPaused = false;
+        fixture.awaitDropCopy();
+
+        assertThat(listFills(fixture))
+                .isEqualTo(
+                        hasMissedDayTraded
+                                ? List.of("FILLED 1", "FILLED 2", "FILLED 3")
+                                : List.of("FILLED 1", "FILLED 3"));
+        assertThat(fixture.printer.hasGap()).isEqualTo(hasMissedDayTraded);
+    }
+
+    @Test
+    void eventsFromBeforeVersion3AreOmittedAndReported() {
+        options.versions = new VersionRange(Versions.V1, Versions.V2);
+        DropCopyFixture fixture = new DropCopyFixture(1, options);
+        fixture.submitOrder(1, "ACCOUNT2", 100, CROSSING_PRICE);
+        fixture.cluster.getGroup(1).replicas().forEach(replica -> {
+            replica.installBuild(Versions.SUPPORTED);
+            replica.restart();
+            fixture.cluster.runFor(Duration.ofSeconds(1));
+        });
+        fixture.cluster.getOperator().executeCommand(1, new Command.ActivateVersion(Versions.V3));
+        fixture.submitOrder(1, ACCOUNT, 7, CROSSING_PRICE);
+
+        fixture.startDropCopy();
+
+        assertThat(listFills(fixture)).containsExactly("FILLED 7");
+        assertThat(fixture.printer.listOmissions()).singleElement().asString().startsWith("2 events of strategy 1");
+    }
+
+    private static void setAccountsOfSecondStrategy(DropCopyFixture fixture, String... accounts) {
+        fixture.applyConfiguration(
+                DropCopyFixture.createStrategies(List.of(accounts)),
+                fixture.cluster.getConfiguration().sessions());
+    }
+
+    private static List<String> listFills(DropCopyFixture fixture) {
+        return fixture.listOrderEvents().stream()
+                .filter(line -> line.startsWith("FILLED"))
+                .toList();
+    }
+}
