@@ -4,6 +4,8 @@
 
 **Cause.** The Java client tracked only shed orders, not their replaces. The gateway knows only a run's last ID, so it lets a cancel of another shed ID overtake the run. A cancel-all did not queue the open run.
 
-**Fix.** Every shed ID is tracked. An amendment that cannot be shed is not sent until its target's run is answered, which delays the requests behind it by one round trip. A cancel-all follows the open run. Holding cancels in the gateway was rejected: a run's range also covers working orders, whose cancels must overtake.
+**Fix.** Every shed ID is tracked. A cancel-all follows the open run. In the gateway, a cancel does not overtake if it names an ID from the first one that the client skipped up to the end of an unjournaled run. The run's own range would be too wide: it also covers working orders, whose cancels must overtake.
 
-**Test.** `ShedOrderingTest`.
+**Failed attempt.** The client held such a cancel until the run was answered. That also held the cancels behind it, and simulator seed 2 failed with `SLOW_CANCEL`.
+
+**Test.** `ShedOrderingTest` and `ShedRunOrderTest`.

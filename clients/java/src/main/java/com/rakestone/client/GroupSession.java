@@ -12,7 +12,6 @@ import com.rakestone.protocol.sbe.Role;
 import com.rakestone.transport.TransportContext;
 import com.rakestone.transport.WritePacer;
 import java.util.List;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A strategy's session with one group. It follows the primary, delivers events in sequence and resends requests. */
@@ -39,7 +38,6 @@ final class GroupSession implements AutoCloseable {
     private final SessionIdentity identity;
     private final PendingRequests pendingRequests;
     private final LoadShedder shedder;
-    private final LongPredicate unansweredShedIdFilter;
     private final WritePacer writePacer;
     private final @Nullable GroupCache cache;
     private final @Nullable ObservedOrders observed;
@@ -64,7 +62,6 @@ final class GroupSession implements AutoCloseable {
                 new SessionIdentity(options, route.groupId(), context.random().nextLong(1, Long.MAX_VALUE));
         pendingRequests = new PendingRequests(options.maxPendingRequests());
         shedder = new LoadShedder(pendingRequests);
-        unansweredShedIdFilter = shedder::isUnansweredShedId;
         writePacer = new WritePacer(context.clock());
         cache = options.cache()
                 .map(orderCache -> orderCache.addGroup(route, identity))
@@ -97,7 +94,7 @@ final class GroupSession implements AutoCloseable {
     /** Sends what the sockets accept, and returns the number of writes. */
     int flush(long nowNs) {
         if (state == State.READY && logonLink != null) {
-            int requestCount = pendingRequests.sendFrames(logonLink.getConnection(), unansweredShedIdFilter);
+            int requestCount = pendingRequests.sendFrames(logonLink.getConnection());
             if (requestCount > 0) {
                 writePacer.onRequests(requestCount);
                 writePacer.onWrite(nowNs);
@@ -134,7 +131,7 @@ final class GroupSession implements AutoCloseable {
     }
 
     List<Long> discardUnsentOrders() {
-        List<Long> discardedIds = pendingRequests.discardUnsentOrders(unansweredShedIdFilter);
+        List<Long> discardedIds = pendingRequests.discardUnsentOrders(shedder::isUnansweredShedId);
         if (cache != null) {
             discardedIds.forEach(cache.orders::discardRequest);
         }

@@ -5,7 +5,6 @@ import com.rakestone.protocol.LittleEndian;
 import com.rakestone.protocol.sbe.CancelOrderEncoder;
 import com.rakestone.protocol.sbe.NewOrderEncoder;
 import com.rakestone.protocol.sbe.ReplaceOrderEncoder;
-import com.rakestone.protocol.sbe.ShedRunEncoder;
 import com.rakestone.transport.Connection;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -52,9 +51,6 @@ final class PendingRequests {
     private long firstNeverSentPosition;
     private long endPosition;
     private int size;
-
-    /** The ID of the last ShedRun that the current logon has sent. */
-    private long lastSentRunId;
 
     PendingRequests(int maxRequestCount) {
         this.maxRequestCount = maxRequestCount;
@@ -172,7 +168,6 @@ final class PendingRequests {
     /** Makes every pending request unsent, for a new logon. */
     void rewindSendPosition() {
         sendPosition = oldestPosition;
-        lastSentRunId = 0;
     }
 
     /** Counts each request as a new order without instructions. */
@@ -184,35 +179,20 @@ final class PendingRequests {
         return sendPosition < endPosition;
     }
 
-    /**
-     * Appends unsent requests, in order, until the connection's send buffer is full. Returns their number. It also stops
-     * at an amendment of a shed request whose run is unanswered, because the gateway could journal the amendment first.
-     */
-    int sendFrames(Connection connection, LongPredicate isUnansweredShedId) {
+    /** Appends unsent requests, in order, until the connection's send buffer is full. Returns their number. */
+    int sendFrames(Connection connection) {
         int requestCount = 0;
         sendPosition = skipAnswered(Math.max(sendPosition, oldestPosition));
         while (sendPosition < endPosition) {
             int frameOffset = getSlot(sendPosition) * SLOT_LENGTH;
-            if ((lastSentRunId != 0 && amendsShedRequest(sendPosition, isUnansweredShedId))
-                    || !connection.offerFrames(frames, frameOffset, Frame.getFrameLength(frames, frameOffset))) {
+            if (!connection.offerFrames(frames, frameOffset, Frame.getFrameLength(frames, frameOffset))) {
                 break;
-            }
-            if (getType(sendPosition) == ShedRunEncoder.TEMPLATE_ID) {
-                lastSentRunId = getField(sendPosition, 0);
             }
             firstNeverSentPosition = Math.max(firstNeverSentPosition, sendPosition + 1);
             sendPosition = skipAnswered(sendPosition + 1);
             requestCount++;
         }
         return requestCount;
-    }
-
-    private boolean amendsShedRequest(long position, LongPredicate isUnansweredShedId) {
-        int type = getType(position);
-        long targetId = getField(position, TARGET_OFFSET);
-        return (type == CancelOrderEncoder.TEMPLATE_ID || type == ReplaceOrderEncoder.TEMPLATE_ID)
-                && targetId <= lastSentRunId
-                && isUnansweredShedId.test(targetId);
     }
 
     private int getType(long position) {

@@ -48,20 +48,14 @@ class ShedOrderingTest {
     }
 
     @Test
-    void cancelThatCannotBeShedWaitsForTheAnswerToItsOrder() {
+    void cancelThatCannotBeShedFollowsTheRunOfTheReplaceThatItNames() {
         shedTwoOrders();
-        client.submitOrder(order.setClientOrderId(44));
-        client.cancelOrder("ALPHA", 50, 43);
+        client.replaceOrder("ALPHA", 44, 43, 2, 1);
+
+        client.cancelOrder("ALPHA", 50, 44);
         fixture.exchangeFrames();
-        assertThat(primary.takeRequests()).containsExactly("SHED_RUN 44");
 
-        FakeReplica successor = fixture.electPrimary(1, 4, 0);
-        assertThat(successor.takeRequests()).endsWith("SHED_RUN 42", "SHED_RUN 44");
-        successor.sendEvent(1, EventType.DENIED, 42);
-        successor.sendEvent(2, EventType.DENIED, 44);
-        fixture.advanceTime(1, Duration.ofMillis(20));
-
-        assertThat(successor.takeRequests()).containsExactly("CANCEL 50 of 43");
+        assertThat(primary.takeRequests()).containsExactly("SHED_RUN 44", "CANCEL 50 of 44");
     }
 
     @Test

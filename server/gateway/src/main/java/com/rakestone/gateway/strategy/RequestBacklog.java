@@ -38,6 +38,7 @@ final class RequestBacklog {
     private static final int MAX_UNORDERED_ID_COUNT = 131_072;
 
     private final BlockPool pool;
+    private final QueuedShedIds shedIds;
     private final Request request = new Request();
 
     /** The cursor for cancels has passed these blocks. */
@@ -55,7 +56,8 @@ final class RequestBacklog {
     private int orderedIdCount;
     private @Nullable Long2LongCounterMap unorderedIds;
 
-    RequestBacklog(BlockPool pool) {
+    RequestBacklog(BlockPool pool, QueuedShedIds shedIds) {
+        this.shedIds = shedIds;
         this.pool = pool;
     }
 
@@ -158,9 +160,12 @@ final class RequestBacklog {
     }
 
     private boolean mayOvertake(UnsafeBuffer block, int offset) {
-        return block.getShort(offset + TYPE) == CancelOrderDecoder.TEMPLATE_ID
-                && countMatches(block.getLong(offset + BODY + CancelOrderDecoder.origClientOrderIdEncodingOffset()))
-                        == 0
+        if (block.getShort(offset + TYPE) != CancelOrderDecoder.TEMPLATE_ID) {
+            return false;
+        }
+        long targetId = block.getLong(offset + BODY + CancelOrderDecoder.origClientOrderIdEncodingOffset());
+        return countMatches(targetId) == 0
+                && !shedIds.containsId(targetId)
                 && (block.getInt(offset + FLAGS) == HAS_HIGHEST_ID || countMatches(block.getLong(offset + BODY)) == 1);
     }
 

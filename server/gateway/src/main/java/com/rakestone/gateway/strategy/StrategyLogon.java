@@ -24,6 +24,7 @@ final class StrategyLogon implements RetryFilter.Journal {
     private final WritePacer writePacer;
     private final AdmissionWindow window;
     private final RequestBacklog backlog;
+    private final QueuedShedIds shedIds = new QueuedShedIds();
     private final Predicate<Request> backlogConsumer;
     private final Predicate<Request> cancelConsumer;
     private long tickCount;
@@ -52,7 +53,7 @@ final class StrategyLogon implements RetryFilter.Journal {
         retryFilter = new RetryFilter(stage, scope, this, retryResponder);
         highestId = accepted.highestClientOrderId();
         window = new AdmissionWindow(stage, scope);
-        backlog = new RequestBacklog(stage.backlogPool);
+        backlog = new RequestBacklog(stage.backlogPool, shedIds);
         backlogConsumer = retryFilter::offerRequest;
         cancelConsumer = retryFilter::offerOvertakingCancel;
     }
@@ -81,6 +82,7 @@ final class StrategyLogon implements RetryFilter.Journal {
     /** Returns false if this strategy must wait. Its later requests stay in the socket, in order. */
     boolean offerRequest(Request request, boolean mayBypassBacklog) {
         request.hasHighestId = request.getClientOrderId() > highestId;
+        shedIds.onRequestOffered(request, highestId);
         if (!(mayBypassBacklog && backlog.isEmpty() && retryFilter.offerRequest(request))
                 && !backlog.tryAppendRequest(request)) {
             if (backlog.isLarge()) {
@@ -132,6 +134,9 @@ final class StrategyLogon implements RetryFilter.Journal {
 
     @Override
     public void appendRequest(Request request) {
+        if (request.isShedRun()) {
+            shedIds.onRunJournaled(request.getClientOrderId());
+        }
         window.appendRequest(request);
         writePacer.onRequests(1);
     }
