@@ -121,6 +121,7 @@ final class EntryDispatcher implements RequestProcessor {
         heldRequests = new HeldRequests(
                 services.state().group,
                 services.state().strategies,
+                services.state().positions,
                 services.state().heldRequests,
                 services.bulkCancels(),
                 frame -> dispatchValidEntry(frame, 0));

@@ -42,9 +42,23 @@ class BulkCancelTest {
         venue.confirmRequests();
         assertAcked(fixture.cancelAll(1, 20_000));
 
-        assertAcked(fixture.submitOrder(sell(20_001, 1, 20)));
+        assertAcked(fixture.submitOrder(buy(20_001, 1, 20)));
 
         assertThat(venue.queue.getUnansweredCount()).isEqualTo(CANCELS_PER_STEP + 1);
+        assertThat(finishCancels(Reason.CANCEL_ALL)).hasSize(ORDER_COUNT).doesNotContain(20_001L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 4096", "4, 10000"})
+    void orderOnTheOtherSideFollowsEveryCancelFromVersion4(int version, int expectedIndex) {
+        restartWithVersion(version);
+        venue.confirmRequests();
+        fixture.cancelAll(1, 20_000);
+
+        fixture.applyEntry(fixture.prepareOrder(sell(20_001, 1, 20)));
+        fixture.finishPendingWork();
+
+        assertThat(venue.listRequests().get(expectedIndex).orderId()).isEqualTo(20_001);
         assertThat(finishCancels(Reason.CANCEL_ALL)).hasSize(ORDER_COUNT).doesNotContain(20_001L);
     }
 
@@ -53,12 +67,12 @@ class BulkCancelTest {
         venue.confirmRequests();
         fixture.cancelAll(1, 20_000);
         venue.confirmRequests();
-        assertAcked(fixture.submitOrder(sell(20_001, 1, 20)));
+        assertAcked(fixture.submitOrder(buy(20_001, 1, 20)));
         fixture.advanceTime(1);
         Engine restored = restoreSnapshot();
 
         fixture.cancelAll(1, 20_002);
-        assertAcked(fixture.submitOrder(sell(20_003, 1, 20)));
+        assertAcked(fixture.submitOrder(buy(20_003, 1, 20)));
 
         assertThat(finishCancels(Reason.CANCEL_ALL)).contains(20_001L).doesNotContain(20_003L);
         assertThat(fixture.engine.getSummary().openOrderCount()).isEqualTo(1);

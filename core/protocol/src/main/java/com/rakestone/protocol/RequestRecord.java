@@ -57,7 +57,7 @@ public final class RequestRecord {
         }
     }
 
-    /** The words there are valid only if {@link OrderTerms#hasInstructions} holds, in a NEW request or a sequenced REPLACE. */
+    /** The words there are valid only if {@link OrderTerms#hasInstructions} holds, in a NEW request or a sequenced amendment. */
     public static int getInstructionsOffset(long[] words, int offset) {
         return words.length / 2 + offset;
     }

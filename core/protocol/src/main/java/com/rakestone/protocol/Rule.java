@@ -145,6 +145,14 @@ public enum Rule {
     ORDER_STATE_CHECKS(Versions.V4),
     /** A detached session's orders count as unconfirmed after a kill, and follow a rise of a band or a valuation. */
     DETACHED_ORDER_TRACKING(Versions.V4),
+    /** A cancel finds the version of its order that works at the venue, also after a lost confirmation of a replace. */
+    UNCONFIRMED_ORDER_VERSIONS(Versions.V4),
+    /** A detach also ends the requests behind a confirmed close, and DAY_CLOSED is not sent in a reopened day. */
+    DAY_CLOSE_COMPLETION(Versions.V4),
+    /** A new order waits for its strategy's unfinished bulk cancel if it could trade with one of those orders. */
+    CROSSING_ORDER_AWAITS_BULK_CANCEL(Versions.V4),
+    /** With a spare session, self-trade prevention also counts the orders that cannot rest. */
+    IMMEDIATE_ORDERS_IN_OWN_BOOKS(Versions.V4),
 
     // Version 4: FIX sessions.
 

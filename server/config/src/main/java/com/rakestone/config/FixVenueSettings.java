@@ -26,7 +26,7 @@ import java.util.stream.Stream;
  * @param probeIntervalMs how often a replica without a logon opens and closes a TCP connection; 0 for never
  * @param headerTags constant {@code TAG=VALUE} fields of every message
  * @param logonTags constant fields of a Logon
- * @param orderTags constant fields of a new order and a replace
+ * @param orderTags constant fields of a new order and a replace; a cancel gets those that FIX defines for it
  * @param traderTag the FIX tag that carries an order's trader tag; 0 omits it, as for the next two
  * @param symbols {@code NAME=VENUE_NAME} for each symbol that the venue names differently
  * @param tls independent of the cluster's own setting, because the link leaves the firm's network

@@ -26,17 +26,24 @@ public final class DetachedOrderTable extends KeyedTable {
     /** A venue break has told the operator that the venue refused or ignored this order's cancel. */
     public static final Column IS_REPORTED = LAYOUT.addFlag("is_reported");
 
+    /** From version 4: the order ID, if the order has several rows; otherwise 0. */
+    public static final Column ORDER_ID = LAYOUT.addLong("order_id");
+
+    /** The venue has shown that the order of this row has ended, under all its IDs. */
+    public static final Column HAS_ORDER_ENDED = LAYOUT.addFlag("has_order_ended");
+
     DetachedOrderTable() {
         super(LAYOUT, 0);
     }
 
-    public void addOrder(OrderTable orders, int order, int tradingDay, long clientOrderId) {
+    public int addOrder(OrderTable orders, int order, int tradingDay, long clientOrderId) {
         int row = findOrInsertRow(orders.getInt(order, OrderTable.STRATEGY_ID), computeKey(tradingDay, clientOrderId));
         set(row, SESSION_ID, orders.get(order, OrderTable.SESSION_ID));
         set(row, TRADING_DAY, tradingDay);
         set(row, ACCOUNT_ID, orders.get(order, OrderTable.ACCOUNT_ID));
         set(row, QUANTITY, orders.get(order, OrderTable.QUANTITY));
         set(row, ATTRIBUTES, orders.get(order, OrderTable.ATTRIBUTES));
+        return row;
     }
 
     /** Adds an order that the venue reports as open after its end. The caller sets its terms. */

@@ -6,6 +6,7 @@ import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.KeyedTable;
 import com.rakestone.engine.table.RowLayout;
 import com.rakestone.protocol.OrderTerms;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.sbe.HaltScope;
 import com.rakestone.protocol.sbe.TimeInForce;
@@ -13,7 +14,8 @@ import java.util.BitSet;
 
 /**
  * The best prices of the accounts that prevent self-trades, for each symbol, venue and side. An order counts at the most
- * aggressive price of its versions. One that cannot rest does not count, because its venue ends it before the session's next request.
+ * aggressive price of its versions. One that cannot rest does not count, because its venue ends it before the session's next request,
+ * unless a spare session can overtake it.
  */
 public final class OwnBooks {
     /** The lowest price of more pending replaces than this is not searched for after each answer, so it can stay too low. */
@@ -90,7 +92,7 @@ public final class OwnBooks {
 
     private long computePriority(int order) {
         long attributes = OrderTerms.removeInstructionsFlag(orders.getAttributes(order));
-        if (OrderTerms.getTimeInForceCode(attributes) != TimeInForce.DAY.value()) {
+        if (OrderTerms.getTimeInForceCode(attributes) != TimeInForce.DAY.value() && !canBeOvertaken(order)) {
             return 0;
         }
         if (!OrderTerms.isSell(attributes)) {
@@ -105,6 +107,13 @@ public final class OwnBooks {
         }
         long price = orders.get(order, OrderTable.PRICE);
         return pendingCount == 0 ? -price : -Math.min(price, pending.findMinPrice(order));
+    }
+
+    private boolean canBeOvertaken(int order) {
+        int sessionId = orders.getInt(order, OrderTable.SESSION_ID);
+        return (state.sessions.isSet(sessionId, SessionTable.SPARE_SESSION_ID)
+                        || state.sessions.isSet(sessionId, SessionTable.MAIN_SESSION_ID))
+                && state.group.isActive(Rule.IMMEDIATE_ORDERS_IN_OWN_BOOKS);
     }
 
     /** A priority of 0 removes the order. */

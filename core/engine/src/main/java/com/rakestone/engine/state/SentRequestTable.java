@@ -3,6 +3,7 @@ package com.rakestone.engine.state;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.KeyedTable;
 import com.rakestone.engine.table.RowLayout;
+import com.rakestone.protocol.Rule;
 
 /**
  * Finds the unanswered requests that have a slot by what their answers name: a replace by its own ID, and a new order or
@@ -29,7 +30,7 @@ public final class SentRequestTable extends KeyedTable {
     public static final Column IS_PRESUMED_LOST = LAYOUT.addFlag("is_presumed_lost");
     /** The cancel followed a replace that was unanswered. */
     public static final Column FOLLOWS_REPLACE = LAYOUT.addFlag("follows_replace");
-    /** The venue has rejected the cancel's last slot. */
+    /** The venue has rejected the cancel's last slot. For a replace: it has no open order with that ID. */
     public static final Column IS_REFUSED = LAYOUT.addFlag("is_refused");
     /** The cancel's latest reject suggested that the order has ended. */
     public static final Column HAS_END_CLAIM = LAYOUT.addFlag("has_end_claim");
@@ -46,12 +47,14 @@ public final class SentRequestTable extends KeyedTable {
     /** The version of the order that a replace, or the last slot of a cancel, names. */
     public static final Column PREVIOUS_ID = LAYOUT.addLong("previous_id");
 
+    private final GroupTable group;
     private final OrderTable orders;
     private final RequestTable requests;
     private final ReplaceChainTable aliases;
 
-    SentRequestTable(OrderTable orders, RequestTable requests, ReplaceChainTable aliases) {
+    SentRequestTable(OrderTable orders, RequestTable requests, ReplaceChainTable aliases, GroupTable group) {
         super(LAYOUT, 0);
+        this.group = group;
         this.orders = orders;
         this.requests = requests;
         this.aliases = aliases;
@@ -82,7 +85,12 @@ public final class SentRequestTable extends KeyedTable {
         if (getKind(row) == RequestTable.REPLACE) {
             int latestRow = findRow(getOwner(order, LATEST_REPLACE), getOrderId(order));
             if (latestRow != NO_ROW && get(latestRow, PREVIOUS_ID) == get(row, KEY)) {
-                deleteRow(latestRow);
+                if (findReplace(order, get(row, PREVIOUS_ID)) != NO_ROW
+                        && group.isActive(Rule.UNCONFIRMED_ORDER_VERSIONS)) {
+                    set(latestRow, PREVIOUS_ID, get(row, PREVIOUS_ID));
+                } else {
+                    deleteRow(latestRow);
+                }
             }
         }
         deleteRow(row);
@@ -139,6 +147,19 @@ public final class SentRequestTable extends KeyedTable {
     public long findLatestId(int order) {
         int row = findLatestReplace(order);
         while (isSet(row, IS_PRESUMED_LOST)) {
+            row = findReplace(order, get(row, PREVIOUS_ID));
+        }
+        return row == NO_ROW ? orders.getCurrentId(order) : get(row, KEY);
+    }
+
+    /**
+     * Returns the ID that a cancel names after {@code lastId}, if reports may have been lost. It cycles through the
+     * unanswered replaces that may have taken effect, newest first, and the current ID.
+     */
+    public long findNextPossibleId(int order, long lastId) {
+        int lastRow = findReplace(order, lastId);
+        int row = lastRow == NO_ROW ? findLatestReplace(order) : findReplace(order, get(lastRow, PREVIOUS_ID));
+        while (isSet(row, IS_REFUSED)) {
             row = findReplace(order, get(row, PREVIOUS_ID));
         }
         return row == NO_ROW ? orders.getCurrentId(order) : get(row, KEY);

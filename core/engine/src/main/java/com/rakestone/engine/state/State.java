@@ -76,7 +76,7 @@ public final class State {
         replaceChains = new ReplaceChainTable(HeapEstimate.countAliasRows(preallocation));
         replaceChainIndex = new ReplaceChainIndex(replaceChains, orders, strategies, group);
         requests = new RequestTable(HeapEstimate.countRequestRows(preallocation, PREALLOCATED_SESSION_COUNT), sessions);
-        sentRequests = new SentRequestTable(orders, requests, replaceChains);
+        sentRequests = new SentRequestTable(orders, requests, replaceChains, group);
         heldRequests = new HeldRequestTable(strategies);
         shedRanges = new ShedRangeTable(strategies);
         rateWindow = new RateWindowTable(preallocation.maxOrdersPerSecond(), group, accounts, strategies);

@@ -5,15 +5,22 @@ import static com.rakestone.engine.state.GroupTable.BULK_CANCEL_STRATEGY_ID;
 import com.rakestone.engine.order.BulkCancels;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.HeldRequestTable;
+import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.CancelAllEntryDecoder;
+import com.rakestone.protocol.sbe.DeadlineOrderEntryDecoder;
+import com.rakestone.protocol.sbe.NewOrderEntryDecoder;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** Continues the unfinished bulk cancels. In version 2, it keeps each strategy's later requests in order behind its own. */
+/**
+ * Continues the unfinished bulk cancels, and keeps a strategy's later requests in order behind its own: all of them in
+ * version 2, and from version 4 those from the first order that could trade with an order that is still to be canceled.
+ */
 public final class HeldRequests {
     private static final int MAX_RELEASES_PER_STEP = 512;
 
@@ -25,6 +32,7 @@ public final class HeldRequests {
 
     private final GroupTable group;
     private final StrategyTable strategies;
+    private final PositionTable positions;
     private final HeldRequestTable queues;
     private final BulkCancels bulkCancels;
     private final Consumer<DirectBuffer> requestProcessor;
@@ -33,16 +41,20 @@ public final class HeldRequests {
     /** Every request starts with the fields of a cancel-all. */
     private final CancelAllEntryDecoder fields = new CancelAllEntryDecoder();
 
+    private final RequestEntry order = new RequestEntry();
+
     /** {@code requestProcessor} applies the released entry at the start of its buffer. */
     public HeldRequests(
             GroupTable group,
             StrategyTable strategies,
+            PositionTable positions,
             HeldRequestTable queues,
             BulkCancels bulkCancels,
             Consumer<DirectBuffer> requestProcessor) {
         this.requestProcessor = requestProcessor;
         this.group = group;
         this.strategies = strategies;
+        this.positions = positions;
         this.queues = queues;
         this.bulkCancels = bulkCancels;
     }
@@ -52,8 +64,7 @@ public final class HeldRequests {
     }
 
     public boolean mayHoldRequests() {
-        return queues.size() > 0
-                || (group.isSet(GroupTable.BULK_CANCEL_COUNT) && !group.isActive(Rule.CONCURRENT_BULK_CANCEL));
+        return queues.size() > 0 || (group.isSet(GroupTable.BULK_CANCEL_COUNT) && holdsBehindBulkCancels());
     }
 
     /** Returns false, with no effect, if the caller must apply the request. */
@@ -68,6 +79,9 @@ public final class HeldRequests {
         }
         frame.setMemory(0, frame.capacity(), (byte) 0);
         frame.putBytes(0, buffer, frameOffset, Frame.getFrameLength(buffer, frameOffset));
+        if (!queues.hasRequests(strategyId) && group.isActive(Rule.CONCURRENT_BULK_CANCEL) && !mayCrossWorkingOrder()) {
+            return false;
+        }
         queues.appendRequest(strategyId, frame);
         releaseRequests(strategyId, RELEASES_PER_ARRIVAL);
         if (queues.size() > MAX_HELD_COUNT) {
@@ -95,7 +109,24 @@ public final class HeldRequests {
     }
 
     private boolean isBlocked(int strategyId) {
-        return bulkCancels.isPending(strategyId) && !group.isActive(Rule.CONCURRENT_BULK_CANCEL);
+        return bulkCancels.isPending(strategyId) && holdsBehindBulkCancels();
+    }
+
+    private boolean holdsBehindBulkCancels() {
+        return !group.isActive(Rule.CONCURRENT_BULK_CANCEL) || group.isActive(Rule.CROSSING_ORDER_AWAITS_BULK_CANCEL);
+    }
+
+    /** Returns whether {@link #frame} is a new order whose account has working quantity on the other side of its symbol. */
+    private boolean mayCrossWorkingOrder() {
+        int type = Frame.getType(frame, 0);
+        if (type != NewOrderEntryDecoder.TEMPLATE_ID && type != DeadlineOrderEntryDecoder.TEMPLATE_ID) {
+            return false;
+        }
+        order.decodeNewOrder(frame.byteArray(), Frame.HEADER_LENGTH);
+        return order.accountId >= 0
+                && positions.isSet(
+                        positions.findRow(order.accountId, OrderTerms.getSymbolId(order.attributes)),
+                        OrderTerms.isSell(order.attributes) ? PositionTable.WORKING_BUYS : PositionTable.WORKING_SELLS);
     }
 
     private void releaseRequests(int strategyId, int maxCount) {

@@ -30,11 +30,13 @@ final class CancelRejects {
     private final ReportBooking booking;
     private final LostRequests lostRequests;
     private final CancelRetries retries;
+    private final Slots slots;
 
     CancelRejects(EngineServices services, InboundMessage message, ReportBooking booking, Slots slots) {
         this.services = services;
         this.message = message;
         this.booking = booking;
+        this.slots = slots;
         state = services.state();
         orders = state.orders;
         sentRequests = state.sentRequests;
@@ -96,12 +98,31 @@ final class CancelRejects {
         sentRequests.setFlag(cancel, IS_REFUSED, true);
         sentRequests.setFlag(
                 cancel, HAS_END_CLAIM, message.claimsOrderEnd() || message.orderStatus == VenueOrderStatus.REJECTED);
-        if (booking.mayNameWrongVersion(cancel, order)) {
+        if (slots.mayLackReports(booking.getSessionId()) && hasOtherVersion(order, cancel)) {
+            tryNextVersion(order, cancel);
+        } else if (booking.mayNameWrongVersion(cancel, order)) {
             repeatAfterReplaces(cancel);
         } else if (isEndProven(order, isRepeatedClaim)) {
             applyEndAtVenue(order, cancel, isRepeatedClaim);
         } else if (!isEarlierSlotPending(cancel)) {
             applyRefusal(order, cancel);
+        }
+    }
+
+    private boolean hasOtherVersion(int order, int cancel) {
+        long namedId = sentRequests.get(cancel, SentRequestTable.PREVIOUS_ID);
+        return sentRequests.findNextPossibleId(order, namedId) != namedId;
+    }
+
+    /** After a mere refusal, the timer's repetition names the next version. */
+    private void tryNextVersion(int order, int cancel) {
+        sentRequests.setFlag(cancel, HAS_END_CLAIM, false);
+        if (message.claimsOrderEnd()) {
+            int replace = sentRequests.findReplace(order, sentRequests.get(cancel, SentRequestTable.PREVIOUS_ID));
+            if (replace != NO_ROW) {
+                sentRequests.setFlag(replace, IS_REFUSED, true);
+            }
+            retries.repeatCancel(booking.getSessionId(), cancel);
         }
     }
 

@@ -15,8 +15,12 @@ import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OutboundMessage;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.BreakCause;
 import com.rakestone.protocol.sbe.InboundType;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Cancels the deleted orders of a detached sequenced session when its venue returns. The venue does not learn that the
@@ -37,21 +41,24 @@ final class DetachedOrders {
 
     /** Must precede the deletion of the session's orders and requests. */
     void recordOrders(int sessionId) {
-        int tradingDay = state.group.getTradingDay();
         OrderTable orders = state.orders;
         new SessionOrders(services)
-                .finishOrders(
-                        sessionId,
-                        Integer.MAX_VALUE,
-                        order -> rows.addOrder(orders, order, tradingDay, orders.getCurrentId(order)));
+                .finishOrders(sessionId, Integer.MAX_VALUE, order -> recordVersion(order, orders.getCurrentId(order)));
         for (long number = state.requests.findNextNumber(sessionId, 0);
                 number != VenueQueue.NO_REQUEST;
                 number = state.requests.findNextNumber(sessionId, number)) {
             int sentRequest = state.sentRequests.findByNumber(sessionId, number);
             if (state.sentRequests.getKind(sentRequest) == RequestTable.REPLACE) {
                 long replaceId = state.getRequestId(state.sentRequests.getRequest(sentRequest));
-                rows.addOrder(orders, state.sentRequests.getOrder(sentRequest), tradingDay, replaceId);
+                recordVersion(state.sentRequests.getOrder(sentRequest), replaceId);
             }
+        }
+    }
+
+    private void recordVersion(int order, long clientOrderId) {
+        int row = rows.addOrder(state.orders, order, state.group.getTradingDay(), clientOrderId);
+        if (state.orders.getPendingReplaceCount(order) > 0 && state.group.isActive(Rule.UNCONFIRMED_ORDER_VERSIONS)) {
+            rows.set(row, DetachedOrderTable.ORDER_ID, state.orders.get(order, OrderTable.ORDER_ID));
         }
     }
 
@@ -61,6 +68,7 @@ final class DetachedOrders {
 
     /** Sends the due cancels that fit the window of the open session. */
     void sendCancels(int sessionId) {
+        deleteEndedOrders(sessionId);
         int[] dueRows = rows.streamSessionRows(sessionId)
                 .filter(row -> !rows.isSet(row, SLOT))
                 .limit(slots.countFreeSlots(sessionId))
@@ -89,9 +97,37 @@ final class DetachedOrders {
         int row = rows.findOrder(message.strategyId, message.tradingDay, message.clientOrderId);
         boolean isFinished = (message.type == InboundType.CANCELED && !message.hasWorkingQuantity())
                 || (message.type == InboundType.CANCEL_REJECTED && rows.isSet(row, SLOT) && message.provesOrderEnd());
-        if (isFinished && rows.get(row, DetachedOrderTable.SESSION_ID) == sessionId) {
+        if (!isFinished || rows.get(row, DetachedOrderTable.SESSION_ID) != sessionId) {
+            return;
+        }
+        if (rows.isSet(row, DetachedOrderTable.ORDER_ID) && message.hasFinishedStatus()) {
+            rows.setFlag(row, DetachedOrderTable.HAS_ORDER_ENDED, true);
+        } else {
             rows.deleteRow(row);
         }
+    }
+
+    /** A venue may refuse the cancel of an order's other IDs without calling them unknown. */
+    private void deleteEndedOrders(int sessionId) {
+        Set<List<Long>> endedOrders = rows.streamSessionRows(sessionId)
+                .filter(row -> rows.isSet(row, DetachedOrderTable.HAS_ORDER_ENDED))
+                .mapToObj(this::getOrderKey)
+                .collect(Collectors.toSet());
+        if (!endedOrders.isEmpty()) {
+            int[] endedRows = rows.streamSessionRows(sessionId)
+                    .filter(row -> endedOrders.contains(getOrderKey(row)))
+                    .toArray();
+            for (int row : endedRows) {
+                rows.deleteRow(row);
+            }
+        }
+    }
+
+    private List<Long> getOrderKey(int row) {
+        return List.of(
+                rows.get(row, DetachedOrderTable.OWNER),
+                rows.get(row, TRADING_DAY),
+                rows.get(row, DetachedOrderTable.ORDER_ID));
     }
 
     /** Makes every unanswered cancel due again, because the numbering may have restarted since its slot. */
@@ -104,6 +140,7 @@ final class DetachedOrders {
      * permanently, so they also raise a break, which lets the operator release them.
      */
     void expireCancels(int sessionId, long lastSlot) {
+        deleteEndedOrders(sessionId);
         int[] expiredRows = rows.streamSessionRows(sessionId)
                 .filter(row -> rows.isSet(row, SLOT) && rows.get(row, SLOT) <= lastSlot)
                 .toArray();

@@ -130,7 +130,7 @@ public final class SequencedQueue implements OutboundQueue {
             return;
         }
         requests.copyRequest(number, target.getWords(), target.getOffset());
-        if (target.getType() == OutboundMessage.Type.REPLACE) {
+        if (target.getType() == OutboundMessage.Type.REPLACE || target.getType() == OutboundMessage.Type.CANCEL) {
             copyInstructions(request, target.getWords(), target.getOffset());
         }
         if (slots.isSet(row, OutboundSlotTable.IS_RETRY)) {
@@ -141,7 +141,7 @@ public final class SequencedQueue implements OutboundQueue {
         }
     }
 
-    /** A replace restates the whole order, so the venue would drop an instruction that it omits. */
+    /** A replace restates the whole order, so the venue would drop an instruction that it omits. A cancel has the order's header tags. */
     private void copyInstructions(int request, long[] words, int offset) {
         if (OrderTerms.hasInstructions(RequestRecord.getAttributes(words, offset))) {
             state.orders.instructions.copyInstructions(

@@ -4,6 +4,7 @@ import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.OrderLifecycle;
+import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.OutboundSlotTable;
 import com.rakestone.engine.state.RequestTable;
@@ -28,6 +29,7 @@ final class SequencedReports {
     private final CancelRejects cancelRejects;
     private final OrderStateChecks stateChecks;
     private final ReopenedOrders reopenedOrders;
+    private final RestoredReplaces restoredReplaces;
     private final ExecutedOrders executedOrders;
     private final EngineServices services;
     private final State state;
@@ -64,6 +66,7 @@ final class SequencedReports {
         cancelRejects = new CancelRejects(services, message, booking, slots);
         stateChecks = new OrderStateChecks(services, message, booking);
         executedOrders = new ExecutedOrders(state);
+        restoredReplaces = new RestoredReplaces(services);
         reopenedOrders = new ReopenedOrders(services, message, booking);
     }
 
@@ -94,6 +97,8 @@ final class SequencedReports {
         }
         if (order == NO_ROW) {
             detachedOrders.applyReport(sessionId, message);
+            restoredReplaces.applyReport(sessionId, message);
+            checkTradingDay();
         }
         long orderId = orders.get(order, OrderTable.ORDER_ID);
         boolean wasOpen = orders.isSet(order, OrderTable.IS_OPEN);
@@ -386,6 +391,18 @@ final class SequencedReports {
 
     private boolean hasStateChecks() {
         return state.group.isActive(Rule.ORDER_STATE_CHECKS);
+    }
+
+    /** A foreign ClOrdID of 19 digits can be decoded as an order of a day on which this group never traded. */
+    private void checkTradingDay() {
+        if (message.hasOrderState
+                && message.tradingDay < state.group.getTradingDay()
+                && message.tradingDay > state.group.getInt(GroupTable.LAST_UNRECORDED_DAY)
+                && !state.usedDays.containsId(message.tradingDay)) {
+            booking.raiseBreak(
+                    "its ClOrdID " + FixOrderId.format(message.tradingDay, message.strategyId, message.clientOrderId)
+                            + " is of no trading day of this group");
+        }
     }
 
     private boolean isUsedId() {

@@ -3,9 +3,11 @@ package com.rakestone.engine.venue;
 import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.EventPublisher;
+import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.HaltScope;
 import com.rakestone.protocol.sbe.Reason;
@@ -44,10 +46,12 @@ final class SessionOrders {
         return orders.length;
     }
 
-    /** Ends the day of a closing session. The last one tells the strategies. */
+    /** Ends the day of a closing session. The last one tells the strategies, unless the day has been reopened. */
     void finishClosing(int sessionId) {
+        boolean isDayClosing =
+                state.sessions.isSet(sessionId, SessionTable.IS_CLOSING) && !state.group.isSet(GroupTable.IS_DAY_OPEN);
         state.sessions.setFlag(sessionId, SessionTable.IS_CLOSING, false);
-        if (!state.sessions.isAnyClosing()) {
+        if (!state.sessions.isAnyClosing() && (isDayClosing || !state.group.isActive(Rule.DAY_CLOSE_COMPLETION))) {
             EventPublisher events = services.events();
             state.strategies
                     .streamIds()

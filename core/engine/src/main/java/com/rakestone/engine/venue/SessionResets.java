@@ -12,11 +12,13 @@ import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.Column;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.BreakCause;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.SessionResetEntryDecoder;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Ends a session's orders when the venue's answers cannot: after a break, or after a day that closed without the venue.
@@ -54,9 +56,11 @@ public final class SessionResets {
         return sessionIds.length;
     }
 
-    /** Returns the number of the venue's sessions that had not confirmed the end of the day. */
+    /** Returns the number of the venue's sessions that had not confirmed the end of the day, or a cancel behind it. */
     public long detachSessions(int venueId) {
-        int[] sessionIds = findSessions(venueId, IS_CLOSING);
+        int[] sessionIds = state.group.isActive(Rule.DAY_CLOSE_COMPLETION)
+                ? findSessions(venueId, IS_CLOSING, SessionTable.UNANSWERED_COUNT)
+                : findSessions(venueId, IS_CLOSING);
         IntStream.of(sessionIds).forEach(this::detachSession);
         return sessionIds.length;
     }
@@ -156,10 +160,10 @@ public final class SessionResets {
         sessionOrders.finishClosing(sessionId);
     }
 
-    private int[] findSessions(int venueId, Column flag) {
+    private int[] findSessions(int venueId, Column... anyFlag) {
         return sessions.streamIds()
-                .filter(sessionId ->
-                        sessions.get(sessionId, SessionTable.VENUE_ID) == venueId && sessions.isSet(sessionId, flag))
+                .filter(sessionId -> sessions.get(sessionId, SessionTable.VENUE_ID) == venueId
+                        && Stream.of(anyFlag).anyMatch(flag -> sessions.isSet(sessionId, flag)))
                 .toArray();
     }
 }

@@ -170,6 +170,12 @@ final class Slots {
         return layers.get(sessionId, NEXT_SLOT) - layers.get(sessionId, CONFIRMED_SLOT) - 1;
     }
 
+    /** Returns whether an unanswered replace may have taken effect, although the venue has answered a later request. */
+    boolean mayLackReports(int sessionId) {
+        return state.sessions.isSet(sessionId, SessionTable.HAS_BREAK)
+                && state.group.isActive(Rule.UNCONFIRMED_ORDER_VERSIONS);
+    }
+
     /** New requests can keep a throttle's window full, so repeated cancels have a second one. */
     boolean hasSlotForRepeat(int sessionId) {
         return getUnconfirmedCount(sessionId) < Math.min(MAX_UNCONFIRMED_COUNT, 2 * computeWindow(sessionId));
@@ -260,7 +266,9 @@ final class Slots {
         long previousId = sentRequests.get(sentRequest, SentRequestTable.PREVIOUS_ID);
         if (type == OutboundMessage.Type.CANCEL) {
             int order = sentRequests.getOrder(sentRequest);
-            previousId = sentRequests.findLatestId(order);
+            previousId = (mayLackReports(sessionId) && sentRequests.isSet(sentRequest, SentRequestTable.LAST_SLOT))
+                    ? sentRequests.findNextPossibleId(order, previousId)
+                    : sentRequests.findLatestId(order);
             sentRequests.set(sentRequest, SentRequestTable.PREVIOUS_ID, previousId);
             sentRequests.setFlag(
                     sentRequest, SentRequestTable.FOLLOWS_REPLACE, previousId != state.orders.getCurrentId(order));

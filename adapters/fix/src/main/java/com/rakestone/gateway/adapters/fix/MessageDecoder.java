@@ -171,7 +171,7 @@ final class MessageDecoder {
                 fields.findCount(FIX42Tags.RefSeqNum) > 0
                         ? setArgument(InboundType.MESSAGE_REJECT, fields.getCount(FIX42Tags.RefSeqNum))
                         : reportDecoder.decodeBusinessReject();
-            default -> InboundType.IGNORED;
+            default -> reportDecoder.decodeOtherMessage(referenceData);
         };
     }
 

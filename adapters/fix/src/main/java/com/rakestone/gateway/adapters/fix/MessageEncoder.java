@@ -11,6 +11,7 @@ import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.protocol.OutboundMessage;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -24,6 +25,11 @@ final class MessageEncoder {
     private static final int MAX_FIELD_COUNT = 24;
     private static final int TIMESTAMP_CAPACITY = 32;
 
+    /** The tags of an order's account, parties and instrument that a cancel also has. A venue may reject any other there. */
+    private static final Set<Integer> CANCEL_TAGS = Set.of(
+            1, 76, 109, 376, 581, 660, 447, 448, 452, 453, 523, 802, 803, 22, 48, 65, 167, 200, 201, 202, 205, 206, 207,
+            231, 460, 461, 541, 762);
+
     private final int heartbeatIntervalSeconds;
     private final int maxGapFillNumber;
     private final boolean flagsResentRequests;
@@ -33,6 +39,7 @@ final class MessageEncoder {
     private final byte[] headerFields;
     private final byte[] logonFields;
     private final byte[] orderFields;
+    private final byte[] cancelFields;
     private final FIXMessage fields = new FIXMessage(MAX_FIELD_COUNT, ReceivedFields.MAX_VALUE_LENGTH + 1);
     private final ByteBuffer body = ByteBuffer.allocate(MAX_MESSAGE_LENGTH - Framing.MAX_ENVELOPE_LENGTH);
     private final FIXTimestamp timestamp = new FIXTimestamp();
@@ -56,6 +63,8 @@ final class MessageEncoder {
         logonFields = encodeFields(
                 Stream.concat(venue.logonTags().stream().map(FixField::parse), profile.credentials().stream()));
         orderFields = encodeFields(venue.orderTags().stream().map(FixField::parse));
+        cancelFields = encodeFields(
+                venue.orderTags().stream().map(FixField::parse).filter(field -> CANCEL_TAGS.contains(field.tag())));
     }
 
     /** Appends at most {@link #MAX_MESSAGE_LENGTH} bytes to the heap buffer {@code target}. */
@@ -104,7 +113,10 @@ final class MessageEncoder {
                     fields.addField(FIX42Tags.NewSeqNo).setInt(message.getSequenceNumber() + 1);
                 }
             }
-            case CANCEL -> addRequest(message, referenceData);
+            case CANCEL -> {
+                addRequest(message, referenceData);
+                flushFields().put(cancelFields);
+            }
             case NEW_ORDER, REPLACE -> {
                 addRequest(message, referenceData);
                 flushFields().put(orderFields);

@@ -12,7 +12,11 @@ final class PassThroughTags {
     /** The free-text tags of the standard header. A venue rejects one that follows a field of the body. */
     private static final Set<Integer> HEADER_TAGS = Set.of(50, 57, 115, 116, 128, 129, 142, 143, 144, 145);
 
-    private record Mapping(int tag, OrderInstructions.Field field) {}
+    private record Mapping(int tag, OrderInstructions.Field field) {
+        boolean isInHeader() {
+            return HEADER_TAGS.contains(tag);
+        }
+    }
 
     private final Mapping[] mappings;
     private final StringBuilder text = new StringBuilder();
@@ -23,16 +27,16 @@ final class PassThroughTags {
                         new Mapping(settings.algorithmTag(), OrderInstructions.Field.ALGORITHM_TAG),
                         new Mapping(settings.userTag(), OrderInstructions.Field.USER_TAG))
                 .filter(mapping -> mapping.tag() != 0)
-                .sorted(Comparator.comparing(mapping -> !HEADER_TAGS.contains(mapping.tag())))
+                .sorted(Comparator.comparing(mapping -> !mapping.isInHeader()))
                 .toArray(Mapping[]::new);
     }
 
-    /** Must directly follow the header. */
-    void addFields(FIXMessage fields, byte[] instructions) {
+    /** Must directly follow the header. A cancel gets only the tags of the header. */
+    void addFields(FIXMessage fields, byte[] instructions, boolean isCancel) {
         for (Mapping mapping : mappings) {
             text.setLength(0);
             mapping.field().appendText(instructions, text);
-            if (!text.isEmpty()) {
+            if (!text.isEmpty() && (!isCancel || mapping.isInHeader())) {
                 fields.addField(mapping.tag()).setString(text);
             }
         }

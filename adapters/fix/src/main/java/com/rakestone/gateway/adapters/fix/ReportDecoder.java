@@ -38,6 +38,8 @@ final class ReportDecoder {
     private static final char TRADE_CANCEL = 'H';
     private static final char ORDER_STATUS = 'I';
 
+    private static final String TRADE_CAPTURE_REPORT = "AE";
+
     // OrdRejReason
     private static final int DUPLICATE_ORDER = 6;
     private static final int PRICE_EXCEEDS_BAND = 16;
@@ -76,9 +78,9 @@ final class ReportDecoder {
             case CANCELED -> decodeCancel(findCancelReason());
             case EXPIRED, DONE_FOR_DAY -> decodeCancel(isImmediateOrder() ? Reason.IOC_EXPIRED : Reason.DAY_EXPIRED);
             case RESTATED -> decodeRestatement();
-            case PARTIAL_FILL, FILL, TRADE -> decodeExecution(InboundType.FILLED, referenceData);
-            case TRADE_CANCEL -> decodeExecution(InboundType.BUSTED, referenceData);
-            case TRADE_CORRECT -> decodeExecution(InboundType.CORRECTED, referenceData);
+            case PARTIAL_FILL, FILL, TRADE -> decodeExecution(InboundType.FILLED, FIX42Tags.ExecRefID, referenceData);
+            case TRADE_CANCEL -> decodeExecution(InboundType.BUSTED, FIX42Tags.ExecRefID, referenceData);
+            case TRADE_CORRECT -> decodeExecution(InboundType.CORRECTED, FIX42Tags.ExecRefID, referenceData);
             case PENDING_CANCEL, PENDING_REPLACE, ORDER_STATUS, STOPPED, SUSPENDED, CALCULATED -> decodeStatus();
             default -> throw fields.createError(FIX42Tags.ExecType, "an ExecType of FIX 4.2 or 4.4");
         };
@@ -116,6 +118,29 @@ final class ReportDecoder {
         };
     }
 
+    /** Of the other types, only a TradeCaptureReport that cancels or changes a trade can affect a position. */
+    InboundType decodeOtherMessage(ReferenceSnapshot referenceData) throws InvalidFieldException {
+        if (!TRADE_CAPTURE_REPORT.contentEquals(fields.getText(FIX42Tags.MsgType))) {
+            return InboundType.IGNORED;
+        }
+        char executionType = fields.getCode(FIX42Tags.ExecType);
+        if (executionType == TRADE_CANCEL && hasOrderStateEntries(referenceData)) {
+            decodeVenueDetails();
+            decodeOrderState(referenceData, FIX42Tags.OrdRejReason);
+            boolean hasReference = fields.findValue(FIX42Tags.ExecRefID) != null;
+            return decodeExecution(
+                    InboundType.BUSTED, hasReference ? FIX42Tags.ExecRefID : FIX42Tags.ExecID, referenceData);
+        }
+        if (executionType == TRADE_CANCEL || executionType == TRADE_CORRECT) {
+            throw fields.createError(FIX42Tags.ExecType, "supported in a TradeCaptureReport");
+        }
+        return InboundType.IGNORED;
+    }
+
+    private static boolean hasOrderStateEntries(ReferenceSnapshot referenceData) {
+        return referenceData.activeVersion() >= Rule.ORDER_STATE_ENTRIES.getVersion();
+    }
+
     private void decodeVenueDetails() {
         message.venueOrderId = fields.getText(FIX42Tags.OrderID);
         message.venueExecutionId = fields.getText(FIX42Tags.ExecID);
@@ -123,7 +148,7 @@ final class ReportDecoder {
     }
 
     private void decodeOrderState(ReferenceSnapshot referenceData, int rejectCodeTag) {
-        message.hasOrderState = referenceData.activeVersion() >= Rule.ORDER_STATE_ENTRIES.getVersion();
+        message.hasOrderState = hasOrderStateEntries(referenceData);
         if (!message.hasOrderState) {
             return;
         }
@@ -218,12 +243,12 @@ final class ReportDecoder {
         return decodeId(InboundType.RESTATED, selectOrderTag());
     }
 
-    private InboundType decodeExecution(InboundType type, ReferenceSnapshot referenceData)
+    private InboundType decodeExecution(InboundType type, int referenceTag, ReferenceSnapshot referenceData)
             throws InvalidFieldException {
         message.executionId = InboundMessage.toExecutionId(fields.getRequiredText(FIX42Tags.ExecID));
         message.isPossibleResend = fields.hasFlag(FIX42Tags.PossResend);
         if (type != InboundType.FILLED) {
-            message.referencedExecutionId = InboundMessage.toExecutionId(fields.getRequiredText(FIX42Tags.ExecRefID));
+            message.referencedExecutionId = InboundMessage.toExecutionId(fields.getRequiredText(referenceTag));
         }
         if (type != InboundType.BUSTED || fields.findValue(FIX42Tags.LastShares) != null) {
             message.quantity = fields.getCount(FIX42Tags.LastShares);

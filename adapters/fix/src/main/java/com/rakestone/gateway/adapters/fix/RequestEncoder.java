@@ -51,8 +51,10 @@ final class RequestEncoder {
         int offset = message.getOffset();
         long attributes = RequestRecord.getAttributes(words, offset);
         boolean isCancel = message.getType() == OutboundMessage.Type.CANCEL;
-        if (!isCancel && RequestRecord.copyInstructions(words, offset, instructions, 0) > 0) {
-            addInstructions(fields);
+        // The cancel of a detached order has no request number, and its instructions are not kept.
+        if (RequestRecord.getNumber(words, offset) != 0
+                && RequestRecord.copyInstructions(words, offset, instructions, 0) > 0) {
+            addInstructions(fields, isCancel);
         }
         addIds(fields, message);
         if (!hasConstantAccount) {
@@ -68,9 +70,9 @@ final class RequestEncoder {
         }
     }
 
-    private void addInstructions(FIXMessage fields) {
-        passThroughTags.addFields(fields, instructions);
-        if (OrderInstructions.Field.POST_ONLY.isSet(instructions)) {
+    private void addInstructions(FIXMessage fields, boolean isCancel) {
+        passThroughTags.addFields(fields, instructions, isCancel);
+        if (!isCancel && OrderInstructions.Field.POST_ONLY.isSet(instructions)) {
             fields.addField(FIX42Tags.ExecInst).setChar(PARTICIPATE_DO_NOT_INITIATE);
         }
     }

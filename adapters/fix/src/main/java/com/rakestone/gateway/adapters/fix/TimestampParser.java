@@ -10,12 +10,17 @@ final class TimestampParser {
     private static final int SECONDS_LENGTH = "YYYYMMDD-HH:MM:SS".length();
     private static final int NANOSECOND_DIGIT_COUNT = 9;
 
+    /** Unix time in nanoseconds overflows in the next year. */
+    private static final int MAX_DATE = 2261_12_31;
+
     private int cachedDate = -1;
     private long cachedEpochDay;
 
     /** Returns the Unix time, or 0 if {@code text} is absent or invalid: a report is booked without its time. */
     long parseTimeNs(@Nullable CharSequence text) {
-        if (text == null || text.length() < SECONDS_LENGTH) {
+        if (text == null
+                || text.length() < SECONDS_LENGTH
+                || (text.length() > SECONDS_LENGTH + 1 && text.charAt(SECONDS_LENGTH) != '.')) {
             return 0;
         }
         int date = parseDigits(text, 0, 8);
@@ -24,7 +29,7 @@ final class TimestampParser {
         int second = parseDigits(text, 15, 2);
         int fractionLength = Math.min(NANOSECOND_DIGIT_COUNT, Math.max(0, text.length() - SECONDS_LENGTH - 1));
         long nanosecond = parseDigits(text, SECONDS_LENGTH + 1, fractionLength);
-        if ((date | hour | minute | second | nanosecond) < 0 || !trySelectDate(date)) {
+        if ((date | hour | minute | second | nanosecond) < 0 || date > MAX_DATE || !trySelectDate(date)) {
             return 0;
         }
         for (int place = fractionLength; place < NANOSECOND_DIGIT_COUNT; place++) {

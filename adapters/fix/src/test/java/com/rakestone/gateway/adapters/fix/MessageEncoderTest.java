@@ -98,8 +98,27 @@ class MessageEncoderTest {
 
     @Test
     void dialectAddsConstantsMapsTheSymbolAndPutsHeaderTagsFirst() {
+        String message = encodeInDialect(OutboundMessage.Type.NEW_ORDER, 1);
+
+        assertThat(message)
+                .isEqualTo(frameBody(
+                        "FIX.4.4",
+                        "35=D|" + HEADER + "57=X|142=DESK|58=A?38=9|18=6|11=#1|55=ABC|54=5|60=20270111-14:30:00.250"
+                                + "|38=100|40=2|44=99.5|59=4|1=CLEARING|21=2|"));
+    }
+
+    @Test
+    void cancelHasTheConstantAccountAndTheOrdersHeaderTags() {
+        assertThat(encodeInDialect(OutboundMessage.Type.CANCEL, 2))
+                .isEqualTo(frameBody(
+                        "FIX.4.4",
+                        "35=F|" + HEADER
+                                + "57=X|142=DESK|11=#2|41=#1|55=ABC|54=5|60=20270111-14:30:00.250|38=100|1=CLEARING|"));
+    }
+
+    private String encodeInDialect(OutboundMessage.Type type, long clientOrderId) {
         long attributes = OrderTerms.createAttributes(0, 1, Side.SELL_SHORT, TimeInForce.FOK) | Long.MIN_VALUE;
-        OutboundMessage order = createRequest(OutboundMessage.Type.NEW_ORDER, 1, attributes, false);
+        OutboundMessage order = createRequest(type, clientOrderId, attributes, false);
         byte[] instructions = new byte[OrderInstructions.LENGTH];
         OrderInstructions.Field.TRADER_TAG.putText(instructions, "A?38=9");
         instructions[1] = Framing.SEPARATOR;
@@ -113,7 +132,7 @@ class MessageEncoderTest {
                         RequestRecord.getInstructionsOffset(order.getWords(), 0),
                         OrderInstructions.WORD_COUNT);
 
-        String message = encodeMessage(
+        return encodeMessage(
                 order,
                 "header_tags=['57=X']",
                 "order_tags=['1=CLEARING', '21=2']",
@@ -121,12 +140,6 @@ class MessageEncoderTest {
                 "trader_tag=58",
                 "algorithm_tag=5002",
                 "user_tag=142");
-
-        assertThat(message)
-                .isEqualTo(frameBody(
-                        "FIX.4.4",
-                        "35=D|" + HEADER + "57=X|142=DESK|58=A?38=9|18=6|11=#1|55=ABC|54=5|60=20270111-14:30:00.250"
-                                + "|38=100|40=2|44=99.5|59=4|1=CLEARING|21=2|"));
     }
 
     private String encodeMessage(OutboundMessage message, String... assignments) {

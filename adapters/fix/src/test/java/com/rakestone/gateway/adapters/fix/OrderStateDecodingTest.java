@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Objects;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The order's state in a report, as the state machine reads it from the journal. */
 class OrderStateDecodingTest {
@@ -75,6 +77,23 @@ class OrderStateDecodingTest {
         assertThat(journalMessage("8", "150=2|20=3|11=#1|17=0|32=1|31=1|", VERSION_3_DATA).type)
                 .isEqualTo(InboundType.IGNORED);
         assertThat(journalMessage("8", BUST, VERSION_3_DATA).type).isEqualTo(InboundType.UNEXPECTED);
+    }
+
+    @Test
+    void tradeCaptureReportMayBustAFill() {
+        InboundMessage bust = journalMessage("AE", "571=R1|150=H|17=42|32=1|31=1|11=#1|", REFERENCE_DATA);
+
+        assertThat(bust.type).isEqualTo(InboundType.BUSTED);
+        assertThat(bust.referencedExecutionId).isEqualTo(42);
+        assertThat(journalMessage("AE", "571=R1|150=G|17=42|11=#1|", REFERENCE_DATA).type)
+                .isEqualTo(InboundType.UNEXPECTED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"99991231-00:00:00", "20270111-14:30:00+0100"})
+    void timeOutOfRangeOrWithAnOffsetIsAbsent(String time) {
+        assertThat(journalMessage("8", "150=0|11=#1|60=" + time + "|", REFERENCE_DATA).transactTimeNs)
+                .isZero();
     }
 
     private static List<Long> listNumbers(InboundMessage message) {

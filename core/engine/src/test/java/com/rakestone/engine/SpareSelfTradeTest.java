@@ -1,0 +1,33 @@
+package com.rakestone.engine;
+
+import static com.rakestone.engine.TestOrder.buy;
+import static com.rakestone.engine.TestOrder.sell;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rakestone.protocol.reference.LimitType;
+import com.rakestone.protocol.sbe.InboundType;
+import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.protocol.sbe.TimeInForce;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SpareSelfTradeTest {
+    /** The sell could rest through the spare before the blocked main session delivers the buy. */
+    @ParameterizedTest
+    @CsvSource({"3, NONE", "4, SELF_TRADE"})
+    void orderMayNotCrossAnUnfinishedImmediateOrder(int version, Reason reason) {
+        EngineFixture fixture = new EngineFixture(SpareSessionTest.createTopology(), version);
+        SequencedLink main = new SequencedLink(fixture);
+        SequencedLink spare = new SequencedLink(fixture, SpareSessionTest.SPARE_ID);
+        spare.mainSessionId = main.sessionId;
+        main.logOn();
+        spare.logOn();
+        fixture.setLimit(LimitType.PREVENT_SELF_TRADES, 1);
+        fixture.applyRequest(fixture.prepareOrder(buy(1, 10, 20)).timeInForce(TimeInForce.IOC));
+
+        assertThat(fixture.submitOrder(sell(2, 10, 20)).reason).isEqualTo(reason);
+
+        main.receive(InboundType.CANCELED, 1, Reason.IOC_EXPIRED);
+        assertThat(fixture.submitOrder(sell(3, 10, 20)).reason).isEqualTo(Reason.NONE);
+    }
+}
