@@ -17,7 +17,6 @@ With no idle CPU time, orders waited up to 1,767 ms just after all three replica
 
 These came from the last check's review:
 
-- `config apply` can give a group a share of 0 of a strategy's limit without a warning, as with a rate of 1 and two groups. That group then denies the strategy's orders.
 - In the test venue, `FixMarket.advanceTime` can take a request that `fromApp` has just queued, so a crash can leave a file store with the number of an unrecorded request.
 - On a broken path to a FIX venue, orders waited 3,342 ms without a `SESSION_DOWN` denial, because the adapter's timeout is 3 s.
 - `tools/multi-host-namespaces --promise-check` needs `--load-hosts 192.0.2.5`.

@@ -65,6 +65,9 @@
       <validValue name="END_ACCOUNT_EXPORT">87</validValue>
       <validValue name="REGISTER_GROUP">88</validValue>
       <validValue name="UNREGISTER_GROUP">89</validValue>
+      <validValue name="RESERVE_SESSION" description="From version 4. targetId is the session, minKeyGeneration its group">145</validValue>
+      <validValue name="ADJUST_POSITION" description="From version 4. Its StagedPosition row has the change">146</validValue>
+      <validValue name="END_EXECUTION_TRANSFER" description="From version 4. targetName is the transfer ID in hexadecimal">147</validValue>
       <validValue name="RESYNC_SESSIONS">70</validValue>
       <validValue name="DETACH_SESSIONS">71</validValue>
     </enum>

@@ -17,6 +17,7 @@ import com.rakestone.protocol.sbe.HaltScope;
 import com.rakestone.protocol.sbe.Role;
 import com.rakestone.protocol.sbe.StageBeginEntryEncoder;
 import java.util.EnumSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
@@ -32,6 +33,9 @@ public final class CommandEncoder {
             CommandType.QUERY_LIMIT_CHANGES,
             CommandType.LOAD_POSITIONS,
             CommandType.LOAD_CLOSING_POSITIONS);
+
+    private static final Set<CommandType> LOAD_TYPES =
+            EnumSet.of(CommandType.LOAD_POSITIONS, CommandType.LOAD_CLOSING_POSITIONS);
 
     private final StagedRows rows = new StagedRows();
     private final CommandEntryEncoder entry = new CommandEntryEncoder()
@@ -69,6 +73,14 @@ public final class CommandEncoder {
                 || (command instanceof Command.QueryPage page && needsVersion3(page.query()));
     }
 
+    /** Returns whether a replica of release 0.3.0 would stop at the entry of {@code command}, or misread it. */
+    public static boolean needsVersion4(Command command) {
+        return command instanceof Command.ReserveSession
+                || command instanceof Command.AdjustPosition
+                || command instanceof Command.EndExecutionTransfer
+                || command instanceof Command.DerivedLoad;
+    }
+
     private static boolean hasValuation(Command command) {
         if (command instanceof Command.ApplySymbols apply) {
             return apply.symbols().stream()
@@ -89,6 +101,12 @@ public final class CommandEncoder {
 
     /** Converts a command with a file's rows to a {@link Command.PackedFile}. Returns any other command unchanged. */
     public static Command packFile(Command command) {
+        if (command instanceof Command.DerivedLoad derived) {
+            return new Command.DerivedLoad(packFile(derived.load()), derived.inputFingerprint());
+        }
+        if (command instanceof Command.PackedFile) {
+            return command;
+        }
         CommandEncoder encoder = new CommandEncoder();
         CommandType type = encoder.encodeArguments(command);
         return FILE_TYPES.contains(type)
@@ -105,8 +123,7 @@ public final class CommandEncoder {
         requireLength("author", author, Attribution.MAX_AUTHOR_BYTES);
         requireLength("reason", reason, Attribution.MAX_REASON_BYTES);
         CommandEncoder encoder = new CommandEncoder();
-        Stream<byte[]> rowFrames =
-                command instanceof Command.PackedFile file ? encoder.unpackFile(file) : encoder.encodeRows(command);
+        Stream<byte[]> rowFrames = encoder.encodeCommand(command);
         byte[] commandFrame = StagedRows.toFrame(encoder.entry
                 .commandId(commandId)
                 .rowCount(encoder.rowCount)
@@ -119,6 +136,18 @@ public final class CommandEncoder {
                 .wrap(new UnsafeBuffer(new byte[StageBeginEntryEncoder.BLOCK_LENGTH]), 0)
                 .commandId(commandId));
         return Stream.concat(Stream.of(beginFrame), Stream.concat(rowFrames, Stream.of(commandFrame)));
+    }
+
+    /** Sets the fields of the command's own entry, and returns the frames of its rows. */
+    private Stream<byte[]> encodeCommand(Command command) {
+        if (command instanceof Command.DerivedLoad derived) {
+            if (!(packFile(derived.load()) instanceof Command.PackedFile file && LOAD_TYPES.contains(file.type()))) {
+                throw new IllegalArgumentException("load must have one of the types " + LOAD_TYPES);
+            }
+            entry.targetName(HexFormat.of().toHexDigits(derived.inputFingerprint()));
+            return encodeCommand(derived.load());
+        }
+        return command instanceof Command.PackedFile file ? unpackFile(file) : encodeRows(command);
     }
 
     private Stream<byte[]> unpackFile(Command.PackedFile file) {
@@ -209,6 +238,14 @@ public final class CommandEncoder {
             return encodeName(CommandType.BEGIN_ACCOUNT_IMPORT, begin.account());
         } else if (command instanceof Command.EndAccountExport end) {
             return encodeName(CommandType.END_ACCOUNT_EXPORT, end.account());
+        } else if (command instanceof Command.AdjustPosition adjust) {
+            rows.stagePosition(adjust.change());
+            return CommandType.ADJUST_POSITION;
+        } else if (command instanceof Command.EndExecutionTransfer end) {
+            return encodeName(CommandType.END_EXECUTION_TRANSFER, HexFormat.of().toHexDigits(end.transferId()));
+        } else if (command instanceof Command.ReserveSession reserve) {
+            entry.minKeyGeneration(reserve.groupId());
+            return encodeId(CommandType.RESERVE_SESSION, reserve.sessionId());
         } else if (command instanceof Command.RegisterGroup register) {
             return encodeId(CommandType.REGISTER_GROUP, register.groupId());
         } else if (command instanceof Command.UnregisterGroup unregister) {

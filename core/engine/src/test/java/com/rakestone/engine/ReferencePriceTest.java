@@ -22,8 +22,8 @@ class ReferencePriceTest {
 
         assertThat(fixture.applyCommand(new Command.QuerySymbols("")).data())
                 .isEqualTo(new ResultData.SymbolRows(List.of(
-                        new ResultData.SymbolRow("XYZ", 40, 20, 60, 1, 1, Valuation.IDENTITY),
-                        new ResultData.SymbolRow("ABC", 20, 10, 30, 1, 1, Valuation.IDENTITY))));
+                        new ResultData.SymbolRow("XYZ", 40, 20, 60, 1, 1, Valuation.IDENTITY, 5000),
+                        new ResultData.SymbolRow("ABC", 20, 10, 30, 1, 1, Valuation.IDENTITY, 5000))));
         assertThat(fixture.getExposure().workingNotional()).isEqualTo(600);
     }
 

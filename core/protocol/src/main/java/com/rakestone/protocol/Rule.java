@@ -194,6 +194,42 @@ public enum Rule {
 
     // Version 4: commands, limits and allocations.
 
+    /** A limits file is refused if an account's row has no value for a mode that is enabled. */
+    EXPLICIT_MODE_END(Versions.V4),
+
+    /** A permission can be removed only while the trading day is closed, which then cannot be reopened. */
+    MID_DAY_PERMISSION_RETENTION(Versions.V4),
+
+    /** An admin key can get another name only together with a generation that was never in use. */
+    KEY_OWNER_CHANGE_NEEDS_GENERATION(Versions.V4),
+
+    /** A cut is pending while a member's overdraft waits for the answer to an earlier request. */
+    UNREPORTED_OVERDRAFT_IS_PENDING(Versions.V4),
+
+    /** A working sell that is valued above the current band top follows a rise of its symbol's factor. */
+    SELL_VALUATION_FOLLOWS_FACTOR(Versions.V4),
+
+    /** An execution of an account that has left the group is kept apart, until its holder has booked it. */
+    MOVED_EXECUTION_TRANSFER(Versions.V4),
+
+    /** A group records the session IDs of the other groups. */
+    SESSION_RESERVATIONS(Versions.V4),
+
+    /** An unconfirmed restore can repeat a lost removal of routes and strategies, or share an account, while the day is open. */
+    REMOVALS_AFTER_RESTORE(Versions.V4),
+
+    /** A command's fingerprint omits what its client has derived from the group's state. */
+    INPUT_FINGERPRINTS(Versions.V4),
+
+    /** A change of working quantities reviews a position that is over a limit, even before its account is. */
+    POSITION_EXCESS_REVIEW(Versions.V4),
+
+    /** A SELF_TRADE denial counts towards a strategy's max_denials_per_second. */
+    BREAKER_COUNTS_SELF_TRADES(Versions.V4),
+
+    /** A limits file adds as many of its changes to the history as the history holds. */
+    COMPLETE_LIMIT_HISTORY(Versions.V4),
+
     // Version 4: trading days and restores.
 
     // Version 4: storage, memory and keys.

@@ -44,6 +44,9 @@ public sealed interface AdminRequest {
                 Command.SetExchangeRate.class,
                 Command.LoadPositions.class,
                 Command.LoadClosingPositions.class,
+                Command.DerivedLoad.class,
+                Command.AdjustPosition.class,
+                Command.EndExecutionTransfer.class,
                 Command.PackedFile.class);
 
         @Override

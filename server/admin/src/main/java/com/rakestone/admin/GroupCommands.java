@@ -11,9 +11,11 @@ import com.rakestone.engine.api.KeyIdentity;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.sbe.Role;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -56,20 +58,26 @@ public final class GroupCommands {
                 buildSharing(groupRoutes));
     }
 
-    /** Describes a route or a strategy of {@code current} that the configuration no longer gives to this group. */
+    /** Describes a route, a strategy or a permission of {@code current} that the configuration no longer gives to this group. */
     public Optional<String> findRemoval(Topology current) {
         Topology planned = buildTopology();
         Set<Topology.Route> plannedRoutes = Set.copyOf(planned.routes());
         Set<Integer> plannedIds =
                 planned.strategies().stream().map(Topology.Strategy::strategyId).collect(Collectors.toSet());
-        return Stream.concat(
+        Set<Topology.Permission> plannedPermissions = new HashSet<>(planned.listPermissions());
+        return Stream.of(
                         current.routes().stream()
                                 .filter(route -> !plannedRoutes.contains(route))
                                 .map(route -> "the route of account '" + route.account() + "' to session "
                                         + route.sessionId()),
                         current.strategies().stream()
                                 .filter(strategy -> !plannedIds.contains(strategy.strategyId()))
-                                .map(strategy -> "strategy " + strategy.strategyId()))
+                                .map(strategy -> "strategy " + strategy.strategyId()),
+                        current.listPermissions().stream()
+                                .filter(permission -> !plannedPermissions.contains(permission))
+                                .map(permission -> "the permission of strategy " + permission.strategyId()
+                                        + " for account '" + permission.account() + "'"))
+                .flatMap(Function.identity())
                 .findFirst();
     }
 

@@ -4,14 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.admin.status.ReplicaStatus;
 import com.rakestone.admin.status.VersionStatus;
+import com.rakestone.engine.api.Alarm;
+import com.rakestone.engine.api.Attribution;
 import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.protocol.VersionRange;
 import com.rakestone.protocol.reference.LimitType;
+import com.rakestone.protocol.sbe.Reason;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -67,5 +73,22 @@ class VersionedJsonTest {
 
         assertThat(mapper.readValue(json, ResultData.AccountExposure.class).openNotional())
                 .isEmpty();
+    }
+
+    @Test
+    void version2IsSentOnlyTheConstantsThatItKnows() {
+        Attribution attribution = new Attribution(1, 2, "ana", "", "");
+        List<Object> values = List.of(
+                new EngineSummary.Counters(0, Map.of(Reason.REDUCE_ONLY, 1L, Reason.HALTED, 2L), 0, 0, 0, 0),
+                new Alarm(Alarm.Kind.RECONCILIATION_NEEDED, "a reset"),
+                new ResultData.LimitChanges(Stream.of(LimitType.REDUCE_ONLY, LimitType.MAX_LONG_POSITION)
+                        .map(type -> new ResultData.LimitChange("MAIN", "*", type, 0, 1, attribution))
+                        .toList()));
+
+        assertThat(VersionedJson.getMapper(2).writeValueAsString(values))
+                .doesNotContain("REDUCE_ONLY", "RECONCILIATION_NEEDED")
+                .contains("\"HALTED\":2", "a reset", "MAX_LONG_POSITION");
+        assertThat(VersionedJson.getMapper(3).writeValueAsString(values))
+                .contains("\"REDUCE_ONLY\":1", "\"type\":\"REDUCE_ONLY\"", "RECONCILIATION_NEEDED");
     }
 }

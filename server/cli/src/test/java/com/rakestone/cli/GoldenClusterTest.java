@@ -71,7 +71,15 @@ class GoldenClusterTest {
 
             assertFields(primary.at("/engine/halts"), answers.at("/halts/0"), "halts");
             assertAnswers(answers.get("online"));
-            runCommand("activate-version " + Versions.SUPPORTED.max()).expectDone();
+            String activation = "activate-version " + Versions.SUPPORTED.max();
+            runCommand("status --timeout 10").expectOutput(activation);
+            runCommand("preflight").expectOutput(activation, "trading_day");
+            runCommand(activation).expectDone();
+            // The sessions of later releases have journaled the addresses from before relocateNodes.
+            if (name.startsWith("v1/")) {
+                assertThat(runCommand("preflight").output())
+                        .doesNotContain(activation, "sessions or capacities are not in force");
+            }
             runCommand("day close").expectDone();
             runCommand("reconcile").expectDone();
         } finally {

@@ -29,8 +29,8 @@ class SeveralGroupsTest extends ClusterTestBase {
         run("config apply").expectErrorLine(ExitCodes.REFUSED, "strategy 1 can leave group 1 only after 'day close'");
         run("day close").expectDone().expectOutput("day_state: CLOSED");
         run("config apply").expectDone();
-        assertThat(run("day open --json").expectDone().getJson("/groups").size())
-                .isEqualTo(2);
+        run("day open").expectErrorLine(ExitCodes.REFUSED, "'day open --date");
+        assertThat(openNextDay().getJson("/groups").size()).isEqualTo(2);
 
         submitRestingOrder(1, 1).expectDone().expectOutput("ACKED sequence=1", "group=2");
         submitRestingOrder(2, 7).expectRefusal("ACKED sequence=1");

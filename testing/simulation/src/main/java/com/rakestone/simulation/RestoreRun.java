@@ -155,6 +155,7 @@ final class RestoreRun {
         LimitTable limits = new LimitTable(
                 cluster.listAccounts().stream()
                         .map(ClusterOptions::createAmpleLimits)
+                        .map(ClusterOptions::disableOptionalLimits)
                         .toList(),
                 List.of());
         cluster.getGroups()

@@ -7,6 +7,7 @@ import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.Rule;
 import java.util.BitSet;
+import java.util.HexFormat;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -75,6 +76,20 @@ final class AccountMoveCommands {
             throw new CommandRefusal("account '" + account + "' still has a route in this group");
         }
         setExported(accounts, accountId, true);
+        return 1;
+    }
+
+    long endExecutionTransfer(String transferId) {
+        if (!transferId.matches("\\p{XDigit}{16}")) {
+            throw new CommandRefusal("transferId '" + transferId + "' must have 16 hexadecimal digits");
+        }
+        return state.movedExecutions.removeExecution(HexFormat.fromHexDigitsToLong(transferId)) ? 1 : 0;
+    }
+
+    long reserveSession(int sessionId, int groupId) {
+        Validation.requireActive(state.group, Rule.SESSION_RESERVATIONS);
+        Validation.requireRange("groupId", groupId, 0, Validation.MAX_ID);
+        state.reservedSessions.putReservation(Validation.requireId("sessionId", sessionId), groupId);
         return 1;
     }
 

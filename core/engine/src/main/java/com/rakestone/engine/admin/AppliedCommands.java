@@ -4,22 +4,30 @@ import com.rakestone.engine.api.CommandResult;
 import com.rakestone.engine.api.CommandResult.Status;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.state.CommandTable;
+import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.StagingStatusTable;
 import com.rakestone.engine.state.StagingTable;
+import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.Hashes;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.CommandEntryDecoder;
 import com.rakestone.protocol.sbe.CommandType;
+import com.rakestone.protocol.sbe.StagedSessionAddressDecoder;
+import com.rakestone.protocol.sbe.StagedSessionDecoder;
 import java.util.OptionalInt;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the results of the latest changes, so that a retry gets its original result and changes nothing. */
 final class AppliedCommands {
     private final CommandTable commands;
-    private final StagingStatusTable stagingStatus;
+    private final GroupTable group;
+    private final StagingTable staging;
 
-    AppliedCommands(CommandTable commands, StagingTable staging) {
-        this.commands = commands;
-        stagingStatus = staging.status;
+    AppliedCommands(State state) {
+        group = state.group;
+        commands = state.commands;
+        staging = state.staging;
     }
 
     /** Covers the arguments and the staged rows. The author and the reason may differ in a retry. */
@@ -28,7 +36,40 @@ final class AppliedCommands {
             // The first attempt may have raised the generation in the client's file.
             return Hashes.combineHash(Hashes.combineHash(entry.typeRaw(), entry.roleRaw()), entry.targetId());
         }
-        long hash = entry.rowCount() == 0 ? 0 : stagingStatus.get(StagingStatusTable.FINGERPRINT);
+        if (!group.isActive(Rule.INPUT_FINGERPRINTS)) {
+            return hashEntry(entry);
+        }
+        return switch (entry.type()) {
+            // The client selects REOPEN_DAY if the group has closed that day.
+            case OPEN_DAY, OPEN_CONFIRMED_DAY, REOPEN_DAY ->
+                Hashes.combineHash(Hashes.combineHash(0, CommandType.OPEN_DAY.value()), entry.targetId());
+            case APPLY_TOPOLOGY -> entry.rowCount() == 0 ? hashEntry(entry) : hashPlannedTopology();
+            case LOAD_POSITIONS, LOAD_CLOSING_POSITIONS ->
+                entry.targetName().isEmpty()
+                        ? hashEntry(entry)
+                        : entry.targetName().chars().asLongStream().reduce(0, Hashes::combineHash);
+            default -> hashEntry(entry);
+        };
+    }
+
+    /** Skips the addresses of omitted sessions, which the client lists only while the group has those sessions. */
+    private long hashPlannedTopology() {
+        Set<Integer> plannedIds =
+                Set.copyOf(staging.decodeRows(new StagedSessionDecoder(), StagedSessionDecoder::sessionId));
+        StagedSessionAddressDecoder address = new StagedSessionAddressDecoder();
+        long hash = 0;
+        for (int row = 1; row <= staging.size(); row++) {
+            int type = staging.getInt(row, StagingTable.ENTRY_TYPE);
+            if (type != StagedSessionAddressDecoder.TEMPLATE_ID
+                    || plannedIds.contains(staging.decodeRow(row, address).sessionId())) {
+                hash = staging.hashRow(hash, row);
+            }
+        }
+        return hash;
+    }
+
+    private long hashEntry(CommandEntryDecoder entry) {
+        long hash = entry.rowCount() == 0 ? 0 : staging.status.get(StagingStatusTable.FINGERPRINT);
         for (int index = 0; index < CommandEntryDecoder.BLOCK_LENGTH; index++) {
             hash = Hashes.combineHash(hash, entry.buffer().getByte(entry.offset() + index));
         }

@@ -32,6 +32,7 @@ public final class CommandHandler {
             CommandType.APPLY_TOPOLOGY,
             CommandType.LOAD_POSITIONS,
             CommandType.LOAD_CLOSING_POSITIONS,
+            CommandType.ADJUST_POSITION,
             CommandType.OPEN_DAY,
             CommandType.OPEN_CONFIRMED_DAY);
 
@@ -60,7 +61,7 @@ public final class CommandHandler {
         notifier = new RiskNotifier(services);
         stagedRows = services.state().staging;
         reevaluation = new LimitReevaluation(services);
-        appliedCommands = new AppliedCommands(services.state().commands, services.state().staging);
+        appliedCommands = new AppliedCommands(services.state());
         Queries queries = new Queries(services);
         topology = new TopologyCommands(services, logons, queries);
         keys = new KeyCommands(services, logons);
@@ -222,6 +223,12 @@ public final class CommandHandler {
             case REOPEN_DAY -> CommandEffect.ofCount(days.reopenDay(entry.targetId()));
             case BEGIN_ACCOUNT_IMPORT -> CommandEffect.ofCount(moves.beginImport(entry.targetName()));
             case END_ACCOUNT_EXPORT -> CommandEffect.ofCount(moves.endExport(entry.targetName()));
+            case ADJUST_POSITION ->
+                CommandEffect.ofCount(
+                        staging.requirePreparedRows(commandId, positions).adjustPosition());
+            case END_EXECUTION_TRANSFER -> CommandEffect.ofCount(moves.endExecutionTransfer(entry.targetName()));
+            case RESERVE_SESSION ->
+                CommandEffect.ofCount(moves.reserveSession(entry.targetId(), entry.minKeyGeneration()));
             case REGISTER_GROUP -> CommandEffect.ofCount(moves.registerGroup(entry.targetId()));
             case UNREGISTER_GROUP -> CommandEffect.ofCount(moves.unregisterGroup(entry.targetId()));
             case RESYNC_SESSIONS -> CommandEffect.ofCount(sessions.resyncSessions(entry.targetId()));

@@ -126,7 +126,8 @@ final class DayCommands {
         }
         if (state.group.isSet(GroupTable.HAS_MOVE_SINCE_CLOSE)) {
             throw new CommandRefusal(
-                    "an account, strategy or venue has joined or left the group since trading day " + currentDay
+                    "an account, strategy, permission or venue has joined or left the group since trading day "
+                            + currentDay
                             + " closed, without that day's client order IDs and filled notional; open the next day");
         }
         // Allocation that a later day has freed must not be used a second time in this one.
@@ -166,6 +167,7 @@ final class DayCommands {
         }
         for (int symbolId = 0; symbolId < state.symbols.size(); symbolId++) {
             state.symbols.set(symbolId, SymbolTable.BUST_FACTOR, state.symbols.get(symbolId, SymbolTable.FACTOR));
+            state.symbols.set(symbolId, SymbolTable.HIGHEST_FORMER_MAX_PRICE, 0);
         }
         state.positions.carryPositionsOver(state.limits.getActiveOverrides());
         // Prepared rows may refer to the positions that were just deleted.

@@ -1,12 +1,14 @@
 package com.rakestone.engine.admin;
 
 import com.rakestone.engine.api.EngineOutput;
+import com.rakestone.engine.api.KeyChange;
 import com.rakestone.engine.api.KeyIdentity;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.engine.strategy.LogonHandler;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.CommandEntryDecoder;
 import com.rakestone.protocol.sbe.LogoutReason;
 import com.rakestone.protocol.sbe.Role;
@@ -101,16 +103,15 @@ final class KeyCommands {
     }
 
     private void validateChange(List<KeyIdentity> oldKeys, List<KeyIdentity> keys) {
-        if (!hasOperateKey(keys) && state.group.getTradingDay() != 0) {
-            throw new CommandRefusal("admin_keys has no key with role operate, so no later change would be possible");
-        }
-        for (KeyIdentity key : keys) {
-            boolean isAdded = !oldKeys.isEmpty() && !state.keys.containsKey(key);
-            if (isAdded && key.generation() < getMinGeneration(key)) {
-                throw new CommandRefusal("key " + key + " was revoked; set its key_generation to "
-                        + getMinGeneration(key) + ", and run 'keys issue'");
-            }
-        }
+        KeyChange change = new KeyChange(oldKeys, state.revocations.listRevocations(), keys);
+        change.findMissingOperateKey()
+                .filter(problem -> state.group.getTradingDay() != 0)
+                .or(change::findRevokedKey)
+                .or(() -> change.findReassignedKey()
+                        .filter(problem -> state.group.isActive(Rule.KEY_OWNER_CHANGE_NEEDS_GENERATION)))
+                .ifPresent(problem -> {
+                    throw new CommandRefusal(problem);
+                });
     }
 
     /** An earlier generation of an admin key may have had another role. Returns 1 if it revoked any, otherwise 0. */
@@ -154,10 +155,6 @@ final class KeyCommands {
 
     private static String formatRoleAndId(KeyIdentity key) {
         return key.role() + " " + key.id();
-    }
-
-    private static boolean hasOperateKey(List<KeyIdentity> keys) {
-        return keys.stream().anyMatch(key -> key.role() == Role.ADMIN_OPERATE);
     }
 
     private static KeyIdentity requireKey(Role role, int id, int generation, String name) {

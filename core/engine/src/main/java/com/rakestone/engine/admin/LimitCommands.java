@@ -36,7 +36,13 @@ final class LimitCommands implements RowHandler {
         limits = state.limits;
         staged = new StagedLimitRow(state.staging, state.accounts, state.symbols, state.positions, state.limits);
         diff = new LimitDiff(
-                state.staging, state.accounts, state.symbols, state.positions, state.limits, state.changedRows);
+                state.group,
+                state.staging,
+                state.accounts,
+                state.symbols,
+                state.positions,
+                state.limits,
+                state.changedRows);
     }
 
     @Override
@@ -82,7 +88,7 @@ final class LimitCommands implements RowHandler {
         int accountId =
                 AccountMoveCommands.requireRoutedAccount(state, staged.getKey().account());
         List<LimitChange> changes = new ArrayList<>();
-        LimitDiff.listChanges(staged, attribution, changes);
+        diff.listChanges(staged, attribution, changes);
         changes.removeIf(change -> change.newValue() == UNSET);
         for (LimitChange change : changes) {
             if (staged.isOverride()) {
@@ -102,6 +108,7 @@ final class LimitCommands implements RowHandler {
 
     /** Returns what {@link #applyLimits} would change. */
     CommandEffect previewLimits(Attribution attribution) {
+        requireModeValues();
         return createEffect(diff.completeDiff(attribution));
     }
 
@@ -109,6 +116,9 @@ final class LimitCommands implements RowHandler {
     CommandEffect applyLimits(Attribution attribution, int revision) {
         if (revision != 0 && revision != state.limitHistory.getRevision()) {
             throw new CommandRefusal("another command has changed the limits since revision " + revision);
+        }
+        if (revision == 0) {
+            requireModeValues();
         }
         List<LimitChange> changes = diff.completeDiff(attribution);
         state.limitHistory.appendChanges(changes);
@@ -121,6 +131,23 @@ final class LimitCommands implements RowHandler {
         state.ownBooks.reviewModes();
         notifier.notifyLimitChange(id -> accounts.isSet(id, AccountTable.HAS_STAGED_CHANGE));
         return createEffect(changes);
+    }
+
+    private void requireModeValues() {
+        if (!state.group.isActive(Rule.EXPLICIT_MODE_END)) {
+            return;
+        }
+        for (int accountId = 0; accountId < accounts.size(); accountId++) {
+            if (accounts.isSet(accountId, AccountTable.STAGED_LIMITS_ROW)
+                    && accounts.isSet(accountId, AccountTable.HAS_OPTIONAL_LIMIT)) {
+                staged.loadRow(accounts.getInt(accountId, AccountTable.STAGED_LIMITS_ROW));
+                limits.getAccountRow(accountId)
+                        .findOmittedMode(staged::getNewValue)
+                        .ifPresent(problem -> {
+                            throw new CommandRefusal(problem);
+                        });
+            }
+        }
     }
 
     private void validateOptionalLimits() {
@@ -136,7 +163,10 @@ final class LimitCommands implements RowHandler {
 
     private CommandEffect createEffect(List<LimitChange> changes) {
         return new CommandEffect(
-                state.staging.status.get(StagingStatusTable.CHANGED_LIMIT_COUNT), new ResultData.LimitChanges(changes));
+                state.staging.status.get(StagingStatusTable.CHANGED_LIMIT_COUNT),
+                new ResultData.LimitChanges(changes.stream()
+                        .limit(ResultData.LimitChanges.MAX_CHANGES_PER_COMMAND)
+                        .toList()));
     }
 
     /** Validation has not counted an account that has only overrides. */

@@ -1,16 +1,18 @@
 package com.rakestone.engine.admin;
 
 import static com.rakestone.engine.api.LimitValues.UNSET;
-import static com.rakestone.engine.api.ResultData.LimitChanges.MAX_CHANGES_PER_COMMAND;
 import static com.rakestone.engine.state.StagingStatusTable.BEGIN_INDEX;
 import static com.rakestone.engine.state.StagingStatusTable.CHANGED_LIMIT_COUNT;
 import static com.rakestone.engine.state.StagingStatusTable.RETAINED_OVERRIDE_COUNT;
 
 import com.rakestone.engine.api.Attribution;
 import com.rakestone.engine.api.LimitValues;
+import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.ResultData.LimitChange;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.ChangedRowTable;
+import com.rakestone.engine.state.GroupTable;
+import com.rakestone.engine.state.LimitHistoryTable;
 import com.rakestone.engine.state.Limits;
 import com.rakestone.engine.state.OverrideTable;
 import com.rakestone.engine.state.PositionTable;
@@ -18,12 +20,14 @@ import com.rakestone.engine.state.StagingStatusTable;
 import com.rakestone.engine.state.StagingTable;
 import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.engine.table.SlotTable;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.reference.LimitType;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Compares a staged limits file with the limits in force. */
 final class LimitDiff {
+    private final GroupTable group;
     private final AccountTable accounts;
     private final Limits limits;
     private final ChangedRowTable changedRows;
@@ -31,12 +35,14 @@ final class LimitDiff {
     private final StagedLimitRow changedRow;
 
     LimitDiff(
+            GroupTable group,
             StagingTable staging,
             AccountTable accounts,
             SymbolTable symbols,
             PositionTable positions,
             Limits limits,
             ChangedRowTable changedRows) {
+        this.group = group;
         this.accounts = accounts;
         this.limits = limits;
         this.changedRows = changedRows;
@@ -46,7 +52,7 @@ final class LimitDiff {
 
     void compareRow(int row, StagedLimitRow staged) {
         int changeCount = staged.countChanges();
-        if (changeCount > 0 && status.get(CHANGED_LIMIT_COUNT) < MAX_CHANGES_PER_COMMAND) {
+        if (changeCount > 0 && status.get(CHANGED_LIMIT_COUNT) < getMaxChangeCount()) {
             changedRows.set(changedRows.appendRow(), ChangedRowTable.STAGED_ROW, row);
         }
         status.add(CHANGED_LIMIT_COUNT, changeCount);
@@ -77,7 +83,7 @@ final class LimitDiff {
         return changes;
     }
 
-    static void listChanges(StagedLimitRow staged, Attribution attribution, List<LimitChange> changes) {
+    void listChanges(StagedLimitRow staged, Attribution attribution, List<LimitChange> changes) {
         PositionKey key = staged.getKey();
         for (LimitType type : LimitType.ALL) {
             long oldValue = staged.getOldValue(type);
@@ -101,7 +107,7 @@ final class LimitDiff {
     private void compareOverrides(Attribution attribution, List<LimitChange> changes) {
         long remainingCount = limits.getActiveOverrides().getLimitCount() - status.get(RETAINED_OVERRIDE_COUNT);
         status.add(CHANGED_LIMIT_COUNT, remainingCount);
-        for (int row = 1; remainingCount > 0 && changes.size() < MAX_CHANGES_PER_COMMAND; row++) {
+        for (int row = 1; remainingCount > 0 && changes.size() < getMaxChangeCount(); row++) {
             remainingCount -= checkOverride(row, attribution, changes);
         }
         for (int accountId = 0; remainingCount > 0 && accountId < accounts.size(); accountId++) {
@@ -116,7 +122,7 @@ final class LimitDiff {
             return 0;
         }
         markChanged(overrides.getInt(row, OverrideTable.ACCOUNT_ID));
-        if (changes.size() < MAX_CHANGES_PER_COMMAND) {
+        if (changes.size() < getMaxChangeCount()) {
             listRemovals(limits.getOverrideRow(overrides.getInt(row, OverrideTable.POSITION)), attribution, changes);
         }
         return overrides.countLimits(row);
@@ -127,7 +133,7 @@ final class LimitDiff {
     }
 
     /** Returns the number of limits that are set in {@code row}. */
-    private static int listRemovals(LimitValues row, Attribution attribution, List<LimitChange> changes) {
+    private int listRemovals(LimitValues row, Attribution attribution, List<LimitChange> changes) {
         int limitCount = 0;
         for (LimitType type : LimitType.ALL) {
             if (row.getLimit(type) != UNSET) {
@@ -140,8 +146,14 @@ final class LimitDiff {
         return limitCount;
     }
 
-    private static void addChange(LimitChange change, List<LimitChange> changes) {
-        if (changes.size() < MAX_CHANGES_PER_COMMAND) {
+    private int getMaxChangeCount() {
+        return group.isActive(Rule.COMPLETE_LIMIT_HISTORY)
+                ? LimitHistoryTable.CAPACITY
+                : ResultData.LimitChanges.MAX_CHANGES_PER_COMMAND;
+    }
+
+    private void addChange(LimitChange change, List<LimitChange> changes) {
+        if (changes.size() < getMaxChangeCount()) {
             changes.add(change);
         }
     }

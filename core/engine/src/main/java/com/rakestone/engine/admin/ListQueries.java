@@ -94,6 +94,7 @@ public final class ListQueries {
                 symbols.get(symbolId, SymbolTable.MAX_PRICE),
                 symbols.get(symbolId, SymbolTable.TICK_SIZE),
                 symbols.get(symbolId, SymbolTable.LOT_SIZE),
-                symbols.getValuation(symbolId));
+                symbols.getValuation(symbolId),
+                symbols.getInt(symbolId, SymbolTable.BAND_BASIS_POINTS));
     }
 }

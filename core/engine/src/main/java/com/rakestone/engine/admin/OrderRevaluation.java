@@ -14,6 +14,7 @@ import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.reference.Valuation;
 import com.rakestone.protocol.sbe.HaltScope;
+import java.math.BigInteger;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -87,7 +88,9 @@ final class OrderRevaluation {
     private boolean tryRevalueOrder(int order) {
         int symbolId = state.getSymbolId(order);
         long price = orders.isSell(order)
-                ? symbols.get(symbolId, SymbolTable.SELL_VALUATION_PRICE)
+                ? Math.max(
+                        symbols.get(symbolId, SymbolTable.SELL_VALUATION_PRICE),
+                        scaleSellPrice(order, symbols.getFactor(symbolId, SymbolTable.BUY_FACTOR)))
                 : symbols.convertPrice(symbolId, SymbolTable.BUY_FACTOR, state.getHighestPrice(order));
         long increase = getNotionalIncrease(order, price);
         if (increase > 0) {
@@ -99,6 +102,29 @@ final class OrderRevaluation {
             services.lifecycle().revalueOrder(order, price);
         }
         return true;
+    }
+
+    /**
+     * Returns the value of a sell's highest band top at {@code newFactor}, or 0 if the factor does not rise. The order
+     * stores only that top's value at an earlier factor, so the result can be too high if the factor has since fallen.
+     */
+    private long scaleSellPrice(int order, long newFactor) {
+        int symbolId = state.getSymbolId(order);
+        long factor = symbols.getFactor(symbolId, SymbolTable.FACTOR);
+        if (newFactor <= factor || !state.group.isActive(Rule.SELL_VALUATION_FOLLOWS_FACTOR)) {
+            return 0;
+        }
+        long highestTop = Math.max(
+                Math.max(
+                        symbols.get(symbolId, SymbolTable.HIGHEST_FORMER_MAX_PRICE),
+                        symbols.get(symbolId, SymbolTable.MAX_PRICE)),
+                state.getHighestPrice(order));
+        long orderTop = BigInteger.valueOf(orders.get(order, OrderTable.VALUATION_PRICE))
+                .multiply(BigInteger.valueOf(Valuation.UNIT))
+                .divide(BigInteger.valueOf(factor))
+                .min(BigInteger.valueOf(highestTop))
+                .longValueExact();
+        return Valuation.convertPrice(orderTop, newFactor);
     }
 
     /** The command's retry then validates its bands again. */
@@ -133,7 +159,7 @@ final class OrderRevaluation {
             int accountId = orders.getInt(order, OrderTable.ACCOUNT_ID);
             int symbolId = state.getSymbolId(order);
             long price = orders.isSell(order)
-                    ? prices[symbolId]
+                    ? Math.max(prices[symbolId], scaleSellPrice(order, factors[symbolId]))
                     : Valuation.convertPrice(state.getHighestPrice(order), factors[symbolId]);
             notionals[accountId] = addSaturated(notionals[accountId], getNotionalIncrease(order, price));
             if (notionals[accountId] == SATURATED) {

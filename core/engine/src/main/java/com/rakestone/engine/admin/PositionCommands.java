@@ -74,6 +74,17 @@ final class PositionCommands implements RowHandler {
         return rowCount;
     }
 
+    /** Adds the quantity of the one prepared row to its position. */
+    long adjustPosition() {
+        Validation.requireActive(state.group, Rule.MOVED_EXECUTION_TRANSFER);
+        Validation.requireRange("rowCount", staging.size(), 1, 1);
+        int position = staging.getInt(1, StagingTable.TARGET);
+        changePosition(position, staging.get(1, STAGED_QUANTITY));
+        state.scheduleReview(
+                state.positions.getInt(position, PositionTable.ACCOUNT_ID), AccountTable.HAS_NEW_POSITIONS);
+        return 1;
+    }
+
     private void requireDay(int tradingDay, EngineSummary.DayState expectedState) {
         int currentDay = state.group.getTradingDay();
         int expectedDay = tradingDay == 0 ? currentDay : tradingDay;
@@ -93,13 +104,17 @@ final class PositionCommands implements RowHandler {
                 && state.accounts.isSet(accountId, AccountTable.IS_SHARED)
                 && !state.accounts.isSet(accountId, AccountTable.IS_HOME);
         long quantity = isBookedByHomeGroup ? 0 : staging.get(row, STAGED_QUANTITY);
-        long change = factor * addSaturated(quantity, -positions.get(position, loadedColumn));
+        changePosition(position, factor * addSaturated(quantity, -positions.get(position, loadedColumn)));
+    }
+
+    private void changePosition(int position, long change) {
+        PositionTable positions = state.positions;
         positions.add(position, PositionTable.OPENING_QUANTITY, change);
         positions.set(
                 position,
                 PositionTable.NET_QUANTITY,
                 addSaturated(positions.get(position, PositionTable.NET_QUANTITY), change));
-        openNotionals.updatePosition(accountId, position);
+        openNotionals.updatePosition(positions.getInt(position, PositionTable.ACCOUNT_ID), position);
     }
 
     private int requireAccountId() {

@@ -12,6 +12,7 @@ import com.rakestone.engine.state.Alarms;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.HaltTable;
 import com.rakestone.engine.state.Limits;
+import com.rakestone.engine.state.MovedExecutionTable;
 import com.rakestone.engine.state.PermissionTable;
 import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.RouteTable;
@@ -20,6 +21,7 @@ import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.engine.table.SlotTable;
 import com.rakestone.protocol.reference.LimitType;
+import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.sbe.HaltScope;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -134,7 +136,26 @@ public final class Queries {
                         .streamRetiredIds()
                         .mapToObj(state.sessions::getSession)
                         .toList(),
-                listScopeLimits());
+                listScopeLimits(),
+                state.group.getActiveVersion(),
+                state.keys.listKeys(),
+                state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED),
+                state.reservedSessions.listReservations(),
+                state.movedExecutions
+                        .streamRows()
+                        .limit(ResultData.MovedExecution.MAX_LISTED_COUNT)
+                        .mapToObj(this::describeMovedExecution)
+                        .toList());
+    }
+
+    private ResultData.MovedExecution describeMovedExecution(int row) {
+        MovedExecutionTable executions = state.movedExecutions;
+        return new ResultData.MovedExecution(
+                executions.get(row, MovedExecutionTable.TRANSFER_ID),
+                new OpeningPosition(
+                        state.accounts.getName(executions.getInt(row, MovedExecutionTable.ACCOUNT_ID)),
+                        state.symbols.getName(executions.getInt(row, MovedExecutionTable.SYMBOL_ID)),
+                        executions.get(row, MovedExecutionTable.POSITION_CHANGE)));
     }
 
     public List<ResultData.ScopeLimits> listScopeLimits() {

@@ -294,6 +294,14 @@ final class SymbolCommands implements RowHandler {
             symbols.set(symbolId, SymbolTable.REFERENCE_PRICE, price);
             symbols.set(symbolId, SymbolTable.BAND_BASIS_POINTS, getBasisPoints(row, symbolId));
         }
+        if (services.state().group.isActive(Rule.SELL_VALUATION_FOLLOWS_FACTOR)) {
+            symbols.set(
+                    symbolId,
+                    SymbolTable.HIGHEST_FORMER_MAX_PRICE,
+                    Math.max(
+                            symbols.get(symbolId, SymbolTable.HIGHEST_FORMER_MAX_PRICE),
+                            symbols.get(symbolId, SymbolTable.MAX_PRICE)));
+        }
         symbols.set(symbolId, SymbolTable.MIN_PRICE, Math.max(1, price - getBandDistance(row, symbolId)));
         symbols.set(symbolId, SymbolTable.MAX_PRICE, getMaxPrice(row, symbolId));
         symbols.resetWorkingValuation(symbolId);

@@ -15,6 +15,7 @@ import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.engine.strategy.LogonHandler;
+import com.rakestone.engine.table.SlotTable;
 import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.LogoutReason;
 import com.rakestone.protocol.sbe.StagedAccountGroupDecoder;
@@ -84,10 +85,17 @@ final class TopologyCommands {
                 .toList();
         boolean hasMove = !oldRoutedAccountIds.equals(state.routes.findRoutedAccountIds())
                 || !oldStrategyIds.equals(state.strategies.streamIds().boxed().toList())
-                || oldTopology.routes().stream().anyMatch(this::isVenueUnreachable);
+                || oldTopology.routes().stream().anyMatch(this::isVenueUnreachable)
+                || (state.group.isActive(Rule.MID_DAY_PERMISSION_RETENTION)
+                        && oldTopology.listPermissions().stream().anyMatch(this::isRemoved));
         if (hasMove && !state.group.isSet(GroupTable.IS_DAY_OPEN)) {
             state.group.setFlag(GroupTable.HAS_MOVE_SINCE_CLOSE, true);
         }
+    }
+
+    private boolean isRemoved(Topology.Permission oldPermission) {
+        return state.permissions.findRow(oldPermission.strategyId(), state.accounts.findId(oldPermission.account()))
+                == SlotTable.NO_ROW;
     }
 
     /** Another group may now route the account to that venue, and would not recognize a retry. */

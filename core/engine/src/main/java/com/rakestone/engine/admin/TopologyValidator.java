@@ -2,6 +2,7 @@ package com.rakestone.engine.admin;
 
 import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.Topology;
+import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.Rule;
 import java.util.HashMap;
@@ -33,15 +34,28 @@ final class TopologyValidator {
         validateCounts();
         SessionChanges.validateChange(state, current, topology);
         boolean isDayClosed = state.getDayState() == EngineSummary.DayState.CLOSED;
-        SharingValidator.validateChange(current, topology.sharing(), isDayClosed);
+        SharingValidator.validateChange(current, topology.sharing(), isDayClosed || mayRepeatLostChanges());
         for (Topology.SharedAccount shared : topology.sharing().accounts()) {
             shared.groupIds().forEach(groupId -> ScopeLimitCommands.validateNewGroup(state, groupId));
         }
         if (!isDayClosed) {
             requireRetained("session", listFixedFields(current), Set.copyOf(listFixedFields(topology)));
+        }
+        if (!isDayClosed && !mayRepeatLostChanges()) {
             requireRetained("route", current.routes(), Set.copyOf(topology.routes()));
             requireRetained("strategy", state.strategies.streamIds().boxed().toList(), strategyIds);
+            if (state.group.isActive(Rule.MID_DAY_PERMISSION_RETENTION)) {
+                requireRetained("permission", current.listPermissions(), new HashSet<>(topology.listPermissions()));
+            }
         }
+    }
+
+    /** A restore opens the lost day, before which the lost history may have moved or shared an account. */
+    private boolean mayRepeatLostChanges() {
+        return state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)
+                && !state.group.isSet(GroupTable.IS_RESTORING)
+                && !state.group.isSet(GroupTable.OPEN_ORDER_COUNT)
+                && state.group.isActive(Rule.REMOVALS_AFTER_RESTORE);
     }
 
     /** A venue confirms its identity at logon, so another address or key leaves the session's history intact. */

@@ -4,9 +4,11 @@ import com.rakestone.engine.api.EngineOutput;
 import com.rakestone.engine.api.UnsupportedJournalException;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.OrderLifecycle;
+import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.Alarms;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
+import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.Versions;
@@ -58,9 +60,28 @@ public final class VersionActivation {
         if (state.group.isActive(Rule.WALL_CLOCK_OFFSETS)) {
             state.wallClockOffsets.appendOffset(context);
         }
+        if (previousVersion < Versions.V4 && version >= Versions.V4) {
+            recountExceededLimits();
+        }
         if (version >= Versions.V3) {
             output.onReferenceDataChanged(state.copyReferenceData());
         }
+    }
+
+    /** Before {@link Rule#POSITION_EXCESS_REVIEW}, a position could stay marked, and be deleted while it was counted. */
+    private void recountExceededLimits() {
+        alarms.streamOverLimitAccounts()
+                .filter(accountId -> !state.accounts.isSet(accountId, AccountTable.IS_SHARED))
+                .forEach(accountId -> {
+                    state.accounts.set(
+                            accountId,
+                            AccountTable.EXCEEDED_LIMIT_COUNT,
+                            state.positions
+                                    .streamPositions(accountId)
+                                    .filter(position -> state.positions.isSet(position, PositionTable.IS_OVER_LIMIT))
+                                    .count());
+                    state.scheduleReview(accountId, AccountTable.HAS_NEW_LIMITS);
+                });
     }
 
     private void migrateToVersion2() {

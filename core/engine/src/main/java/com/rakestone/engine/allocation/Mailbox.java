@@ -200,6 +200,7 @@ final class Mailbox implements AllocationOutbox {
                         review.isSet(ReviewTable.IS_PENDING)
                                 || isSuspended()
                                 || peers.isSet(groupId, PeerTable.IS_AWAITING_BALANCES)
+                                || peers.isSet(groupId, PeerTable.UNREPORTED_OVERDRAFT_COUNT)
                                 || getConfirmedNumber(groupId) < peers.get(groupId, PeerTable.LAST_CUT_NUMBER)))
                 .toList();
     }

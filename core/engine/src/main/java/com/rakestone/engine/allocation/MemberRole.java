@@ -46,9 +46,11 @@ final class MemberRole implements GroupRole {
             IntStream.of(balances.findSymbolRowsBelow(row, 0)).forEach(this::reviewAllocation);
         } else if (balances.getUnused(row) < 0) {
             overdrafts.setOverdrawn(row, true);
+            overdrafts.setUnreported(row, allocations.isSet(row, REQUEST_INDEX));
             sendRequest(row, AllocationKind.OVERDRAFT, balances.getUsage(row));
         } else if (!allocations.isSet(row, REQUEST_INDEX)) {
             overdrafts.setOverdrawn(row, false);
+            overdrafts.setUnreported(row, false);
         }
     }
 

@@ -36,6 +36,17 @@ final class Overdrafts {
         }
     }
 
+    void setUnreported(int row, boolean isUnreported) {
+        if (isUnreported != allocations.isSet(row, AllocationTable.HAS_UNREPORTED_OVERDRAFT)
+                && state.group.isActive(Rule.UNREPORTED_OVERDRAFT_IS_PENDING)) {
+            allocations.setFlag(row, AllocationTable.HAS_UNREPORTED_OVERDRAFT, isUnreported);
+            peers.add(
+                    getHomeGroupId(allocations.getAccountId(row)),
+                    PeerTable.UNREPORTED_OVERDRAFT_COUNT,
+                    isUnreported ? 1 : -1);
+        }
+    }
+
     /** Returns whether an overdraft counts towards a limit on the open notional that covers the account. */
     boolean blocksAccount(int accountId) {
         if (state.group.isSet(GroupTable.HAS_FIRM_OPEN_NOTIONAL_LIMIT)) {

@@ -5,6 +5,9 @@ public record Alarm(Kind kind, String detail) {
     /** Ends the detail of a restore's alarm. */
     public static final String RESTORE_SUFFIX = "then run 'confirm-restore'";
 
+    /** Ends the detail of an alarm for an execution that awaits its transfer to another group. */
+    public static final String TRANSFER_SUFFIX = "'config apply' books it";
+
     /** Is part of the detail of a cold start's alarm. */
     public static final String COLD_START_WAIT = "strategies wait for 'accept-journal' or an answer from ";
 

@@ -89,6 +89,13 @@ public sealed interface Command {
      */
     record PackedFile(CommandType type, int precondition, int rowCount, String frames) implements Command {}
 
+    /**
+     * A position load whose rows the client has derived from the groups' state, so that they can differ in a retry.
+     *
+     * @param inputFingerprint the hash of the operator's input, by which a retry is recognized
+     */
+    record DerivedLoad(Command load, long inputFingerprint) implements Command {}
+
     /** Denies new orders and replaces. */
     record Halt(HaltTarget target) implements Command {}
 
@@ -115,6 +122,15 @@ public sealed interface Command {
 
     /** Records that another group has the state of an account that this group does not route. */
     record EndAccountExport(String account) implements Command {}
+
+    /** Adds the quantity of {@code change} to this group's opening and net position. */
+    record AdjustPosition(OpeningPosition change) implements Command {}
+
+    /** Deletes a {@link ResultData.MovedExecution} that the account's holder has booked. */
+    record EndExecutionTransfer(long transferId) implements Command {}
+
+    /** Records that a session ID belongs to another group. A {@code groupId} of 0 stands for a removed group. */
+    record ReserveSession(int sessionId, int groupId) implements Command {}
 
     /** Records that the group {@code groupId} may hold accounts, so that no configuration omits it unnoticed. */
     record RegisterGroup(int groupId) implements Command {}

@@ -4,6 +4,7 @@ import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.SymbolLimits;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
@@ -83,5 +84,17 @@ public record LimitValues(
             case MAX_ORDER_NOTIONAL -> maxOrderNotional;
             default -> optionalLimits.getOrDefault(type, UNSET);
         };
+    }
+
+    /**
+     * Describes a mode that this row enables and a file's row omits. A mode is usually set by a command, so a daily file
+     * that does not mention it must not end it.
+     */
+    public Optional<String> findOmittedMode(ToLongFunction<LimitType> fileRow) {
+        return LimitType.ALL.stream()
+                .filter(type -> type.isMode() && type.isEnabledBy(getLimit(type)) && fileRow.applyAsLong(type) == UNSET)
+                .findFirst()
+                .map(type -> "the file has no " + type.getColumnName() + " for account '" + account
+                        + "', for which it is true; write true to keep it, or false to end it");
     }
 }

@@ -1,7 +1,9 @@
 package com.rakestone.engine.api;
 
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.reference.ExposureAmounts;
 import com.rakestone.protocol.reference.LimitType;
+import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.reference.ScopeLimitType;
 import com.rakestone.protocol.reference.Valuation;
 import com.rakestone.protocol.sbe.Side;
@@ -18,7 +20,7 @@ public sealed interface ResultData {
 
     /** Only the history of all accounts has {@code scopeChanges}. */
     record LimitChanges(List<LimitChange> changes, List<ScopeLimitChange> scopeChanges) implements ResultData {
-        /** A command lists, and adds to the history, only this many of its changes. Its affected count covers all. */
+        /** A command lists only this many of its changes. Its affected count covers all. */
         public static final int MAX_CHANGES_PER_COMMAND = 1024;
 
         public LimitChanges(List<LimitChange> changes) {
@@ -57,7 +59,7 @@ public sealed interface ResultData {
 
     record SymbolRows(List<SymbolRow> rows) implements ResultData {}
 
-    /** {@code referencePrice} is 0 if the symbol was last applied before version 3. */
+    /** {@code referencePrice} and {@code priceBandBasisPoints} are 0 if the symbol was last applied before version 3. */
     record SymbolRow(
             String symbol,
             long referencePrice,
@@ -65,7 +67,8 @@ public sealed interface ResultData {
             long maxPrice,
             long tickSize,
             long lotSize,
-            Valuation valuation) {}
+            Valuation valuation,
+            int priceBandBasisPoints) {}
 
     /** The new rate as a decimal, for the audit trail. */
     record ExchangeRate(String rate) implements ResultData {}
@@ -82,6 +85,8 @@ public sealed interface ResultData {
      * @param isDayOpenedOnItsDate the current trading day was opened on its own date in UTC, not in advance
      * @param hasMoveSinceClose a move between groups has ended the closed day, so it cannot be reopened
      * @param retiredSessions the removed sessions that are still logged on, to receive busts
+     * @param activeVersion 0 in the answer of a release before 0.4.0, which also has none of the later components
+     * @param movedExecutions at most {@link MovedExecution#MAX_LISTED_COUNT} of them
      */
     record GroupState(
             int tradingDay,
@@ -97,11 +102,29 @@ public sealed interface ResultData {
             boolean hasMoveSinceClose,
             int limitRevision,
             List<Topology.Session> retiredSessions,
-            List<ScopeLimits> scopeLimits)
+            List<ScopeLimits> scopeLimits,
+            int activeVersion,
+            List<KeyIdentity> keys,
+            boolean isRestoreUnconfirmed,
+            List<Command.ReserveSession> reservedSessions,
+            List<MovedExecution> movedExecutions)
             implements ResultData {
         public boolean isDayOpen() {
             return dayState == EngineSummary.DayState.OPEN;
         }
+
+        public boolean isActive(Rule rule) {
+            return activeVersion >= rule.getVersion();
+        }
+    }
+
+    /**
+     * A bust or late fill that has reached a group after its account left, and that no position includes yet.
+     *
+     * @param transferId the command ID of its {@link Command.AdjustPosition}
+     */
+    record MovedExecution(long transferId, OpeningPosition change) {
+        public static final int MAX_LISTED_COUNT = 1024;
     }
 
     /**

@@ -29,6 +29,9 @@ public record Topology(
         }
     }
 
+    /** The strategy may trade the account. */
+    public record Permission(int strategyId, String account) {}
+
     /** The account reaches the session's venue through this session. */
     public record Route(String account, int sessionId) {}
 
@@ -62,4 +65,11 @@ public record Topology(
 
     /** {@code groupIds} starts with the account's home group. */
     public record SharedAccount(String account, List<Integer> groupIds) {}
+
+    public List<Permission> listPermissions() {
+        return strategies.stream()
+                .flatMap(strategy ->
+                        strategy.accounts().stream().map(account -> new Permission(strategy.strategyId(), account)))
+                .toList();
+    }
 }

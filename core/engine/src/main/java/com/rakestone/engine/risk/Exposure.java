@@ -82,7 +82,10 @@ public final class Exposure {
         positions.addWorkingQuantity(position, attributes, quantity);
         long[] words = accounts.getWords();
         long account = ACCOUNTS.getOffset(accountId);
-        if (AccountTable.IS_OVER_LIMIT.isSet(words, account)) {
+        // A review in steps marks an account's positions before the account.
+        if (AccountTable.IS_OVER_LIMIT.isSet(words, account)
+                || (AccountTable.EXCEEDED_LIMIT_COUNT.isSet(words, account)
+                        && group.isActive(Rule.POSITION_EXCESS_REVIEW))) {
             reviewPosition(position);
             reviewAccount(accountId);
         } else if (AccountTable.HAS_OPEN_NOTIONAL_LIMIT.isSet(words, account)) {

@@ -105,8 +105,12 @@ public final class Alarms {
         raiseAlarm(Alarm.Kind.RECONCILIATION_NEEDED, state.sessions.describeSession(sessionId) + ": " + problem);
     }
 
-    /** Emits an alarm for each execution, so that the log lists every correction. */
-    public void raiseMovedAccountExecution(int accountId, int symbolId, long positionChange) {
+    /** Emits an alarm for each execution, so that the log lists every correction. That of a transfer ends with it. */
+    public void raiseMovedAccountExecution(int accountId, int symbolId, long positionChange, boolean isTransferred) {
+        if (isTransferred) {
+            output.onAlarm(createTransferAlarm(accountId, symbolId, positionChange));
+            return;
+        }
         raiseAlarm(
                 Alarm.Kind.MOVED_ACCOUNT_EXECUTION,
                 "account " + state.accounts.getName(accountId) + " has left this group; change its position in "
@@ -159,6 +163,13 @@ public final class Alarms {
         if (state.group.isSet(GroupTable.IS_FIRM_OVER_LIMIT)) {
             alarms.add(FIRM_OVER_LIMIT);
         }
+        MovedExecutionTable moved = state.movedExecutions;
+        moved.streamRows()
+                .findFirst()
+                .ifPresent(row -> alarms.add(createTransferAlarm(
+                        moved.getInt(row, MovedExecutionTable.ACCOUNT_ID),
+                        moved.getInt(row, MovedExecutionTable.SYMBOL_ID),
+                        moved.get(row, MovedExecutionTable.POSITION_CHANGE))));
         describeHistoryProblem().ifPresent(problem -> alarms.add(new Alarm(Alarm.Kind.HISTORY_IN_DOUBT, problem)));
         return List.copyOf(alarms);
     }
@@ -197,6 +208,14 @@ public final class Alarms {
 
     private Alarm createEntryAlarm(Alarm.Kind kind, String problem) {
         return new Alarm(kind, "journal index " + context.index + ": " + problem);
+    }
+
+    private Alarm createTransferAlarm(int accountId, int symbolId, long positionChange) {
+        return new Alarm(
+                Alarm.Kind.MOVED_ACCOUNT_EXECUTION,
+                "account " + state.accounts.getName(accountId) + " has left this group, and its position in "
+                        + state.symbols.getName(symbolId) + " lacks a change of " + positionChange + "; "
+                        + Alarm.TRANSFER_SUFFIX);
     }
 
     private Alarm createOverLimitAlarm(int accountId) {

@@ -31,6 +31,9 @@ public final class AllocationTable extends KeyedTable {
     /** In a member group: a position's usage has exceeded the allocation, and no answer has covered it yet. */
     public static final Column IS_OVERDRAWN = LAYOUT.addFlag("is_overdrawn");
 
+    /** In a member: the usage exceeds the allocation, and an unanswered request delays the report to the home group. */
+    public static final Column HAS_UNREPORTED_OVERDRAFT = LAYOUT.addFlag("has_unreported_overdraft");
+
     /** The journal index of this group's unfinished request for allocation; 0 for none. */
     public static final Column REQUEST_INDEX = LAYOUT.addLong("request_index");
 

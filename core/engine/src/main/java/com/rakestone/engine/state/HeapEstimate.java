@@ -90,6 +90,8 @@ public final class HeapEstimate {
             capacities.maxOpenOrders()
                     * (SAMPLE.ownBooks.heaps.getBytesPerRow() + SAMPLE.ownBooks.roots.getBytesPerRow()),
             countAliasRows(capacities) * SAMPLE.replaceChains.getBytesPerRow(),
+            ReservedSessionTable.MAX_ROW_COUNT * SAMPLE.reservedSessions.getBytesPerRow(),
+            MovedExecutionTable.MAX_ROW_COUNT * SAMPLE.movedExecutions.getBytesPerRow(),
             capacities.maxAccounts() * (SAMPLE.accounts.getBytesPerRow() + BYTES_PER_NAME),
             capacities.maxSymbols() * (SAMPLE.symbols.getBytesPerRow() + BYTES_PER_NAME),
             capacities.maxStrategies()

@@ -12,7 +12,8 @@ import java.util.stream.Stream;
 
 /** The latest limit changes, one row for each value that changed. The journal holds the older ones. */
 public final class LimitHistoryTable extends RingTable {
-    private static final int CAPACITY = 4096;
+    public static final int CAPACITY = 4096;
+
     private static final RowLayout LAYOUT = new RowLayout();
     private static final BytesColumn ACCOUNT = LAYOUT.addBytes("account", Names.LENGTH);
     private static final BytesColumn SYMBOL = LAYOUT.addBytes("symbol", Names.LENGTH);

@@ -31,6 +31,9 @@ public final class PeerTable extends TopologyTable {
     /** The sum of {@link AccountTable#OVERDRAFT_COUNT} over the accounts whose home group is the peer. */
     public static final Column OVERDRAFT_COUNT = LAYOUT.addLong("overdraft_count");
 
+    /** The allocations with {@link AllocationTable#HAS_UNREPORTED_OVERDRAFT} whose home group is the peer. */
+    public static final Column UNREPORTED_OVERDRAFT_COUNT = LAYOUT.addLong("unreported_overdraft_count");
+
     PeerTable() {
         super(LAYOUT, 1);
     }

@@ -52,13 +52,25 @@ public final class StagingTable extends ListTable {
         body.putBytes(0, buffer, frameOffset + Frame.HEADER_LENGTH, Frame.getBodyLength(buffer, frameOffset));
         setBytes(row, BODY, body, 0);
         set(row, ENTRY_TYPE, type);
-        long hash = Hashes.combineHash(status.get(StagingStatusTable.FINGERPRINT), type);
         int hashedLength = Math.max(StagedLimitsDecoder.BLOCK_LENGTH, Frame.getBodyLength(buffer, frameOffset));
-        for (int offset = 0; offset < hashedLength; offset += Long.BYTES) {
+        status.set(
+                StagingStatusTable.FINGERPRINT,
+                hashBody(status.get(StagingStatusTable.FINGERPRINT), type, hashedLength));
+        return row;
+    }
+
+    /** Extends {@code hash} with a row of a topology, none of which is longer than the required limits. */
+    public long hashRow(long hash, int row) {
+        getBytes(row, BODY, body.byteArray(), 0);
+        return hashBody(hash, getInt(row, ENTRY_TYPE), StagedLimitsDecoder.BLOCK_LENGTH);
+    }
+
+    private long hashBody(long initialHash, int type, int length) {
+        long hash = Hashes.combineHash(initialHash, type);
+        for (int offset = 0; offset < length; offset += Long.BYTES) {
             hash = Hashes.combineHash(hash, body.getLong(offset, LITTLE_ENDIAN));
         }
-        status.set(StagingStatusTable.FINGERPRINT, hash);
-        return row;
+        return hash;
     }
 
     /** Points {@code decoder} at offset 0 of a copy of the row, which is valid until the next call. */

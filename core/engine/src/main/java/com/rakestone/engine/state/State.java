@@ -39,6 +39,9 @@ public final class State {
     /** The groups of the cluster that may hold accounts. */
     public final IdSetTable registeredGroups = new IdSetTable();
 
+    public final ReservedSessionTable reservedSessions = new ReservedSessionTable();
+    public final MovedExecutionTable movedExecutions = new MovedExecutionTable();
+
     public final AlarmTable alarms = new AlarmTable();
     public final ChangedRowTable changedRows = new ChangedRowTable();
     public final ReviewTable review = new ReviewTable();
@@ -98,6 +101,8 @@ public final class State {
                 .addTable("used_days", usedDays)
                 .addTable("non_trading_days", nonTradingDays)
                 .addTable("registered_groups", registeredGroups)
+                .addTable("reserved_sessions", reservedSessions)
+                .addTable("moved_executions", movedExecutions)
                 .addTable("alarms", alarms)
                 .addTable("staging", staging)
                 .addTable("staging_status", staging.status)

@@ -37,6 +37,9 @@ public final class SymbolTable extends NamedTable {
     /** The lowest factor at which a fill of the day can have been booked. A bust releases no more than that. */
     public static final Column BUST_FACTOR = LAYOUT.addLong("bust_factor");
 
+    /** The highest band top that a command has replaced in this trading day. No working sell has seen a higher former one. */
+    public static final Column HIGHEST_FORMER_MAX_PRICE = LAYOUT.addLong("highest_former_max_price");
+
     /** The {@link Valuation}; all zero for the identity. */
     private static final Column MULTIPLIER = LAYOUT.addLong("multiplier");
 

@@ -12,6 +12,7 @@ import com.rakestone.engine.state.ScopeLimitTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.engine.table.Hashes;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.ScopeLimitType;
 import com.rakestone.protocol.sbe.HaltScope;
@@ -54,7 +55,7 @@ final class Breaker {
     }
 
     void recordDenial(int strategyId, Reason reason) {
-        if (!strategies.isSet(strategyId, StrategyTable.HAS_LIMITS) || !COUNTED_REASONS.contains(reason)) {
+        if (!strategies.isSet(strategyId, StrategyTable.HAS_LIMITS) || !isCountedReason(reason)) {
             return;
         }
         int row = limits.findStrategyRow(strategyId);
@@ -66,6 +67,11 @@ final class Breaker {
                 haltStrategy(strategyId, describeDenials(share, limit, reason));
             }
         }
+    }
+
+    private boolean isCountedReason(Reason reason) {
+        return COUNTED_REASONS.contains(reason)
+                || (reason == Reason.SELF_TRADE && state.group.isActive(Rule.BREAKER_COUNTS_SELF_TRADES));
     }
 
     private static String describeDenials(long share, long limit, Reason lastReason) {

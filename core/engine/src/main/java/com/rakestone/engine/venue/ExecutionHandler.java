@@ -67,11 +67,13 @@ public final class ExecutionHandler {
         long unitValue = state.symbols.convertPrice(
                 report.symbolId, isFill ? SymbolTable.FACTOR : SymbolTable.BUST_FACTOR, report.price);
         long notional = isCurrentDay ? Amounts.multiplySaturated(report.quantity, unitValue) : 0;
-        services.exposure().bookExecution(position, sign * quantity, sign * notional);
+        boolean isTransferred = tryKeepForTransfer(report, sign * quantity);
+        long positionChange = isTransferred ? 0 : sign * quantity;
+        services.exposure().bookExecution(position, positionChange, sign * notional);
         if (report.tradingDay < state.group.getTradingDay()
                 && state.group.isActive(Rule.PREVIOUS_DAY_OPENING_QUANTITY)) {
             // Loaded opening positions include the executions of earlier days, so they must replace this one.
-            state.positions.add(position, PositionTable.OPENING_QUANTITY, sign * quantity);
+            state.positions.add(position, PositionTable.OPENING_QUANTITY, positionChange);
         }
         services.allocations().reviewPosition(position);
         state.counters.incrementCounter(isFill ? CounterTable.FILLS : CounterTable.BUSTS);
@@ -85,10 +87,11 @@ public final class ExecutionHandler {
                                     + report.tradingDay);
         }
         // A route cannot be removed while its orders can fill, so today's fills skip the search.
-        if ((!isFill || !isCurrentDay)
+        if ((!isFill || !isCurrentDay || isTransferred)
                 && state.group.isActive(Rule.MOVED_ACCOUNT_ALARM)
                 && !hasRoute(report.accountId)) {
-            services.alarms().raiseMovedAccountExecution(report.accountId, report.symbolId, sign * quantity);
+            services.alarms()
+                    .raiseMovedAccountExecution(report.accountId, report.symbolId, sign * quantity, isTransferred);
         }
         return isConsistent && isKnownDay(report);
     }
@@ -98,6 +101,12 @@ public final class ExecutionHandler {
         return (report.message != null && state.group.isActive(Rule.DETACHED_ORDER_TRACKING))
                 ? state.detachedOrders.findOrder(report.strategyId, report.tradingDay, report.clientOrderId) != NO_ROW
                 : state.sessions.isSet(report.sessionId, SessionTable.IS_DETACHED);
+    }
+
+    private boolean tryKeepForTransfer(VenueReport report, long positionChange) {
+        return state.accounts.hasLeftGroup(report.accountId)
+                && state.group.isActive(Rule.MOVED_EXECUTION_TRANSFER)
+                && state.movedExecutions.tryAddExecution(report, positionChange);
     }
 
     private boolean hasRoute(int accountId) {

@@ -23,12 +23,17 @@ public final class ConfigurationChange {
     private final GroupStates initialStates;
     private final Map<Integer, TopologyChange> changesByGroupId = new TreeMap<>();
 
+    public ConfigurationChange(GroupRequests requests, Set<Integer> abandonedGroupIds) {
+        this(requests, abandonedGroupIds, Set.of());
+    }
+
     /**
      * Reads every group's state. Throws {@link AdminException} if one does not answer or would refuse its topology.
      *
      * @param abandonedGroupIds groups that the file may omit although they hold accounts
+     * @param abandonedAccounts accounts that may be held by no group, or by several
      */
-    public ConfigurationChange(GroupRequests requests, Set<Integer> abandonedGroupIds) {
+    public ConfigurationChange(GroupRequests requests, Set<Integer> abandonedGroupIds, Set<String> abandonedAccounts) {
         this.requests = requests;
         initialStates = GroupStates.read(requests).requireEveryGroup();
         initialStates
@@ -38,12 +43,15 @@ public final class ConfigurationChange {
                         new TopologyChange(
                                 state.topology(),
                                 new GroupCommands(requests.configuration(), groupId).buildTopology())));
-        new ConfigurationChecks(requests, initialStates).validateChange(changesByGroupId, abandonedGroupIds);
+        new ConfigurationChecks(requests, initialStates)
+                .validateChange(changesByGroupId, abandonedGroupIds, abandonedAccounts);
     }
 
     /** Returns each group's result for its final topology. After an {@link AdminException}, a new instance continues. */
     public List<GroupResult> applyChange(CommandOrigin origin) {
         if (changesByGroupId.size() == 1) {
+            new SessionReservations(requests, initialStates).reserveSessions();
+            ExecutionTransfers.transferExecutions(requests, initialStates);
             unregisterEmptyGroups(initialStates);
             return applyPlannedTopologies(origin);
         }
@@ -57,6 +65,7 @@ public final class ConfigurationChange {
             results.forEach(GroupResult::requireDone);
             GroupStates finalStates = GroupStates.read(requests).requireEveryGroup();
             removeMovedState(finalStates);
+            new SessionReservations(requests, finalStates).reserveSessions();
             unregisterEmptyGroups(finalStates);
             openAddedGroups(finalStates);
             return results;
@@ -69,6 +78,7 @@ public final class ConfigurationChange {
 
     /** Also completes an earlier change, so that no account has two former holders. */
     private void prepareGroups() {
+        activateAddedGroups();
         removeMovedState(initialStates);
         initialStates.statesByGroupId().forEach((groupId, state) -> {
             new ControlTransfers(requests, initialStates).copyRevocations(groupId);
@@ -79,13 +89,40 @@ public final class ConfigurationChange {
         });
     }
 
+    /** A group with a replica that is down refuses. It trades all the same, and 'status' asks for the activation. */
+    private void activateAddedGroups() {
+        int version = initialStates
+                .streamStates()
+                .filter(state -> !isAdded(state))
+                .mapToInt(GroupState::activeVersion)
+                .min()
+                .orElse(0);
+        initialStates.statesByGroupId().forEach((groupId, state) -> {
+            if (isAdded(state) && state.activeVersion() < version) {
+                requests.executeCommands(
+                        Map.of(groupId, new Command.ActivateVersion(version)),
+                        requests.originFactory().get());
+            }
+        });
+    }
+
+    private static boolean isAdded(GroupState state) {
+        return state.topology().routes().isEmpty()
+                && state.unroutedAccounts().isEmpty()
+                && state.registeredGroupIds().isEmpty();
+    }
+
     private void transferState() {
         changesByGroupId.forEach((groupId, change) ->
                 requests.executeStep(groupId, new Command.ApplyTopology(change.buildInterimTopology())));
         // A group refuses halts of what it has released, so this state has them all.
         GroupStates states = GroupStates.read(requests).requireEveryGroup();
         AccountTransfers accounts = new AccountTransfers(requests, states);
+        GroupSymbols symbols = new GroupSymbols(requests, states);
         changesByGroupId.forEach((groupId, change) -> {
+            if (!change.listGainedAccounts().isEmpty()) {
+                symbols.copyToEmptyGroup(groupId);
+            }
             new ControlTransfers(requests, states).copyHalts(groupId, change);
             accounts.importAccounts(groupId, change.listGainedAccounts());
         });
@@ -114,6 +151,7 @@ public final class ConfigurationChange {
     }
 
     private void removeMovedState(GroupStates states) {
+        ExecutionTransfers.transferExecutions(requests, states);
         AccountTransfers accounts = new AccountTransfers(requests, states);
         changesByGroupId.forEach((groupId, change) -> {
             accounts.exportAccounts(groupId);

@@ -11,6 +11,8 @@ import com.rakestone.config.SessionConfiguration;
 import com.rakestone.config.VenueProtocolName;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.EngineSummary;
+import com.rakestone.engine.api.KeyChange;
+import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.protocol.Rule;
 import java.util.List;
@@ -22,14 +24,37 @@ import java.util.stream.Stream;
 
 /** Refuses a configuration before any group has applied a part of it. */
 record ConfigurationChecks(GroupRequests requests, GroupStates states) {
-    void validateChange(Map<Integer, TopologyChange> changesByGroupId, Set<Integer> abandonedGroupIds) {
+    void validateChange(
+            Map<Integer, TopologyChange> changesByGroupId,
+            Set<Integer> abandonedGroupIds,
+            Set<String> abandonedAccounts) {
         requireRegisteredGroups(abandonedGroupIds);
-        changesByGroupId.forEach(this::requireSessionsStay);
+        new SessionReservations(requests, states).findMovedSession().ifPresent(ConfigurationChecks::refuseChange);
+        new HolderChecks(
+                        states,
+                        new AccountHolders(states),
+                        requests.configuration().buildRoutes(),
+                        abandonedAccounts)
+                .findProblem(changesByGroupId.values(), !abandonedGroupIds.isEmpty())
+                .ifPresent(ConfigurationChecks::refuseChange);
+        states.streamStates().forEach(this::requireValidKeys);
         changesByGroupId.forEach(this::requireSameProtocols);
         changesByGroupId.forEach(this::requireFixSupport);
         if (states.streamStates().anyMatch(state -> state.dayState() != EngineSummary.DayState.CLOSED)) {
-            changesByGroupId.forEach(this::requireNoRemoval);
+            changesByGroupId.forEach((groupId, change) -> {
+                if (!mayRepeatLostRemovals(groupId, changesByGroupId)) {
+                    requireNoRemoval(groupId, change);
+                }
+            });
         }
+        if (changesByGroupId.size() > 1
+                && changesByGroupId.values().stream()
+                        .anyMatch(change -> !change.listGainedAccounts().isEmpty())) {
+            new GroupSymbols(requests, states).listDifferences().forEach(ConfigurationChecks::refuseChange);
+        }
+        new StrategyLimitTransfers(requests, states)
+                .findZeroShare(changesByGroupId.values())
+                .ifPresent(ConfigurationChecks::refuseChange);
         changesByGroupId.forEach((groupId, change) -> {
             if (!change.findGainedTargets().isEmpty()) {
                 states.requireSameDay("adding an account, strategy or venue to group " + groupId);
@@ -50,16 +75,25 @@ record ConfigurationChecks(GroupRequests requests, GroupStates states) {
                         + groupId));
     }
 
-    /** A session's request numbers and report sequence are in its group's journal. */
-    private void requireSessionsStay(int groupId, TopologyChange change) {
-        Set<Integer> sessionIds = Stream.concat(
-                        change.current().sessions().stream(), states.getState(groupId).retiredSessions().stream())
-                .map(Topology.Session::sessionId)
-                .collect(Collectors.toSet());
-        requests.configuration().sessions().stream()
-                .filter(session -> session.group() != groupId && sessionIds.contains(session.id()))
-                .forEach(session -> refuseChange("session " + session.id() + " cannot move from group " + groupId
-                        + " to group " + session.group() + "; give it a new id"));
+    /** The keys are applied after the topology, so their refusal would leave half of the change. */
+    private void requireValidKeys(ResultData.GroupState state) {
+        KeyChange change =
+                new KeyChange(state.keys(), state.revocations(), GroupCommands.listKeys(requests.configuration()));
+        change.findMissingOperateKey()
+                .or(change::findRevokedKey)
+                .or(change::findReassignedKey)
+                .ifPresent(ConfigurationChecks::refuseChange);
+    }
+
+    /** What a restored group loses must not start to trade elsewhere now, where its IDs of this day are unknown. */
+    private boolean mayRepeatLostRemovals(int groupId, Map<Integer, TopologyChange> changesByGroupId) {
+        ResultData.GroupState state = states.getState(groupId);
+        return state.isRestoreUnconfirmed()
+                && state.isActive(Rule.REMOVALS_AFTER_RESTORE)
+                && changesByGroupId.entrySet().stream()
+                        .allMatch(group -> group.getKey() == groupId
+                                || Set.copyOf(group.getValue().current().routes())
+                                        .containsAll(group.getValue().planned().routes()));
     }
 
     /** A session's sequence numbers mean nothing in another protocol. */

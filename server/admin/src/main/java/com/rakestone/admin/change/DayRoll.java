@@ -35,9 +35,9 @@ public final class DayRoll {
 
     /**
      * Returns the day that a group has already opened; otherwise {@code today}. A closed day that is not past is selected
-     * again after a repeated roll, and is followed by the next date only if a move has already ended it.
+     * again after a repeated roll. A later date is never selected, because it would renew the daily limits.
      *
-     * @throws AdminException if the closed day is not past, and its close may have been accidental
+     * @throws AdminException if the closed day is not past, and was used or ended by a move
      */
     public int selectNextDay(LocalDate today) {
         int closedDay = findLatestDay(state -> !state.isDayOpen());
@@ -55,7 +55,12 @@ public final class DayRoll {
                 .toList();
         LocalDate closedDate = TradingDays.toDate(closedDay);
         if (closedStates.stream().anyMatch(GroupState::hasMoveSinceClose)) {
-            return TradingDays.fromDate(closedDate.plusDays(1));
+            throw new AdminException(
+                    Outcome.REFUSED,
+                    "today is " + today + " (UTC), so trading day " + closedDate
+                            + " is not past, but 'config apply' has ended it; 'day open --date "
+                            + closedDate.plusDays(1)
+                            + "' starts the next day, with new daily limits; nothing was changed");
         }
         if (closedStates.stream()
                 .allMatch(state -> state.isDayUnused() && (closedDay > calendarDay || state.isDayOpenedOnItsDate()))) {

@@ -9,9 +9,11 @@ import com.rakestone.config.Routes;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.ResultData;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.reference.SymbolLimits;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -19,8 +21,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 
 /**
  * Loads firm-wide positions. For an account that spans groups, the members keep their parts and the home group books
@@ -51,13 +55,32 @@ public final class PositionLoad {
     private final Map<Integer, GroupPositions> positionsByGroupId = new TreeMap<>();
     private final Map<Integer, Map<PositionKey, Long>> newQuantitiesByGroupId = new TreeMap<>();
 
-    /** Reads the positions of each group that answers. Throws {@link AdminException} if a shared one is incomplete. */
+    private long inputFingerprint;
+
     public PositionLoad(GroupRequests requests) {
+        this(requests, false);
+    }
+
+    /**
+     * Reads the positions of each group that answers. Unless {@code isDryRun}, it first books the executions that have
+     * reached an account's former group, which would otherwise be added to a loaded position later.
+     *
+     * @throws AdminException if a shared position is incomplete, or an account has two holders
+     */
+    public PositionLoad(GroupRequests requests, boolean isDryRun) {
         this.requests = requests;
         routes = requests.configuration().buildRoutes();
         states = GroupStates.read(requests);
         states.listOmittedGroups().forEach(GroupResult::requireDone);
         holders = new AccountHolders(states);
+        holders.listDuplicateAccounts().forEach(account -> {
+            throw new AdminException(
+                    Outcome.REFUSED,
+                    holders.describeDuplicate(account) + "; run 'config apply' first; nothing was changed");
+        });
+        if (!isDryRun) {
+            ExecutionTransfers.transferExecutions(requests, states);
+        }
         states.getGroupIds()
                 .forEach(groupId -> positionsByGroupId.put(groupId, GroupPositions.read(requests, states, groupId)));
         if (!holders.findSharingGroupIds().isEmpty()) {
@@ -77,6 +100,11 @@ public final class PositionLoad {
 
     /** Computes each group's new quantities from {@code positions}, and returns the effect in the groups that answered. An instance serves one call. */
     public List<Change> planChanges(List<OpeningPosition> positions, Mode mode) {
+        String input = positions.stream()
+                .map(row -> row.account() + "," + row.symbol() + "," + row.position())
+                .collect(Collectors.joining("\n", mode + "\n", ""));
+        inputFingerprint =
+                UUID.nameUUIDFromBytes(input.getBytes(StandardCharsets.UTF_8)).getMostSignificantBits();
         Map<PositionKey, Long> oldPositions = sumQuantities(GroupPositions::mapNetQuantities);
         Map<PositionKey, Long> oldLoadedQuantities = sumQuantities(GroupPositions::mapLoadedQuantities);
         ToLongFunction<PositionKey> getFilledQuantity =
@@ -129,14 +157,17 @@ public final class PositionLoad {
     /**
      * Applies the planned changes. A fill of the current day since the groups were read stays booked on top of them.
      *
-     * @param isRetry whether {@code origin} may have been applied. Its rows can differ now, so a group that has them all
-     *     is not asked again.
+     * @param isRetry whether {@code origin} may have been applied. Its rows can differ now, which a group before
+     *     version 4 refuses, so such a group is not asked again if it has them all.
      */
     public List<GroupResult> applyChanges(CommandOrigin origin, boolean isRetry) {
         List<GroupResult> results = new ArrayList<>();
         Map<Integer, Command> commands = new TreeMap<>();
         positionsByGroupId.forEach((groupId, group) -> {
-            if (isRetry && isLoaded(group, getNewQuantities(groupId))) {
+            if (group.state().isActive(Rule.INPUT_FINGERPRINTS)) {
+                commands.put(
+                        groupId, new Command.DerivedLoad(group.buildLoad(getNewQuantities(groupId)), inputFingerprint));
+            } else if (isRetry && isLoaded(group, getNewQuantities(groupId))) {
                 results.add(new GroupResult(groupId, Outcome.DONE, "", 0, 0, true, new ResultData.None()));
             } else {
                 commands.put(groupId, group.buildLoad(getNewQuantities(groupId)));

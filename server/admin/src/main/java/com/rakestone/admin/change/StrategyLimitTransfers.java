@@ -13,6 +13,7 @@ import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -25,6 +26,25 @@ record StrategyLimitTransfers(GroupRequests requests, GroupStates states) {
      * apply, because a cut can reach only some of them during an interrupted move.
      */
     void divideLimits(Collection<TopologyChange> changes) {
+        for (Command.SetScopeLimits command : planCommands(changes)) {
+            LimitShares.listServingGroupIds(requests.configuration(), command.target())
+                    .forEach(groupId -> requests.executeStep(groupId, command));
+        }
+    }
+
+    /** Describes a limit that {@link #divideLimits} would divide so that a group denies every order, or halts at the first denial. */
+    Optional<String> findZeroShare(Collection<TopologyChange> changes) {
+        return planCommands(changes).stream()
+                .flatMap(command -> command.shares().entrySet().stream()
+                        .filter(shares -> shares.getValue().containsValue(0L)
+                                && command.limits().getOrDefault(shares.getKey(), 0L) > 0)
+                        .map(shares -> "the " + shares.getKey().getColumnName() + " of strategy "
+                                + command.target().id() + " would have the shares " + shares.getValue()
+                                + " by group; raise it with 'limits set --strategy', so that none is 0"))
+                .findFirst();
+    }
+
+    private List<Command.SetScopeLimits> planCommands(Collection<TopologyChange> changes) {
         Set<HaltTarget> gainedTargets = changes.stream()
                 .flatMap(change -> change.findGainedTargets().stream())
                 .collect(Collectors.toSet());
@@ -36,19 +56,20 @@ record StrategyLimitTransfers(GroupRequests requests, GroupStates states) {
                         .forEach((type, limit) -> limitsByTarget
                                 .computeIfAbsent(row.target(), target -> createDisabledLimits())
                                 .merge(type, limit, Math::min)));
-        limitsByTarget.forEach(this::setShares);
+        return limitsByTarget.entrySet().stream()
+                .map(entry -> planShares(entry.getKey(), entry.getValue()))
+                .toList();
     }
 
     /** The groups that have shares keep their proportions, and any other group gets their mean as its weight. */
-    private void setShares(HaltTarget strategy, Map<ScopeLimitType, Long> limits) {
+    private Command.SetScopeLimits planShares(HaltTarget strategy, Map<ScopeLimitType, Long> limits) {
         List<Integer> groupIds = LimitShares.listServingGroupIds(requests.configuration(), strategy);
-        Command command = LimitShares.createCommand(requests.configuration(), strategy, limits, (type, groupId) -> {
+        return LimitShares.createCommand(requests.configuration(), strategy, limits, (type, groupId) -> {
             long meanShare =
                     (long) streamShares(groupIds, strategy, type).average().orElse(0);
             return Math.max(
                     1, streamShares(List.of(groupId), strategy, type).findAny().orElse(meanShare));
         });
-        groupIds.forEach(groupId -> requests.executeStep(groupId, command));
     }
 
     private LongStream streamShares(List<Integer> groupIds, HaltTarget strategy, ScopeLimitType type) {

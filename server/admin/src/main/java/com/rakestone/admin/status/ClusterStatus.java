@@ -4,6 +4,7 @@ import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.Durability;
 import com.rakestone.config.Layout;
 import com.rakestone.engine.api.EngineSummary;
+import com.rakestone.protocol.Versions;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -55,6 +56,20 @@ public record ClusterStatus(
                 .distinct()
                 .filter(groupId -> groups.stream().noneMatch(group -> group.groupId() == groupId))
                 .toList();
+    }
+
+    /** Says which groups still apply an earlier version's rules. That is no problem of the cluster's state, as it permits a rollback. */
+    public Optional<String> findPendingActivation() {
+        int version = Versions.SUPPORTED.max();
+        List<Integer> groupIds = groups.stream()
+                .filter(group -> group.findActiveVersion().orElse(version) < version)
+                .map(GroupStatus::groupId)
+                .toList();
+        return groupIds.isEmpty()
+                ? Optional.empty()
+                : Optional.of("in groups " + groupIds
+                        + ", this release's fixes to orders, executions and limits are waiting for 'rakestone activate-version "
+                        + version + "'; run it once every replica is upgraded");
     }
 
     public List<String> reasons() {

@@ -69,7 +69,12 @@ final class EngineProblems {
                 new Problem(CRITICAL, description, "move the archive-*.lz4 files off the primary's disk");
             case HISTORY_IN_DOUBT -> new Problem(CRITICAL, description, selectHistoryStep(alarm));
             case MOVED_ACCOUNT_EXECUTION ->
-                new Problem(CRITICAL, description, "correct the position, then " + clearCommand);
+                new Problem(
+                        CRITICAL,
+                        description,
+                        alarm.detail().endsWith(Alarm.TRANSFER_SUFFIX)
+                                ? "rakestone config apply"
+                                : "correct the position, then " + clearCommand);
             case MALFORMED_ENTRY, RECONCILIATION_NEEDED ->
                 new Problem(WARNING, description, "rakestone reconcile, then " + clearCommand);
             case PREVIOUS_DAY_EXECUTION ->

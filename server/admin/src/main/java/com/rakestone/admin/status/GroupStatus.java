@@ -34,6 +34,12 @@ public record GroupStatus(int groupId, TradingState state, List<Problem> problem
         return findStateSource().flatMap(ReplicaStatus::engine);
     }
 
+    public Optional<Integer> findActiveVersion() {
+        return findStateSource()
+                .flatMap(source -> source.replication().versions())
+                .map(VersionStatus::active);
+    }
+
     public SessionState getSessionState(int sessionId) {
         return findStateSource()
                 .map(source -> source.getSessionState(sessionId))

@@ -44,7 +44,8 @@ abstract class AccountQueryCommand extends AdminCommand {
         }
         if (session.configuration().deriveLayout() == Layout.PER_VENUE) {
             buildAllocationQuery()
-                    .ifPresent(query -> AllocationTables.addAllocations(session.query(target, query), report));
+                    .ifPresent(query ->
+                            AllocationTables.addAllocations(session, account, session.query(target, query), report));
         }
         return results.reportFailures(report);
     }

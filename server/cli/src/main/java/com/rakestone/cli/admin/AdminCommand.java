@@ -42,14 +42,19 @@ public abstract class AdminCommand extends ReportingCommand {
 
     @Override
     protected final int buildReport(Report report) {
+        try (AdminClient client = openClient()) {
+            return runRequests(new AdminSession(configuration.get(), client, timeout), report);
+        }
+    }
+
+    /** Each thread needs a client of its own. */
+    protected final AdminClient openClient() {
         KeyDirectory keys = new KeyDirectory(configuration.get());
         Credential credential = keyFile == null ? keys.loadAdminKey(requiredRole) : keys.loadKey(keyFile);
-        try (AdminClient client = new AdminClient(
+        return new AdminClient(
                 configuration.get(),
                 credential,
                 AdminClient.createTransport(configuration.get()),
-                keys::findClusterSecret)) {
-            return runRequests(new AdminSession(configuration.get(), client, timeout), report);
-        }
+                keys::findClusterSecret);
     }
 }

@@ -6,6 +6,7 @@ import com.rakestone.admin.CommandOrigin;
 import com.rakestone.admin.GroupRequests;
 import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.Outcome;
+import com.rakestone.admin.change.GroupComparison;
 import com.rakestone.admin.change.ScopedRequests;
 import com.rakestone.admin.status.ClusterStatus;
 import com.rakestone.admin.status.GroupStatus;
@@ -67,6 +68,11 @@ public record AdminSession(
                 timeout,
                 () -> CommandOrigin.generate(new SecureRandom(), origin.author(), origin.reason()),
                 AdminSession::packFile);
+    }
+
+    /** Reads every group's state. Throws {@link AdminException} if one does not answer. */
+    public GroupComparison compareGroups() {
+        return new GroupComparison(createRequests(createQueryOrigin()));
     }
 
     private static Command packFile(Command command) {

@@ -13,14 +13,25 @@ import com.rakestone.engine.api.ResultData;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.supervisor.Polling;
 import java.math.BigDecimal;
+import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Reports the allocations of the per-venue layout. In the other layouts it adds nothing to a report. */
 final class AllocationTables {
+    private static final int MAX_LISTED_DIFFERENCE_COUNT = 10;
+
+    private enum LimitState {
+        CONFIRMED,
+        /** A group has not answered. A cut that every group has journaled then completes by itself. */
+        PENDING,
+        /** A group may lack a change, whose command must be repeated. */
+        INCOMPLETE
+    }
+
     private AllocationTables() {}
 
-    static void addAllocations(GroupResults results, Report report) {
+    static void addAllocations(AdminSession session, String account, GroupResults results, Report report) {
         Table table = report.addTable(
                 "allocations",
                 "group",
@@ -47,7 +58,19 @@ final class AllocationTables {
                         row.isFrozen());
             }
         });
-        addCutState(isConfirmed(results), report);
+        if (results.getExitCode() != ExitCodes.DONE) {
+            addLimitState(LimitState.PENDING, report);
+            return;
+        }
+        List<String> differences = session.compareGroups().listDifferences(account);
+        if (differences.isEmpty()) {
+            addLimitState(isConfirmed(results) ? LimitState.CONFIRMED : LimitState.PENDING, report);
+        } else {
+            addLimitState(LimitState.INCOMPLETE, report);
+            report.addValue(
+                    "differences",
+                    differences.stream().limit(MAX_LISTED_DIFFERENCE_COUNT).toList());
+        }
     }
 
     static void addPeers(ClusterStatus status, Report report) {
@@ -71,19 +94,22 @@ final class AllocationTables {
         if (session.configuration().deriveLayout() != Layout.PER_VENUE || results.getExitCode() == ExitCodes.REFUSED) {
             return results.reportOutcomes(report);
         }
+        if (results.getExitCode() != ExitCodes.DONE) {
+            addLimitState(LimitState.INCOMPLETE, report);
+            report.addValue("next_step", "repeat the command; a group that has not journaled it keeps the old values");
+            return results.reportOutcomes(report);
+        }
         Supplier<GroupResults> query = () -> session.query(HaltTarget.FIRM, new Command.QueryAllocations("", false));
         // A member's overdraft starts a cut in its home group, which the first query may have read earlier.
-        boolean isConfirmed = results.getExitCode() == ExitCodes.DONE
-                && Polling.pollUntil(
-                        () -> Stream.generate(query).limit(2).allMatch(AllocationTables::isConfirmed),
-                        session.timeout());
-        addCutState(isConfirmed, report);
+        boolean isConfirmed = Polling.pollUntil(
+                () -> Stream.generate(query).limit(2).allMatch(AllocationTables::isConfirmed), session.timeout());
+        addLimitState(isConfirmed ? LimitState.CONFIRMED : LimitState.PENDING, report);
         results.reportOutcomes(report);
         return isConfirmed ? ExitCodes.DONE : ExitCodes.UNKNOWN_OUTCOME;
     }
 
-    private static void addCutState(boolean isConfirmed, Report report) {
-        report.addValue("limit_state", isConfirmed ? "CONFIRMED" : "PENDING");
+    private static void addLimitState(LimitState state, Report report) {
+        report.addValue("limit_state", state.name());
     }
 
     private static boolean isConfirmed(GroupResults results) {

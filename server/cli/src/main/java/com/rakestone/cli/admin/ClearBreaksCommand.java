@@ -1,5 +1,6 @@
 package com.rakestone.cli.admin;
 
+import com.rakestone.admin.status.ClusterStatus;
 import com.rakestone.cli.ExitCodes;
 import com.rakestone.cli.Report;
 import com.rakestone.config.AdminRole;
@@ -20,7 +21,18 @@ public final class ClearBreaksCommand extends ChangeCommand {
     @Override
     protected int runRequests(AdminSession session, Report report) {
         int exitCode = executeAndReport(session, HaltTarget.FIRM, new Command.ClearBreaks(), report);
-        List<String> brokenVenues = SessionCommand.listBrokenVenues(session.getStatus());
+        ClusterStatus status = session.getStatus();
+        if (status.groups().stream().anyMatch(group -> group.findCurrentEngine().isEmpty())) {
+            status = session.client().getStatus(timeout);
+        }
+        List<String> brokenVenues = SessionCommand.listBrokenVenues(status);
+        if (brokenVenues.isEmpty()
+                && status.groups().stream()
+                        .anyMatch(group -> group.findCurrentEngine().isEmpty())) {
+            report.addValue(
+                    "warning", "a group did not report its state, so a venue break may remain; run 'rakestone status'");
+            return ExitCodes.UNKNOWN_OUTCOME;
+        }
         if (brokenVenues.isEmpty()) {
             return exitCode;
         }

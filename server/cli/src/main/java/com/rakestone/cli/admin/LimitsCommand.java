@@ -10,15 +10,11 @@ import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.LimitsFile;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
-import com.rakestone.engine.api.LimitValues;
-import com.rakestone.engine.api.ResultData;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.LimitTable;
-import com.rakestone.protocol.reference.LimitType;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -84,7 +80,7 @@ public final class LimitsCommand {
                 throw new InvalidInputException(file + " has no rows, so it would remove every limit");
             }
             session.requireRoutes(file, limits.accounts().stream().map(AccountLimits::account));
-            requireModeValues(session, limits);
+
             report.addValue("dry_run", isDryRun);
             CommandOrigin origin = createOrigin(report);
             GroupResults results =
@@ -100,28 +96,6 @@ public final class LimitsCommand {
                         report);
             }
             return isDryRun ? results.reportOutcomes(report) : AllocationTables.awaitCut(session, results, report);
-        }
-
-        /** A mode is usually set by a command, so a daily file that does not mention it must not end it. */
-        private void requireModeValues(AdminSession session, LimitTable limits) {
-            Map<String, AccountLimits> limitsByAccount =
-                    limits.accounts().stream().collect(Collectors.toMap(AccountLimits::account, row -> row));
-            session.query(HaltTarget.FIRM, new Command.QueryLimits(""))
-                    .forEachData(ResultData.LimitRows.class, (groupId, current) -> {
-                        for (LimitValues row : current.rows()) {
-                            AccountLimits newLimits = limitsByAccount.get(row.account());
-                            row.optionalLimits().forEach((type, value) -> {
-                                if (type.isMode()
-                                        && type.isEnabledBy(value)
-                                        && newLimits != null
-                                        && newLimits.getLimit(type) == LimitType.UNSET) {
-                                    throw new InvalidInputException(
-                                            file + " has no " + type.getColumnName() + " for account '" + row.account()
-                                                    + "', for which it is true; write true to keep it, or false to end it");
-                                }
-                            });
-                        }
-                    });
         }
     }
 

@@ -2,6 +2,7 @@ package com.rakestone.cli.admin;
 
 import com.rakestone.admin.AdminException;
 import com.rakestone.admin.CommandOrigin;
+import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.Outcome;
 import com.rakestone.admin.change.PositionLoad;
 import com.rakestone.cli.ExitCodes;
@@ -40,14 +41,16 @@ public final class PositionsCommand {
                 AdminSession session, List<OpeningPosition> positions, PositionLoad.Mode mode, Report report) {
             report.addValue("dry_run", isDryRun);
             CommandOrigin origin = createOrigin(report);
-            PositionLoad load = new PositionLoad(session.createRequests(origin));
+            PositionLoad load = new PositionLoad(session.createRequests(origin), isDryRun);
             List<PositionLoad.Change> changes = load.planChanges(positions, mode);
             checkChanges(changes);
             GroupResults results =
                     new GroupResults(isDryRun ? load.validateChanges() : load.applyChanges(origin, commandId != null));
             int exitCode =
                     isDryRun ? results.reportOutcomes(report) : AllocationTables.awaitCut(session, results, report);
-            if (results.getExitCode() == ExitCodes.DONE) {
+            // A group that recognizes a retry does not make the planned changes.
+            if (results.getExitCode() == ExitCodes.DONE
+                    && results.results().stream().noneMatch(GroupResult::isRetry)) {
                 reportChanges(changes, report);
             }
             if (mode == PositionLoad.Mode.LOAD) {

@@ -40,6 +40,7 @@ public final class StatusCommand extends AdminCommand {
         ClusterStatus status = session.client().getStatus(timeout);
         report.addValue("state", status.state());
         report.addValue("reasons", isJson ? status.reasons() : formatProblems(status.problems()));
+        status.findPendingActivation().ifPresent(warning -> report.addValue("warning", warning));
         report.addValue("layout", status.layout());
         report.addValue("durability", status.durability());
         if (isJson) {

@@ -1,5 +1,8 @@
 package com.rakestone.cli.admin;
 
+import com.rakestone.admin.AdminClient;
+import com.rakestone.admin.AdminException;
+import com.rakestone.admin.GroupRequests;
 import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.Outcome;
 import com.rakestone.cli.ExitCodes;
@@ -7,8 +10,6 @@ import com.rakestone.cli.Report;
 import com.rakestone.config.AdminRole;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.engine.api.Command;
-import com.rakestone.engine.api.HaltTarget;
-import com.rakestone.engine.api.ResultData;
 import com.rakestone.protocol.Prices;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -18,15 +19,14 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -39,6 +39,9 @@ import picocli.CommandLine.Parameters;
             "Each line is SYMBOL,PRICE. A malformed line or an unknown symbol is reported and skipped."
         })
 final class SymbolsFeedCommand extends ChangeCommand {
+    /** Exceeds a failover, and bounds the reader's wait for a list of symbols. */
+    private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(2);
+
     private static final Pattern LINE =
             Pattern.compile("\\uFEFF?\\s*([^,;\\t]+?)\\s*[,;\\s]\\s*(\\d{1,9}(?:\\.\\d{1,4}0*)?)\\s*");
 
@@ -52,8 +55,10 @@ final class SymbolsFeedCommand extends ChangeCommand {
                     "The time between two updates, each with the latest price of every changed symbol (default: 1).")
     Duration interval = Duration.ofSeconds(1);
 
-    /** The reader thread overwrites a price that is not sent yet, so an outage leaves no backlog of old prices. */
-    private final Map<String, Long> unsentPrices = new ConcurrentHashMap<>();
+    private final List<GroupFeed> groupFeeds = new ArrayList<>();
+
+    /** Only the reader thread uses it, once that has started. */
+    private final KnownSymbols symbols = new KnownSymbols();
 
     SymbolsFeedCommand() {
         super(AdminRole.RISK);
@@ -64,44 +69,66 @@ final class SymbolsFeedCommand extends ChangeCommand {
         if (!Files.isReadable(file) || Files.isDirectory(file)) {
             throw new InvalidInputException(file + " is not a readable file");
         }
-        Set<String> symbols = querySymbols(session);
-        CompletableFuture<Long> reader = CompletableFuture.supplyAsync(() -> readPrices(symbols));
-        long updateCount = 0;
-        int exitCode = ExitCodes.DONE;
-        for (boolean isLastUpdate = false; !isLastUpdate; ) {
-            LockSupport.parkNanos(interval.toNanos());
-            isLastUpdate = reader.isDone();
-            if (!unsentPrices.isEmpty()) {
-                exitCode = sendPrices(session);
-                updateCount++;
-            }
+        session.configuration()
+                .groups()
+                .forEach(group -> groupFeeds.add(new GroupFeed(group.id(), interval, this::printWarning)));
+        GroupRequests requests = session.createRequests(generateOrigin());
+        symbols.addSymbols(querySymbols(requests.limitTimeout(LOOKUP_TIMEOUT))
+                .or(() -> querySymbols(requests))
+                .orElseThrow(() -> new AdminException(Outcome.UNKNOWN, "no group has a primary that answers")));
+        CompletableFuture<Long> reader =
+                startThread(requests, ownRequests -> readPrices(ownRequests.limitTimeout(LOOKUP_TIMEOUT)));
+        CompletableFuture<Integer> exitCode = CompletableFuture.completedFuture(ExitCodes.DONE);
+        CompletableFuture<Integer> refusal = new CompletableFuture<>();
+        for (GroupFeed feed : groupFeeds) {
+            exitCode = exitCode.thenCombine(
+                    startThread(
+                                    requests,
+                                    ownRequests ->
+                                            feed.sendUpdates(ownRequests, () -> reader.isDone() || refusal.isDone()))
+                            .whenComplete((code, failure) ->
+                                    Optional.ofNullable(failure).ifPresent(refusal::completeExceptionally)),
+                    Math::max);
         }
-        long skippedLineCount = reader.join();
-        report.addValue("update_count", updateCount);
+        int groupExitCode = awaitResult(exitCode);
+        long skippedLineCount = awaitResult(reader);
+        report.addValue(
+                "update_count",
+                groupFeeds.stream().mapToLong(GroupFeed::getUpdateCount).max().orElse(0));
         report.addValue("skipped_line_count", skippedLineCount);
-        return Math.max(exitCode, skippedLineCount == 0 ? ExitCodes.DONE : ExitCodes.REFUSED);
+        return Math.max(groupExitCode, skippedLineCount == 0 ? ExitCodes.DONE : ExitCodes.REFUSED);
     }
 
-    /** Keeps the prices for the next update if a group does not answer, and throws if one refuses them. */
-    private int sendPrices(AdminSession session) {
-        Map<String, Long> prices = new TreeMap<>(unsentPrices);
-        GroupResults results =
-                session.execute(HaltTarget.FIRM, generateOrigin(), new Command.SetReferencePrices(prices));
-        for (GroupResult result : results.results()) {
-            if (result.outcome() == Outcome.REFUSED) {
-                result.requireDone();
-            } else if (result.outcome() != Outcome.DONE) {
-                printWarning("group " + result.groupId() + " has old prices: " + result.message());
-            }
+    /** Runs {@code task} with a client of its own, on a daemon thread, since the reader may wait for input without end. */
+    private <T> CompletableFuture<T> startThread(GroupRequests requests, Function<GroupRequests, T> task) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try (AdminClient client = openClient()) {
+                        return task.apply(new GroupRequests(
+                                requests.configuration(),
+                                client,
+                                requests.timeout(),
+                                requests.originFactory(),
+                                requests.filePacker()));
+                    }
+                },
+                runnable -> {
+                    Thread thread = new Thread(runnable, "feed");
+                    thread.setDaemon(true);
+                    thread.start();
+                });
+    }
+
+    private static <T> T awaitResult(CompletableFuture<T> future) {
+        try {
+            return future.join();
+        } catch (CompletionException failure) {
+            throw failure.getCause() instanceof RuntimeException cause ? cause : failure;
         }
-        if (results.getExitCode() == ExitCodes.DONE) {
-            prices.forEach(unsentPrices::remove);
-        }
-        return results.getExitCode();
     }
 
     /** Returns the number of skipped lines. */
-    private long readPrices(Set<String> symbols) {
+    private long readPrices(GroupRequests requests) {
         long skippedLineCount = 0;
         long lineNumber = 0;
         try (BufferedReader input =
@@ -109,8 +136,8 @@ final class SymbolsFeedCommand extends ChangeCommand {
             for (String line = input.readLine(); line != null; line = input.readLine()) {
                 lineNumber++;
                 Matcher fields = LINE.matcher(line);
-                if (fields.matches() && symbols.contains(fields.group(1)) && Prices.parse(fields.group(2)) > 0) {
-                    unsentPrices.put(fields.group(1), Prices.parse(fields.group(2)));
+                if (fields.matches() && isKnownSymbol(fields.group(1), requests) && Prices.parse(fields.group(2)) > 0) {
+                    groupFeeds.forEach(feed -> feed.putPrice(fields.group(1), Prices.parse(fields.group(2))));
                 } else if (!line.isBlank()) {
                     skippedLineCount++;
                     printWarning(file + ":" + lineNumber + ": skipped '" + line.replaceAll("\\P{Print}", "?")
@@ -123,11 +150,19 @@ final class SymbolsFeedCommand extends ChangeCommand {
         return skippedLineCount;
     }
 
-    private static Set<String> querySymbols(AdminSession session) {
-        return session.query(HaltTarget.FIRM, new Command.QuerySymbols("")).results().stream()
-                .flatMap(result -> result.getData(ResultData.SymbolRows.class).rows().stream())
-                .map(ResultData.SymbolRow::symbol)
-                .collect(Collectors.toSet());
+    /** While no group answers, the known symbols stay as they are. */
+    private boolean isKnownSymbol(String symbol, GroupRequests requests) {
+        return symbols.contains(symbol, () -> querySymbols(requests));
+    }
+
+    /** Returns the first answer of a group that took its last update. */
+    private Optional<GroupResult> querySymbols(GroupRequests requests) {
+        return groupFeeds.stream()
+                .filter(GroupFeed::isAnswering)
+                .map(feed -> requests.queryGroups(List.of(feed.getGroupId()), new Command.QuerySymbols(""))
+                        .get(0))
+                .filter(result -> result.outcome() != Outcome.UNKNOWN)
+                .findFirst();
     }
 
     private void printWarning(String message) {

@@ -36,6 +36,13 @@ public final class ConfigCommand {
                         "Let the file omit this group, which is stopped for good. The halts, limits and positions of its accounts are lost.")
         Set<Integer> abandonedGroupIds = new TreeSet<>();
 
+        @Option(
+                names = "--abandon-account",
+                paramLabel = "NAME",
+                description =
+                        "Accept that no group or several groups hold this account. It keeps only the halts, limits and positions that its group in the file has.")
+        Set<String> abandonedAccounts = new TreeSet<>();
+
         Apply() {
             super(AdminRole.OPERATE);
         }
@@ -44,13 +51,18 @@ public final class ConfigCommand {
         protected int runRequests(AdminSession session, Report report) {
             CommandOrigin origin = createOrigin(report);
             GroupResults results = new GroupResults(
-                    new ConfigurationChange(session.createRequests(origin), abandonedGroupIds).applyChange(origin));
+                    new ConfigurationChange(session.createRequests(origin), abandonedGroupIds, abandonedAccounts)
+                            .applyChange(origin));
             if (results.getExitCode() == ExitCodes.DONE) {
                 // The command is idempotent, so it needs no stable command ID.
                 Command applyKeys = new Command.ApplyKeys(GroupCommands.listKeys(configuration.get()));
                 GroupResults keyResults = session.execute(HaltTarget.FIRM, generateOrigin(), applyKeys);
                 if (keyResults.getExitCode() != ExitCodes.DONE) {
-                    return keyResults.reportOutcomes(report);
+                    report.addValue(
+                            "warning",
+                            "the strategies, accounts, routes and capacities are applied, but the keys are not in every group; the change is incomplete until 'config apply' is repeated");
+                    keyResults.reportOutcomes(report);
+                    return ExitCodes.UNKNOWN_OUTCOME;
                 }
                 report.addValue("revoked_key_count", keyResults.results().get(0).affectedCount());
                 if (keyResults.results().stream().anyMatch(result -> result.affectedCount() > 0)) {

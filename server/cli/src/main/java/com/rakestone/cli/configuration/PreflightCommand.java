@@ -9,13 +9,16 @@ import com.rakestone.cli.Table;
 import com.rakestone.cli.admin.AdminCommand;
 import com.rakestone.cli.admin.AdminSession;
 import com.rakestone.config.AdminRole;
+import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.SymbolsFile;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.engine.api.KeyChange;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.protocol.TradingDays;
+import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.reference.Valuation;
@@ -69,20 +72,30 @@ public final class PreflightCommand extends AdminCommand {
                     "configuration",
                     checkGroups(
                             states,
-                            (groupId, state) -> checkTopology(
-                                    state.topology(),
-                                    new GroupCommands(session.configuration(), groupId).buildTopology())));
+                            (groupId, state) -> Stream.concat(
+                                    checkTopology(
+                                            state.topology(),
+                                            new GroupCommands(session.configuration(), groupId).buildTopology()),
+                                    checkKeys(state, session.configuration()))));
             problemsByCheck.put("limits", checkLimits(session));
-            List<SymbolDefinition> symbols =
-                    SymbolsFile.read(session.configuration().symbolsFile());
-            problemsByCheck.put(
-                    "symbols",
-                    checkGroups(
-                            queryGroups(session, new Command.QuerySymbols(""), ResultData.SymbolRows.class),
-                            (groupId, rows) -> checkSymbols(rows.rows(), symbols)));
+            // Version 2 cannot list its symbols.
+            if (status.groups().stream()
+                    .allMatch(group -> group.findActiveVersion().orElse(0) >= Versions.V3)) {
+                List<SymbolDefinition> symbols =
+                        SymbolsFile.read(session.configuration().symbolsFile());
+                problemsByCheck.put(
+                        "symbols",
+                        checkGroups(
+                                queryGroups(session, new Command.QuerySymbols(""), ResultData.SymbolRows.class),
+                                (groupId, rows) -> checkSymbols(rows.rows(), symbols)));
+            }
+            if (states.size() > 1) {
+                problemsByCheck.put("groups", session.compareGroups().listDifferences(""));
+            }
         }
         boolean isReady = problemsByCheck.values().stream().allMatch(List::isEmpty);
         report.addValue("ready", isReady);
+        status.findPendingActivation().ifPresent(warning -> report.addValue("warning", warning));
         Table table = report.addTable("checks", "check", "result", "problem");
         problemsByCheck.forEach((check, problems) -> addRows(table, check, problems));
         return isReady ? ExitCodes.DONE : ExitCodes.REFUSED;
@@ -105,16 +118,29 @@ public final class PreflightCommand extends AdminCommand {
     }
 
     private static Stream<String> checkTopology(Topology current, Topology planned) {
-        return collectElements(current).equals(collectElements(planned))
+        // A session of release 0.1.0 has no journaled address for as long as it uses the one in the gateways' files.
+        Set<Topology.Session> currentSessions = Set.copyOf(current.sessions());
+        Set<Topology.Session> plannedSessions = planned.sessions().stream()
+                .map(session -> currentSessions.contains(session.withoutAddress()) ? session.withoutAddress() : session)
+                .collect(Collectors.toSet());
+        return currentSessions.equals(plannedSessions)
+                        && collectElements(current).equals(collectElements(planned))
                 ? Stream.empty()
                 : Stream.of(
                         "the file's strategies, routes, sessions or capacities are not in force; next: rakestone config apply");
     }
 
+    private static Stream<String> checkKeys(ResultData.GroupState state, ClusterConfiguration configuration) {
+        return new KeyChange(state.keys(), state.revocations(), GroupCommands.listKeys(configuration))
+                .listChangedKeys().stream()
+                        .map(key ->
+                                "the file's change of key " + key + " is not in force; next: rakestone config apply");
+    }
+
     /** A group lists its topology in another order than the file. */
     private static Set<Object> collectElements(Topology topology) {
         Set<Object> elements = new HashSet<>(topology.routes());
-        elements.addAll(topology.sessions());
+
         elements.add(topology.capacities());
         topology.strategies()
                 .forEach(strategy -> elements.add(

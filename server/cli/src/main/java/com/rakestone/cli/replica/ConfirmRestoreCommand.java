@@ -38,6 +38,7 @@ public final class ConfirmRestoreCommand extends ChangeCommand {
         if (commands.isEmpty()) {
             throw new AdminException(Outcome.REFUSED, "every group is running, and none has an unconfirmed restore");
         }
+        session.compareGroups().requireConfirmableRestore();
         CommandOrigin origin = createOrigin(report);
         return new GroupResults(session.createRequests(origin).executeCommands(commands, origin))
                 .reportOutcomes(report);

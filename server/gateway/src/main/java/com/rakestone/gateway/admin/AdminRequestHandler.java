@@ -140,6 +140,10 @@ final class AdminRequestHandler {
                 && control.getReferenceData().activeVersion() < Versions.V3) {
             return completedFuture(AdminReply.ofRefusal("the command needs 'rakestone activate-version 3'"));
         }
+        if (CommandEncoder.needsVersion4(request.command())
+                && control.getReferenceData().activeVersion() < Versions.V4) {
+            return completedFuture(AdminReply.ofRefusal("the command needs 'rakestone activate-version 4'"));
+        }
         Command command = new FileAddresses(
                         configuredSessions, control.getReferenceData().sessions())
                 .omitUnchangedAddresses(request.command());

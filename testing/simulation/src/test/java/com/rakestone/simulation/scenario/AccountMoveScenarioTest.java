@@ -24,12 +24,9 @@ import com.rakestone.protocol.reference.SymbolLimits;
 import com.rakestone.protocol.sbe.Role;
 import com.rakestone.simulation.cluster.ClusterOptions;
 import com.rakestone.simulation.cluster.SimulatedCluster;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CancellationException;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -102,24 +99,27 @@ class AccountMoveScenarioTest extends GroupChangeScenario {
                 .containsExactly(LimitValues.ofAccount(cut));
     }
 
-    /** Before the last step of the move, the export erases the position that the bust has changed. */
+    /** The bust arrives before the copy, between the copy and the erasure, or after the move. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void bustInFormerGroupRaisesAlarmWithTheCorrection(boolean isMoveComplete) {
+    @ValueSource(strings = {"released", "routed", "complete"})
+    void bustInFormerGroupIsBookedOnceInTheNewGroup(String stage) {
         startUncheckedCluster("bust_probability=1");
         closeDayBeforeBust();
-        for (int stepCount = 0; !listRoutingGroupIds().contains(2); stepCount++) {
-            tryMove(2, isMoveComplete ? Integer.MAX_VALUE : stepCount);
+        List<Integer> routingGroupIds = stage.equals("released") ? List.of() : List.of(2);
+        for (int stepCount = 0; !listRoutingGroupIds().equals(routingGroupIds); stepCount++) {
+            tryMove(2, stage.equals("complete") ? Integer.MAX_VALUE : stepCount);
         }
 
         venue.setPaused(false);
         cluster.runUntil(() -> primary.getEngine().getSummary().counters().bustCount() == 1);
-        moveAccount(2);
-
-        assertThat(queryPosition(2)).isEqualTo(QUANTITY);
-        assertThat(primary.getEngine().getSummary().alarms())
-                .anySatisfy(alarm -> assertThat(alarm.detail()).contains("ACCOUNT1", "AAA", "-10", "positions set"));
         executeCommand(new Command.ClearBreaks());
+        assertThat(primary.getEngine().getSummary().alarms())
+                .anySatisfy(alarm -> assertThat(alarm.detail()).contains("ACCOUNT1", "AAA", "-10", "config apply"));
+        for (int stepCount = 0; !tryMove(2, stepCount); stepCount++) {
+            assertThat(queryPosition(2)).isNotNegative();
+        }
+
+        assertThat(List.of(queryPosition(1), queryPosition(2))).containsOnly(0L);
         assertThat(primary.getEngine().getSummary().alarms())
                 .noneMatch(alarm -> alarm.detail().contains("AAA"));
     }
@@ -143,7 +143,7 @@ class AccountMoveScenarioTest extends GroupChangeScenario {
     }
 
     @Test
-    void movedHaltNamesItsOriginalAuthorAndKeyAndPlainOpenStartsTheNextDay() {
+    void movedHaltNamesItsOriginalAuthorAndKeyAndPlainOpenDoesNotStartTomorrow() {
         startCluster();
         createRequests().executeStep(1, new Command.Halt(ACCOUNT), new CommandOrigin(77, "desk", "\u20ac".repeat(85)));
         String originalAuthor = queryState(1).halts().get(0).attribution().describeAuthor();
@@ -156,7 +156,8 @@ class AccountMoveScenarioTest extends GroupChangeScenario {
         assertThat(copy.reason())
                 .startsWith("copy of the halt by " + originalAuthor)
                 .endsWith("\u20ac");
-        assertThat(openDefaultDay().tradingDay()).isEqualTo(NEXT_DAY);
+        assertThatThrownBy(this::openDefaultDay).hasMessageContaining("'day open --date");
+        assertThat(openNextDay().groupResults()).allMatch(result -> result.outcome() == Outcome.DONE);
     }
 
     @Test
@@ -222,48 +223,5 @@ class AccountMoveScenarioTest extends GroupChangeScenario {
         assertThat(queryGroup(groupId, new Command.QueryLimits("ACCOUNT1"), ResultData.LimitRows.class)
                         .rows())
                 .containsExactly(LimitValues.ofAccount(options.limits.apply("ACCOUNT1")), OVERRIDE);
-    }
-
-    private List<Integer> listRoutingGroupIds() {
-        return Stream.of(1, 2)
-                .filter(groupId -> queryState(groupId).topology().routes().stream()
-                        .anyMatch(route -> route.account().equals("ACCOUNT1")))
-                .toList();
-    }
-
-    private GroupState queryState(int groupId) {
-        return queryGroup(groupId, new Command.QueryGroupState(), GroupState.class);
-    }
-
-    private void moveAccount(int groupId) {
-        assertThat(tryMove(groupId, Integer.MAX_VALUE)).isTrue();
-    }
-
-    /** Returns false if the change was stopped after {@code maxStepCount} steps. */
-    private boolean tryMove(int groupId, int maxStepCount) {
-        strategy.kill();
-        List<SessionConfiguration> sessions = new ArrayList<>();
-        for (SessionConfiguration session : cluster.getConfiguration().sessions()) {
-            String ownAccount = session.group() == 1 ? "SPARE" : "ACCOUNT2";
-            sessions.add(new SessionConfiguration(
-                    session.id(),
-                    session.venue(),
-                    session.group(),
-                    session.group() == groupId ? List.of(ownAccount, "ACCOUNT1") : List.of(ownAccount)));
-        }
-        AtomicInteger stepCount = new AtomicInteger();
-        GroupRequests requests =
-                createRequests(buildConfiguration(cluster.getConfiguration().groups(), sessions), () -> {
-                    if (stepCount.incrementAndGet() > maxStepCount) {
-                        throw new CancellationException();
-                    }
-                    return createOrigin();
-                });
-        try {
-            new ConfigurationChange(requests, Set.of()).applyChange(createOrigin());
-            return true;
-        } catch (CancellationException stopped) {
-            return false;
-        }
     }
 }

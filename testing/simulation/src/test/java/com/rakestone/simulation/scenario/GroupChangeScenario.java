@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.admin.CommandOrigin;
 import com.rakestone.admin.GroupRequests;
+import com.rakestone.admin.change.ConfigurationChange;
 import com.rakestone.admin.change.DayRoll;
 import com.rakestone.admin.status.ClusterStatus;
 import com.rakestone.config.ClusterConfiguration;
@@ -18,8 +19,13 @@ import com.rakestone.simulation.cluster.ReplicaGroup;
 import com.rakestone.simulation.cluster.VenueNode;
 import com.rakestone.venue.ledger.LedgerRowType;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The steps of a scenario in which the operator changes several groups. */
 abstract class GroupChangeScenario extends ClusterScenario {
@@ -108,5 +114,66 @@ abstract class GroupChangeScenario extends ClusterScenario {
                 sessions,
                 base.adminKeys(),
                 base.strategies());
+    }
+
+    List<Integer> listRoutingGroupIds() {
+        return Stream.of(1, 2)
+                .filter(groupId -> queryState(groupId).topology().routes().stream()
+                        .anyMatch(route -> route.account().equals("ACCOUNT1")))
+                .toList();
+    }
+
+    ResultData.GroupState queryState(int groupId) {
+        return queryGroup(groupId, new Command.QueryGroupState(), ResultData.GroupState.class);
+    }
+
+    /** In the per-account layout, gives ACCOUNT1 to {@code groupId}. Group 1 also routes a spare account. */
+    ClusterConfiguration buildMove(int groupId) {
+        List<SessionConfiguration> sessions = new ArrayList<>();
+        for (SessionConfiguration session : cluster.getConfiguration().sessions()) {
+            String ownAccount = session.group() == 1 ? "SPARE" : "ACCOUNT2";
+            sessions.add(new SessionConfiguration(
+                    session.id(),
+                    session.venue(),
+                    session.group(),
+                    session.group() == groupId ? List.of(ownAccount, "ACCOUNT1") : List.of(ownAccount)));
+        }
+        return buildConfiguration(cluster.getConfiguration().groups(), sessions);
+    }
+
+    void moveAccount(int groupId) {
+        assertThat(tryMove(groupId, Integer.MAX_VALUE)).isTrue();
+    }
+
+    /** Returns false if the change was stopped after {@code maxStepCount} steps. */
+    boolean tryMove(int groupId, int maxStepCount) {
+        strategy.kill();
+        AtomicInteger stepCount = new AtomicInteger();
+        GroupRequests requests = createRequests(buildMove(groupId), () -> {
+            if (stepCount.incrementAndGet() > maxStepCount) {
+                throw new CancellationException();
+            }
+            return createOrigin();
+        });
+        try {
+            new ConfigurationChange(requests, Set.of()).applyChange(createOrigin());
+            return true;
+        } catch (CancellationException stopped) {
+            return false;
+        }
+    }
+
+    /** In the per-account layout, gives {@code groupId} the routes of both accounts to {@link #venue}. */
+    GroupRequests createVenueMove(int groupId) {
+        List<SessionConfiguration> sessions =
+                new ArrayList<>(cluster.getConfiguration().sessions());
+        sessions.replaceAll(session -> session.venue().equals(venue.getName())
+                ? new SessionConfiguration(
+                        session.id(),
+                        session.venue(),
+                        session.group(),
+                        session.group() == groupId ? List.of("ACCOUNT1", "ACCOUNT2") : List.of("SPARE"))
+                : session);
+        return createRequests(buildConfiguration(cluster.getConfiguration().groups(), sessions), this::createOrigin);
     }
 }

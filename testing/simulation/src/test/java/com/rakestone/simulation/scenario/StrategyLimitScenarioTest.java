@@ -8,7 +8,6 @@ import com.rakestone.admin.change.LimitShares;
 import com.rakestone.config.Layout;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
-import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.ScopeLimitType;
@@ -114,9 +113,5 @@ class StrategyLimitScenarioTest extends GroupChangeScenario {
                 .flatMap(destination -> Collections.nCopies(10, destination).stream())
                 .filter(destination -> awaitOutcome(sendOrder(strategy, destination, RESTING_PRICE)).reason == reason)
                 .count();
-    }
-
-    private ResultData.GroupState queryState(int groupId) {
-        return queryGroup(groupId, new Command.QueryGroupState(), ResultData.GroupState.class);
     }
 }

@@ -1,0 +1,53 @@
+package com.rakestone.engine.state;
+
+import com.rakestone.engine.table.Column;
+import com.rakestone.engine.table.Hashes;
+import com.rakestone.engine.table.KeyedTable;
+import com.rakestone.engine.table.RowLayout;
+import com.rakestone.protocol.VenueReport;
+import java.util.stream.LongStream;
+
+/**
+ * The position changes of accounts that have left the group, until their holders have booked them. They are kept apart
+ * from the positions, which a move copies and erases in separate steps.
+ */
+public final class MovedExecutionTable extends KeyedTable {
+    public static final int MAX_ROW_COUNT = 16_384;
+
+    private static final RowLayout LAYOUT = createKeyedLayout();
+
+    public static final Column TRANSFER_ID = KEY;
+    public static final Column ACCOUNT_ID = LAYOUT.addRowNumber("account_id");
+    public static final Column SYMBOL_ID = LAYOUT.addRowNumber("symbol_id");
+    public static final Column POSITION_CHANGE = LAYOUT.addLong("position_change");
+
+    MovedExecutionTable() {
+        super(LAYOUT, 0);
+    }
+
+    /** Returns false if the table is full. The transfer ID depends on the report, so a restore derives the same one. */
+    public boolean tryAddExecution(VenueReport report, long positionChange) {
+        if (size() == MAX_ROW_COUNT) {
+            return false;
+        }
+        long transferId = LongStream.of(report.sessionId, report.tradingDay, report.executionId, positionChange)
+                .reduce(0, Hashes::combineHash);
+        while (findRow(0, transferId) != NO_ROW) {
+            transferId++;
+        }
+        int row = insertRow(0, transferId);
+        set(row, ACCOUNT_ID, report.accountId);
+        set(row, SYMBOL_ID, report.symbolId);
+        set(row, POSITION_CHANGE, positionChange);
+        return true;
+    }
+
+    /** Returns false if there was no such row. */
+    public boolean removeExecution(long transferId) {
+        int row = findRow(0, transferId);
+        if (row != NO_ROW) {
+            deleteRow(row);
+        }
+        return row != NO_ROW;
+    }
+}

@@ -1,0 +1,285 @@
+package com.rakestone.engine;
+
+import static com.rakestone.engine.EngineFixture.FIRST_DAY;
+import static com.rakestone.engine.TestOrder.buy;
+import static com.rakestone.engine.TestOrder.sell;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rakestone.engine.api.Alarm;
+import com.rakestone.engine.api.Capacities;
+import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.CommandResult;
+import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.engine.api.KeyChange;
+import com.rakestone.engine.api.KeyIdentity;
+import com.rakestone.engine.api.LimitValues;
+import com.rakestone.engine.api.ResultData;
+import com.rakestone.engine.api.Topology;
+import com.rakestone.protocol.Versions;
+import com.rakestone.protocol.reference.AccountLimits;
+import com.rakestone.protocol.reference.LimitTable;
+import com.rakestone.protocol.reference.LimitType;
+import com.rakestone.protocol.reference.OpeningPosition;
+import com.rakestone.protocol.reference.ScopeLimitType;
+import com.rakestone.protocol.reference.SymbolDefinition;
+import com.rakestone.protocol.reference.Valuation;
+import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.protocol.sbe.Role;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each test asserts the result of version 3, which journals must replay to, and that of version 4. */
+@ParameterizedClass
+@ValueSource(ints = {Versions.V3, Versions.V4})
+class Version4CommandRulesTest {
+    private static final Topology TOPOLOGY = EngineFixture.createTopology(Capacities.DEFAULTS);
+    private static final KeyIdentity OPERATOR = new KeyIdentity(Role.ADMIN_OPERATE, 1, 1, "alice");
+
+    private final int version;
+    private final boolean isVersion4;
+    private final EngineFixture fixture;
+    private final FakeVenue venue;
+
+    Version4CommandRulesTest(int version) {
+        this.version = version;
+        isVersion4 = version == Versions.V4;
+        fixture = new EngineFixture(TOPOLOGY, version);
+        venue = fixture.getVenue(1);
+    }
+
+    @Test
+    void fileWithoutAnEnabledModeIsRefused() {
+        fixture.setLimit(LimitType.REDUCE_ONLY, 1);
+        LimitTable file = new LimitTable(List.of(EngineFixture.createUnboundedLimits("MAIN")), List.of());
+
+        assertAppliedIf(!isVersion4, new Command.ApplyLimits(file, true));
+        assertAppliedIf(!isVersion4, new Command.ApplyLimits(file, false));
+
+        assertThat(fixture.submitOrder(buy(1, 1, 20)).reason).isEqualTo(isVersion4 ? Reason.REDUCE_ONLY : Reason.NONE);
+    }
+
+    @Test
+    void permissionIsRemovedOnlyWithTheDay() {
+        Command removal = new Command.ApplyTopology(buildTopology(TOPOLOGY.routes(), "OTHER"));
+        assertAppliedIf(!isVersion4, removal);
+
+        closeDay();
+        fixture.applyCommand(removal);
+
+        assertAppliedIf(!isVersion4, new Command.ReopenDay(FIRST_DAY));
+    }
+
+    @Test
+    void adminKeyChangesItsNameOnlyWithAnUnusedGeneration() {
+        fixture.applyCommand(new Command.ApplyKeys(List.of(OPERATOR)));
+        KeyIdentity successor = new KeyIdentity(Role.ADMIN_OPERATE, 1, 1, "bob");
+
+        assertAppliedIf(!isVersion4, new Command.ApplyKeys(List.of(successor)));
+
+        assertThat(fixture.applyCommand(new Command.ApplyKeys(List.of(successor.withGeneration(2))))
+                        .affectedCount())
+                .isEqualTo(1);
+    }
+
+    @Test
+    void keysThatDifferFromTheJournalAreListed() {
+        KeyIdentity desk = new KeyIdentity(Role.ADMIN_RISK, 2, 1, "desk");
+        fixture.applyCommand(new Command.ApplyKeys(List.of(OPERATOR, desk)));
+
+        assertThat(listChangedKeys(OPERATOR, desk)).isEmpty();
+        assertThat(listChangedKeys(OPERATOR)).containsExactly(desk);
+        assertThat(listChangedKeys(OPERATOR, desk.withGeneration(2))).containsExactly(desk.withGeneration(2));
+        fixture.applyCommand(new Command.ReplaceKey(desk));
+        assertThat(listChangedKeys(OPERATOR, desk.withGeneration(2))).isEmpty();
+    }
+
+    @Test
+    void workingSellFollowsARateRiseAfterItsBandHasFallen() {
+        fixture.applyCommand(createValuedSymbol());
+        fixture.openOrder(sell(1, 10, 29));
+        fixture.applyCommand(new Command.SetReferencePrices(Map.of("XYZ", 12L)));
+        fixture.openOrder(sell(2, 1, 15));
+
+        fixture.applyCommand(new Command.SetExchangeRate("EUR", 2 * Valuation.UNIT));
+
+        assertThat(fixture.getExposure().workingNotional()).isEqualTo(10 * (isVersion4 ? 2 * 30 : 2 * 18) + 2 * 18);
+    }
+
+    @Test
+    void oscillatingRateDoesNotRaiseASellAboveTheHighestBandTop() {
+        fixture.applyCommand(createValuedSymbol());
+        fixture.openOrder(sell(1, 10, 29));
+
+        LongStream.of(2, 1, 2, 1, 2)
+                .forEach(rate -> fixture.applyCommand(new Command.SetExchangeRate("EUR", rate * Valuation.UNIT)));
+
+        assertThat(fixture.getExposure().workingNotional()).isEqualTo(10 * 2 * 30);
+    }
+
+    @Test
+    void overdraftBehindAnUnansweredRequestKeepsTheCutPending() {
+        GroupsFixture groups = new GroupsFixture(version);
+        groups.applyCommand(createValuedSymbol());
+        groups.setLimit(LimitType.MAX_GROSS_NOTIONAL, 4000);
+        long allocation = groups.getAllocations(LimitType.MAX_GROSS_NOTIONAL, LimitValues.ALL_SYMBOLS)
+                .get(1)
+                .allocation();
+        groups.isolatedGroupIds.add(2);
+        groups.getGroup(2).openOrder(buy(1, allocation / 20, 20));
+
+        groups.applyCommand(new Command.SetExchangeRate("EUR", 2 * Valuation.UNIT));
+
+        assertThat(groups.hasPendingCut()).isEqualTo(isVersion4);
+        groups.isolatedGroupIds.clear();
+        groups.exchangeMessages();
+        groups.advanceTime(GroupsFixture.MAX_WAIT_NS);
+        assertThat(groups.hasPendingCut()).isFalse();
+    }
+
+    @Test
+    void bustOfAReleasedAccountAwaitsItsTransfer() {
+        TestOrder order = fixture.openOrder(buy(1, 10, 20));
+        venue.fillOrder(order, 10, 20);
+        closeDay();
+        fixture.applyCommand(new Command.ApplyTopology(buildTopology(
+                TOPOLOGY.routes().stream()
+                        .filter(route -> !route.account().equals("MAIN"))
+                        .toList(),
+                "MAIN",
+                "OTHER")));
+
+        venue.bustFill(order, 4, 20);
+        fixture.applyCommand(new Command.ClearBreaks());
+
+        assertThat(fixture.getExposure().positions().get(0).position()).isEqualTo(isVersion4 ? 10 : 6);
+        assertThat(fixture.getActiveAlarms().contains(Alarm.Kind.MOVED_ACCOUNT_EXECUTION))
+                .isEqualTo(isVersion4);
+        for (ResultData.MovedExecution execution : getGroupState().movedExecutions()) {
+            fixture.sendCommand(execution.transferId(), new Command.AdjustPosition(execution.change()));
+            fixture.sendCommand(execution.transferId(), new Command.AdjustPosition(execution.change()));
+            fixture.applyCommand(new Command.EndExecutionTransfer(execution.transferId()));
+        }
+        assertThat(fixture.getExposure().positions().get(0).position()).isEqualTo(6);
+        assertThat(fixture.getActiveAlarms()).doesNotContain(Alarm.Kind.MOVED_ACCOUNT_EXECUTION);
+    }
+
+    @Test
+    void sessionIsReservedOnlyInVersion4() {
+        assertAppliedIf(isVersion4, new Command.ReserveSession(9, 2));
+    }
+
+    @Test
+    void retryIsRecognizedAlthoughItsDerivedArgumentsDiffer() {
+        assertRetry(1, createLoad(10, 77), createLoad(4, 77));
+        assertThat(fixture.sendCommand(1, createLoad(10, 78)).status()).isEqualTo(CommandResult.Status.REFUSED);
+        closeDay();
+        assertRetry(
+                2,
+                new Command.ApplyTopology(TOPOLOGY, List.of(new Topology.Session(9, 1, "VENUE1", "host:1", 1))),
+                new Command.ApplyTopology(TOPOLOGY));
+        assertRetry(3, new Command.ReopenDay(FIRST_DAY), new Command.OpenDay(FIRST_DAY));
+    }
+
+    @Test
+    void cancelDuringTheReviewOfACutEndsItsExcess() {
+        List<String> symbols =
+                IntStream.range(0, 3000).mapToObj(index -> "S" + index).toList();
+        fixture.applyCommand(new Command.ApplySymbols(symbols.stream()
+                .map(symbol -> new SymbolDefinition(symbol, 20, 1, 1, 5000))
+                .toList()));
+        fixture.applyCommand(new Command.LoadPositions(symbols.stream()
+                .map(symbol -> new OpeningPosition("MAIN", symbol, 0))
+                .toList()));
+        fixture.finishPendingWork();
+        fixture.openOrder(buy(1, 10, 20));
+        fixture.cancelOrder(2, 1);
+
+        fixture.setLimit(LimitType.MAX_LONG_POSITION, 5);
+        venue.confirmRequests();
+        fixture.finishPendingWork();
+
+        assertThat(fixture.getActiveAlarms().contains(Alarm.Kind.OVER_LIMIT)).isEqualTo(!isVersion4);
+        closeDay();
+        fixture.applyCommand(new Command.OpenDay(FIRST_DAY + 1));
+        fixture.applyCommand(new Command.ActivateVersion(Versions.V4));
+        fixture.finishPendingWork();
+        assertThat(fixture.getActiveAlarms()).isEmpty();
+    }
+
+    @Test
+    void historyHasEveryChangeOfAFileThatItCanHold() {
+        List<AccountLimits> accounts = IntStream.range(0, 200)
+                .mapToObj(index -> EngineFixture.createUnboundedLimits("ADDED" + index))
+                .toList();
+        fixture.applyCommand(new Command.ApplyLimits(new LimitTable(accounts, List.of()), false));
+
+        ResultData history =
+                fixture.applyCommand(new Command.QueryLimitHistory("ADDED199")).data();
+
+        assertThat(((ResultData.LimitChanges) history).changes()).hasSize(isVersion4 ? 6 : 0);
+    }
+
+    @Test
+    void selfTradeDenialsTripTheBreaker() {
+        fixture.setLimit(LimitType.PREVENT_SELF_TRADES, 1);
+        fixture.applyCommand(new Command.SetScopeLimits(
+                HaltTarget.ofStrategy(1), Map.of(ScopeLimitType.MAX_DENIALS_PER_SECOND, 1L)));
+        fixture.openOrder(buy(1, 1, 20));
+
+        LongStream.of(2, 3).forEach(id -> fixture.submitOrder(sell(id, 1, 20)));
+
+        assertThat(fixture.submitOrder(sell(4, 1, 20)).reason)
+                .isEqualTo(isVersion4 ? Reason.HALTED : Reason.SELF_TRADE);
+    }
+
+    private void assertAppliedIf(boolean isApplied, Command command) {
+        assertThat(fixture.sendCommand(command).status())
+                .isEqualTo(isApplied ? CommandResult.Status.APPLIED : CommandResult.Status.REFUSED);
+    }
+
+    private void assertRetry(long commandId, Command command, Command retry) {
+        assertThat(fixture.sendCommand(commandId, command).status()).isEqualTo(CommandResult.Status.APPLIED);
+        assertThat(fixture.sendCommand(commandId, retry).isRetry()).isEqualTo(isVersion4);
+    }
+
+    private void closeDay() {
+        fixture.applyCommand(new Command.CloseDay());
+        TOPOLOGY.sessions()
+                .forEach(session -> fixture.getVenue(session.venueId()).confirmRequests());
+    }
+
+    private List<KeyIdentity> listChangedKeys(KeyIdentity... fileKeys) {
+        ResultData.GroupState state = getGroupState();
+        return new KeyChange(state.keys(), state.revocations(), List.of(fileKeys)).listChangedKeys();
+    }
+
+    private ResultData.GroupState getGroupState() {
+        return (ResultData.GroupState)
+                fixture.applyCommand(new Command.QueryGroupState()).data();
+    }
+
+    private static Command createLoad(long position, long inputFingerprint) {
+        return new Command.DerivedLoad(
+                new Command.LoadPositions(List.of(new OpeningPosition("MAIN", "XYZ", position))), inputFingerprint);
+    }
+
+    private static Command createValuedSymbol() {
+        return new Command.ApplySymbols(List.of(new SymbolDefinition("XYZ", 20, 1, 1, 5000)
+                .withValuation(new Valuation(Valuation.IDENTITY.multiplier(), "EUR", Valuation.UNIT))));
+    }
+
+    private static Topology buildTopology(List<Topology.Route> routes, String... secondStrategyAccounts) {
+        return new Topology(
+                TOPOLOGY.rulesVersion(),
+                TOPOLOGY.capacities(),
+                TOPOLOGY.sessions(),
+                routes,
+                List.of(TOPOLOGY.strategies().get(0), new Topology.Strategy(2, List.of(secondStrategyAccounts))),
+                TOPOLOGY.sharing());
+    }
+}

@@ -1,0 +1,54 @@
+package com.rakestone.admin.change;
+
+import com.rakestone.admin.CommandOrigin;
+import com.rakestone.admin.GroupRequests;
+import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.ResultData.GroupState;
+import com.rakestone.engine.api.ResultData.MovedExecution;
+import com.rakestone.protocol.Rule;
+import java.util.List;
+
+/** Books, in each account's holder, the busts and late fills that have reached its former groups. */
+final class ExecutionTransfers {
+    private ExecutionTransfers() {}
+
+    /** Leaves an execution whose holder may be a group that has not answered, or one without version 4. */
+    static void transferExecutions(GroupRequests requests, GroupStates states) {
+        AccountHolders holders = new AccountHolders(states);
+        states.statesByGroupId().forEach((sourceId, initialState) -> {
+            List<MovedExecution> executions = initialState.movedExecutions();
+            while (transferPage(requests, states, holders, sourceId, executions)) {
+                executions = requests.executeStep(sourceId, new Command.QueryGroupState())
+                        .getData(GroupState.class)
+                        .movedExecutions();
+            }
+        });
+    }
+
+    /** Returns whether the source may have further executions that can be transferred. */
+    private static boolean transferPage(
+            GroupRequests requests,
+            GroupStates states,
+            AccountHolders holders,
+            int sourceId,
+            List<MovedExecution> executions) {
+        boolean hasProgress = false;
+        for (MovedExecution execution : executions) {
+            String account = execution.change().account();
+            int holderId = holders.findHolderId(account).orElse(sourceId);
+            if ((holders.isRouted(account) || states.failures().isEmpty())
+                    && states.getState(holderId).isActive(Rule.MOVED_EXECUTION_TRANSFER)) {
+                // After an interruption between the two steps, the holder recognizes the command ID.
+                CommandOrigin origin = requests.originFactory().get();
+                requests.executeStep(
+                        holderId,
+                        new Command.AdjustPosition(execution.change()),
+                        new CommandOrigin(
+                                execution.transferId(), origin.author(), "execution reported to group " + sourceId));
+                requests.executeStep(sourceId, new Command.EndExecutionTransfer(execution.transferId()));
+                hasProgress = true;
+            }
+        }
+        return hasProgress && executions.size() == MovedExecution.MAX_LISTED_COUNT;
+    }
+}

@@ -1,0 +1,122 @@
+package com.rakestone.admin.change;
+
+import com.rakestone.admin.AdminException;
+import com.rakestone.admin.GroupRequests;
+import com.rakestone.admin.Outcome;
+import com.rakestone.admin.status.GroupStatus;
+import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.engine.api.LimitValues;
+import com.rakestone.engine.api.ResultData;
+import com.rakestone.engine.api.ResultData.GroupState;
+import com.rakestone.engine.api.Topology;
+import com.rakestone.protocol.reference.ScopeLimitType;
+import com.rakestone.protocol.sbe.HaltScope;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Finds what a command or a restore has left different between the groups. No group corrects that by itself. */
+public final class GroupComparison {
+    private final GroupRequests requests;
+    private final GroupStates states;
+    private final AccountHolders holders;
+
+    /** This and each method throw {@link AdminException} if a group does not answer. */
+    public GroupComparison(GroupRequests requests) {
+        this.requests = requests;
+        states = GroupStates.read(requests).requireEveryGroup();
+        holders = new AccountHolders(states);
+    }
+
+    /** Describes each difference with its remedy. A nonempty {@code account} spares the other accounts' limits. */
+    public List<String> listDifferences(String account) {
+        if (states.getGroupIds().size() == 1) {
+            return List.of();
+        }
+        return Stream.of(
+                        compareHolders(),
+                        compareAccountLimits(account),
+                        compareScopeLimits(),
+                        new GroupSymbols(requests, states).listDifferences())
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    /** Throws {@link AdminException} if a restored group may not trade beside the others yet. */
+    public void requireConfirmableRestore() {
+        // A session's logon is what fences the lost IDs that reached its venue.
+        Stream<String> missingSessions = requests.configuration().sessions().stream()
+                .filter(session -> states.getState(session.group()).isRestoreUnconfirmed()
+                        && states.getState(session.group()).topology().sessions().stream()
+                                .noneMatch(current -> current.sessionId() == session.id()))
+                .map(session -> "group " + session.group() + " lacks session " + session.id() + "; run 'config apply'");
+        Stream.concat(missingSessions, listDifferences("").stream()).findFirst().ifPresent(problem -> {
+            throw new AdminException(Outcome.REFUSED, problem + "; nothing was changed");
+        });
+    }
+
+    /** Each group that routes an account must itself know that the others do. */
+    private List<String> compareHolders() {
+        return states.streamStates()
+                .flatMap(state -> {
+                    Set<String> sharedAccounts = collectSharedAccounts(state);
+                    return collectRoutedAccounts(state).stream().filter(account -> !sharedAccounts.contains(account));
+                })
+                .distinct()
+                .filter(account -> holders.getRoutingGroupIds(account).size() > 1)
+                .map(account -> holders.describeDuplicate(account) + "; run 'config apply'")
+                .toList();
+    }
+
+    private List<String> compareAccountLimits(String selectedAccount) {
+        GroupValues<String> limits = new GroupValues<>();
+        states.statesByGroupId().forEach((groupId, state) -> {
+            Set<String> accounts = collectSharedAccounts(state);
+            accounts.retainAll(collectRoutedAccounts(state));
+            accounts.removeIf(account -> !selectedAccount.isEmpty() && !selectedAccount.equals(account));
+            if (!accounts.isEmpty()) {
+                Map<String, Set<LimitValues>> rowsByAccount = requests
+                        .executeStep(groupId, new Command.QueryLimits(selectedAccount))
+                        .getData(ResultData.LimitRows.class)
+                        .rows()
+                        .stream()
+                        .collect(Collectors.groupingBy(LimitValues::account, Collectors.toSet()));
+                accounts.forEach(
+                        account -> limits.addValue(account, groupId, rowsByAccount.getOrDefault(account, Set.of())));
+            }
+        });
+        return limits.listDifferences(
+                account -> "limits for account '" + account + "'", "'limits set' or 'limits apply'");
+    }
+
+    private List<String> compareScopeLimits() {
+        GroupValues<HaltTarget> limits = new GroupValues<>();
+        states.statesByGroupId().forEach((groupId, state) -> {
+            Set<HaltTarget> targets = TopologyChange.findTradableTargets(state.topology());
+            if (!targets.isEmpty()) {
+                targets.removeIf(target -> target.scope() != HaltScope.STRATEGY);
+                targets.add(HaltTarget.FIRM);
+            }
+            Map<HaltTarget, Map<ScopeLimitType, Long>> limitsByTarget = state.scopeLimits().stream()
+                    .collect(Collectors.toMap(ResultData.ScopeLimits::target, ResultData.ScopeLimits::limits));
+            targets.forEach(target -> limits.addValue(target, groupId, limitsByTarget.getOrDefault(target, Map.of())));
+        });
+        return limits.listDifferences(target -> "limits for " + GroupStatus.describeTarget(target), "'limits set'");
+    }
+
+    private static Set<String> collectRoutedAccounts(GroupState state) {
+        return state.topology().routes().stream()
+                .map(Topology.Route::account)
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    private static Set<String> collectSharedAccounts(GroupState state) {
+        return state.topology().sharing().accounts().stream()
+                .map(Topology.SharedAccount::account)
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+}

@@ -1,0 +1,78 @@
+package com.rakestone.admin.change;
+
+import com.rakestone.admin.GroupRequests;
+import com.rakestone.admin.GroupResult;
+import com.rakestone.admin.Outcome;
+import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.ResultData;
+import com.rakestone.engine.api.ResultData.GroupState;
+import com.rakestone.protocol.reference.SymbolDefinition;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** The symbols that each group has journaled. */
+final class GroupSymbols {
+    private final GroupRequests requests;
+    private final GroupStates states;
+    private final Map<Integer, List<ResultData.SymbolRow>> rowsByGroupId = new TreeMap<>();
+
+    /** Throws {@link AdminException} if a group does not answer. A group before version 3 refuses, and has no valuations. */
+    GroupSymbols(GroupRequests requests, GroupStates states) {
+        this.requests = requests;
+        this.states = states;
+        for (GroupResult result : requests.queryGroups(states.getGroupIds(), new Command.QuerySymbols(""))) {
+            if (result.outcome() != Outcome.REFUSED) {
+                rowsByGroupId.put(
+                        result.groupId(),
+                        result.getData(ResultData.SymbolRows.class).rows());
+            }
+        }
+    }
+
+    /** Compares the groups that hold accounts. It ignores reference prices, which a feed changes in one group after another. */
+    List<String> listDifferences() {
+        GroupValues<String> terms = new GroupValues<>();
+        rowsByGroupId.forEach((groupId, rows) -> {
+            if (holdsAccounts(groupId)) {
+                rows.forEach(row ->
+                        terms.addValue(row.symbol(), groupId, List.of(row.tickSize(), row.lotSize(), row.valuation())));
+            }
+        });
+        return terms.listDifferences(
+                symbol -> "tick size, lot size, multiplier or exchange rate for symbol '" + symbol + "'",
+                "'symbols apply' or 'symbols set-rate'");
+    }
+
+    /** An added group has read symbols.csv, which lacks the later prices, exchange rates and symbols. */
+    void copyToEmptyGroup(int targetId) {
+        if (holdsAccounts(targetId) || !rowsByGroupId.containsKey(targetId)) {
+            return;
+        }
+        rowsByGroupId.entrySet().stream()
+                .filter(group -> holdsAccounts(group.getKey()))
+                .findFirst()
+                .map(source -> source.getValue().stream()
+                        .map(GroupSymbols::toDefinition)
+                        .toList())
+                .filter(symbols -> !symbols.isEmpty())
+                .ifPresent(symbols -> requests.executeStep(targetId, new Command.ApplySymbols(symbols)));
+    }
+
+    private boolean holdsAccounts(int groupId) {
+        GroupState state = states.getState(groupId);
+        return !state.topology().routes().isEmpty()
+                || state.unroutedAccounts().stream().anyMatch(ResultData.UnroutedAccount::isReleased);
+    }
+
+    /** A row without a reference price or a band width, from an earlier version or release, has only the band's ends. */
+    private static SymbolDefinition toDefinition(ResultData.SymbolRow row) {
+        long price = row.referencePrice() != 0 ? row.referencePrice() : (row.minPrice() + row.maxPrice()) / 2;
+        int basisPoints = row.priceBandBasisPoints() != 0
+                ? row.priceBandBasisPoints()
+                : (int) Math.round(10_000.0 * (row.maxPrice() - price) / price);
+        return new SymbolDefinition(
+                row.symbol(), price, row.tickSize(), row.lotSize(), basisPoints, Optional.of(row.valuation()));
+    }
+}

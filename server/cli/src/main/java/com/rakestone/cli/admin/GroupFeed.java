@@ -1,0 +1,121 @@
+package com.rakestone.cli.admin;
+
+import com.rakestone.admin.AdminException;
+import com.rakestone.admin.GroupRequests;
+import com.rakestone.admin.Outcome;
+import com.rakestone.cli.ExitCodes;
+import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.ResultData;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** Sends a feed's prices to one group, on a thread of its own, so that a group that is down delays no other. */
+final class GroupFeed {
+    private final int groupId;
+    private final Duration interval;
+    private final Consumer<String> warningPrinter;
+    private final KnownSymbols symbols = new KnownSymbols();
+
+    /** The reader thread overwrites a price that is not sent yet, so an outage leaves no backlog of old prices. */
+    private final Map<String, Long> unsentPrices = new ConcurrentHashMap<>();
+
+    private volatile boolean isAnswering = true;
+    private long updateCount;
+    private boolean isFileChecked;
+
+    GroupFeed(int groupId, Duration interval, Consumer<String> warningPrinter) {
+        this.groupId = groupId;
+        this.interval = interval;
+        this.warningPrinter = warningPrinter;
+    }
+
+    int getGroupId() {
+        return groupId;
+    }
+
+    boolean isAnswering() {
+        return isAnswering;
+    }
+
+    /** Requires that {@link #sendUpdates} has returned. */
+    long getUpdateCount() {
+        return updateCount;
+    }
+
+    void putPrice(String symbol, long price) {
+        unsentPrices.put(symbol, price);
+    }
+
+    /** Returns the exit code of the last update, after the input's end. Throws {@link AdminException} if the group refuses one. */
+    int sendUpdates(GroupRequests requests, BooleanSupplier isInputEnded) {
+        int exitCode = ExitCodes.DONE;
+        for (boolean isLastUpdate = false; !isLastUpdate; ) {
+            LockSupport.parkNanos(interval.toNanos());
+            isLastUpdate = isInputEnded.getAsBoolean();
+            if (!unsentPrices.isEmpty()) {
+                exitCode = trySendPrices(requests);
+            }
+        }
+        return exitCode;
+    }
+
+    /** Keeps the prices for the next update if the group does not answer. */
+    private int trySendPrices(GroupRequests requests) {
+        try {
+            int exitCode = sendPrices(requests);
+            isAnswering = true;
+            return exitCode;
+        } catch (AdminException failure) {
+            if (failure.getOutcome() == Outcome.REFUSED) {
+                throw failure;
+            }
+            isAnswering = false;
+            warningPrinter.accept("group " + groupId + " has old prices: " + failure.getMessage());
+            return ExitCodes.UNKNOWN_OUTCOME;
+        }
+    }
+
+    private int sendPrices(GroupRequests requests) {
+        requireCurrentFile(requests);
+        Map<String, Long> prices = new TreeMap<>(unsentPrices);
+        Map<String, Long> knownPrices = new TreeMap<>(prices);
+        knownPrices
+                .keySet()
+                .removeIf(symbol -> !symbols.contains(
+                        symbol, () -> Optional.of(requests.executeStep(groupId, new Command.QuerySymbols("")))));
+        if (!knownPrices.isEmpty()) {
+            requests.executeStep(groupId, new Command.SetReferencePrices(knownPrices));
+            updateCount++;
+        }
+        knownPrices.forEach(unsentPrices::remove);
+        prices.keySet().removeAll(knownPrices.keySet());
+        prices.keySet().stream()
+                .findFirst()
+                .ifPresent(symbol -> warningPrinter.accept("group " + groupId + " lacks " + prices.size()
+                        + " symbols that another group has (first: " + symbol + "); repeat 'symbols apply'"));
+        return prices.isEmpty() ? ExitCodes.DONE : ExitCodes.REFUSED;
+    }
+
+    private void requireCurrentFile(GroupRequests requests) {
+        if (isFileChecked) {
+            return;
+        }
+        for (int otherId : requests.executeStep(groupId, new Command.QueryGroupState())
+                .getData(ResultData.GroupState.class)
+                .registeredGroupIds()) {
+            if (requests.configuration().groups().stream().noneMatch(group -> group.id() == otherId)) {
+                throw new AdminException(
+                        Outcome.REFUSED,
+                        "the journal lists group " + otherId
+                                + ", but the configuration file omits it; repeat the command with the current file");
+            }
+        }
+        isFileChecked = true;
+    }
+}

@@ -1,0 +1,120 @@
+package com.rakestone.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.rakestone.admin.AdminClient;
+import com.rakestone.config.AdminRole;
+import com.rakestone.config.ClusterBuilder;
+import com.rakestone.config.Layout;
+import com.rakestone.config.SymbolsFile;
+import com.rakestone.config.TextFiles;
+import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.ResultData;
+import com.rakestone.protocol.Prices;
+import com.rakestone.supervisor.LocalNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+
+/** Commands in the per-account layout, while a venue or a group is down, or after a group's removal. */
+@Tag("slow")
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class GroupOutageCommandsTest extends ClusterTestBase {
+    @Override
+    ClusterBuilder configureCluster(ClusterBuilder builder) {
+        return builder.layout(Layout.PER_ACCOUNT).venueNames(List.of("ALPHA"));
+    }
+
+    @Test
+    @Order(1)
+    void preflightFindsAKeyChangeThatIsNotApplied() {
+        Path edited = writeFile(
+                "keys.toml",
+                TextFiles.read(cluster.getConfigurationFile())
+                        + "\n[[admin_keys]]\nid = 9\nname = \"desk\"\nrole = \"risk\"\n");
+
+        CommandRun.execute("preflight --config", edited)
+                .expectRefusal("change of key desk:ADMIN_RISK:9:1 is not in force");
+    }
+
+    @Test
+    @Order(2)
+    void formatRefusesAnInitialGroupThatTheOthersNoLongerList() {
+        try (AdminClient client = AdminClient.open(cluster.getConfiguration(), AdminRole.OPERATE)) {
+            client.execute(1, new Command.UnregisterGroup(2), TIMEOUT).requireDone();
+            Path edited = writeFile(
+                    "added.toml", TextFiles.read(cluster.getConfigurationFile()).replace("gateway-2-", "added-2-"));
+
+            CommandRun.execute("format --group 2 --config", edited).expectErrorLine(ExitCodes.REFUSED, "an unused ID");
+
+            client.execute(1, new Command.RegisterGroup(2), TIMEOUT).requireDone();
+        }
+    }
+
+    @Test
+    @Order(3)
+    void resumeOfADisconnectedVenueDoesNotReportSuccess() {
+        killNodes("venue");
+        await().atMost(TIMEOUT).untilAsserted(() -> run("status").expectOutput("is down"));
+
+        assertThat(run("resume --venue ALPHA")
+                        .expectOutput("repeat this command")
+                        .exitCode())
+                .isEqualTo(ExitCodes.UNKNOWN_OUTCOME);
+    }
+
+    /** The first update of group 2 outlasts the test of the later ones. */
+    @Test
+    @Order(4)
+    void feedServesTheOtherGroupAndSymbolsThatAreAddedLater() throws IOException, InterruptedException {
+        Path pipe = directory.resolve("prices.pipe");
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
+        Path symbolsFile = writeFile("added.csv", "symbol,reference_price,tick_size,lot_size\nADDED,100,0.01,1\n");
+        List<LocalNode> stoppedNodes = killNodes("gateway-2-");
+        CompletableFuture<CommandRun> feed =
+                CompletableFuture.supplyAsync(() -> run("symbols feed --interval 0.05 --timeout 300", pipe));
+
+        try (PrintWriter prices = new PrintWriter(Files.newOutputStream(pipe), true, StandardCharsets.UTF_8);
+                AdminClient client = AdminClient.open(cluster.getConfiguration(), AdminRole.RISK)) {
+            awaitPrice(prices, client, 1, "SYM1");
+            client.execute(1, new Command.ApplySymbols(SymbolsFile.read(symbolsFile)), TIMEOUT)
+                    .requireDone();
+            awaitPrice(prices, client, 1, "ADDED");
+            stoppedNodes.forEach(LocalNode::start);
+            awaitPrice(prices, client, 2, "SYM1");
+        }
+
+        assertThat(feed.join().errors()).contains("group 2 lacks 1 symbols");
+    }
+
+    private void awaitPrice(PrintWriter prices, AdminClient client, int groupId, String symbol) {
+        await().pollInSameThread().atMost(TIMEOUT).until(() -> {
+            prices.println(symbol + ",50");
+            return client.execute(groupId, new Command.QuerySymbols(symbol), TIMEOUT)
+                            .getData(ResultData.SymbolRows.class)
+                            .rows()
+                            .get(0)
+                            .referencePrice()
+                    == Prices.parse("50");
+        });
+    }
+
+    private List<LocalNode> killNodes(String namePrefix) {
+        List<LocalNode> nodes = cluster.getNodes().stream()
+                .filter(node -> node.getName().startsWith(namePrefix))
+                .toList();
+        nodes.forEach(node -> node.getChild().kill());
+        return nodes;
+    }
+}
