@@ -1,5 +1,6 @@
 package com.rakestone.replication;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.TimeUnit;
@@ -86,7 +87,22 @@ class CommitTest extends GroupFixture {
     }
 
     @Test
-    void journalTimeDoesNotAdvanceWhileAllReplicasAreDown() {
+void journalTimeFollowsElapsedTimeAcrossARollingRestart() {
+long startTimeNs = group.timeNs;
+long firstTimeNs = group.history.getEntry(group.commitEntry()).journalTimeNs();
+for (TestNode standby : List.of(standbyA, standbyB)) {
+group.runFor(1000);
+standby.kill();
+standby.start();
+group.awaitConvergence();
+}
+primary.kill();
+long secondTimeNs = group.history.getEntry(group.commitEntry()).journalTimeNs();
+
+assertThat(secondTimeNs - firstTimeNs).isBetween(TimeUnit.SECONDS.toNanos(2), group.timeNs - startTimeNs);
+}
+
+@Test void journalTimeDoesNotAdvanceWhileAllReplicasAreDown() {
         long index = group.commitEntry();
         group.nodes.forEach(TestNode::kill);
         group.runFor(500);

@@ -18,7 +18,11 @@ public final class JournalEditor {
     private final Runnable removalListener;
     private boolean hasReceiveTime;
     private long receiveTimeNs;
-    private long appendedEpoch;
+    /** The primary's journal time minus the local monotonic time, by its last heartbeat. */
+private long primaryTimeBaseNs;
+
+private boolean hasPrimaryTime;
+private long appendedEpoch;
     private long wallClockBaseNs;
 
     JournalEditor(
@@ -30,12 +34,19 @@ public final class JournalEditor {
         this.removalListener = removalListener;
     }
 
-    /** Returns the last entry's time plus the time since it was received, which is zero after a restart. */
-    public long computeJournalTimeNs(long monotonicNs) {
+    /** Returns the last entry's time plus the time since it was received. After a restart, only a primary knows that. */
+public long computeJournalTimeNs(long monotonicNs) {
+if (!hasReceiveTime && hasPrimaryTime) { return Math.max(journal.getLastJournalTimeNs(), primaryTimeBaseNs + monotonicNs); }
         return journal.getLastJournalTimeNs() + (hasReceiveTime ? monotonicNs - receiveTimeNs : 0);
     }
 
-    /** Returns the epoch of the journal's last batch if this process has appended it; otherwise 0. */
+    /** Records the journal time in a heartbeat of this replica's primary. Its delay only makes the result earlier. */
+public void recordPrimaryTime(long journalTimeNs, long monotonicNs) {
+hasPrimaryTime = true;
+primaryTimeBaseNs = journalTimeNs - monotonicNs;
+}
+
+/** Returns the epoch of the journal's last batch if this process has appended it; otherwise 0. */
     public long getAppendedEpoch() {
         return hasReceiveTime ? appendedEpoch : 0;
     }
@@ -106,6 +117,7 @@ public final class JournalEditor {
 
     private void onEntriesRemoved() {
         hasReceiveTime = false;
+hasPrimaryTime = false;
         durableState.poll();
         removalListener.run();
     }
