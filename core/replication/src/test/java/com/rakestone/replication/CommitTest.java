@@ -1,8 +1,8 @@
 package com.rakestone.replication;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
@@ -87,22 +87,23 @@ class CommitTest extends GroupFixture {
     }
 
     @Test
-void journalTimeFollowsElapsedTimeAcrossARollingRestart() {
-long startTimeNs = group.timeNs;
-long firstTimeNs = group.history.getEntry(group.commitEntry()).journalTimeNs();
-for (TestNode standby : List.of(standbyA, standbyB)) {
-group.runFor(1000);
-standby.kill();
-standby.start();
-group.awaitConvergence();
-}
-primary.kill();
-long secondTimeNs = group.history.getEntry(group.commitEntry()).journalTimeNs();
+    void journalTimeFollowsElapsedTimeAcrossARollingRestart() {
+        long startTimeNs = group.timeNs;
+        long firstTimeNs = group.history.getEntry(group.commitEntry()).journalTimeNs();
+        for (TestNode standby : List.of(standbyA, standbyB)) {
+            group.runFor(1000);
+            standby.kill();
+            standby.start();
+            group.awaitConvergence();
+        }
+        primary.kill();
+        long secondTimeNs = group.history.getEntry(group.commitEntry()).journalTimeNs();
 
-assertThat(secondTimeNs - firstTimeNs).isBetween(TimeUnit.SECONDS.toNanos(2), group.timeNs - startTimeNs);
-}
+        assertThat(secondTimeNs - firstTimeNs).isBetween(TimeUnit.SECONDS.toNanos(2), group.timeNs - startTimeNs);
+    }
 
-@Test void journalTimeDoesNotAdvanceWhileAllReplicasAreDown() {
+    @Test
+    void journalTimeDoesNotAdvanceWhileAllReplicasAreDown() {
         long index = group.commitEntry();
         group.nodes.forEach(TestNode::kill);
         group.runFor(500);

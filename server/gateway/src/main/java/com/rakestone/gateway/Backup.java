@@ -54,6 +54,7 @@ public final class Backup {
     private final Disk disk;
     private final SnapshotFiles files;
     private final Snapshot snapshot;
+    private boolean hasJournalGap;
 
     private Backup(Disk disk, long snapshotNumber, EventStoreOptions eventOptions) {
         this.disk = disk;
@@ -87,10 +88,11 @@ public final class Backup {
             EventStoreOptions eventOptions) {
         IoCalls.run(
                 "copy a snapshot to", target, () -> new SnapshotFiles(source.data()).copySnapshot(snapshot, target));
-        JournalBackup.archiveSegments(
+        boolean isJournalComplete = JournalBackup.archiveSegments(
                 source.data(), source.archives(), snapshot.position().index(), target);
         Backup backup = new Backup(target, snapshot.number(), eventOptions);
         IoCalls.run("write the descriptor in", target, () -> backup.writeDescriptor(clusterId, groupId));
+        backup.hasJournalGap = !isJournalComplete;
         return backup;
     }
 
@@ -103,6 +105,11 @@ public final class Backup {
                             .formatted(directory, descriptor.clusterId(), descriptor.groupId(), clusterId, groupId));
         }
         return new Backup(new FileSystemDisk(directory), descriptor.snapshotNumber(), EventStoreOptions.defaults());
+    }
+
+    /** Returns whether {@link #writeBackup} met a damaged segment. The state is intact, but the audit trail is not. */
+    public boolean hasJournalGap() {
+        return hasJournalGap;
     }
 
     public Snapshot getSnapshot() {

@@ -106,14 +106,16 @@ final class StandbyRole extends VotingRole {
     }
 
     @Override
-public void onHeartbeat(Peer peer) {
-super.onHeartbeat(peer);
-if (isOwner(peer) && peer.hasRole(ReplicaRole.PRIMARY, epoch)) {
-log.journalEditor.recordPrimaryTime(peer.heartbeat.journalTimeNs(), context.clock().readMonotonicNs());
-}
-}
+    public void onHeartbeat(Peer peer) {
+        super.onHeartbeat(peer);
+        if (isOwner(peer) && peer.hasRole(ReplicaRole.PRIMARY, epoch)) {
+            log.journalEditor.recordPrimaryTime(
+                    peer.heartbeat.journalTimeNs(), context.clock().readMonotonicNs());
+        }
+    }
 
-@Override public void onDisconnected(Peer peer) {
+    @Override
+    public void onDisconnected(Peer peer) {
         if (isOwner(peer)) {
             // A vote counts only on the connection of its request.
             isVotePending = false;

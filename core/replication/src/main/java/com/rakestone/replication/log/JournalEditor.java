@@ -19,10 +19,10 @@ public final class JournalEditor {
     private boolean hasReceiveTime;
     private long receiveTimeNs;
     /** The primary's journal time minus the local monotonic time, by its last heartbeat. */
-private long primaryTimeBaseNs;
+    private long primaryTimeBaseNs;
 
-private boolean hasPrimaryTime;
-private long appendedEpoch;
+    private boolean hasPrimaryTime;
+    private long appendedEpoch;
     private long wallClockBaseNs;
 
     JournalEditor(
@@ -35,18 +35,20 @@ private long appendedEpoch;
     }
 
     /** Returns the last entry's time plus the time since it was received. After a restart, only a primary knows that. */
-public long computeJournalTimeNs(long monotonicNs) {
-if (!hasReceiveTime && hasPrimaryTime) { return Math.max(journal.getLastJournalTimeNs(), primaryTimeBaseNs + monotonicNs); }
+    public long computeJournalTimeNs(long monotonicNs) {
+        if (!hasReceiveTime && hasPrimaryTime) {
+            return Math.max(journal.getLastJournalTimeNs(), primaryTimeBaseNs + monotonicNs);
+        }
         return journal.getLastJournalTimeNs() + (hasReceiveTime ? monotonicNs - receiveTimeNs : 0);
     }
 
     /** Records the journal time in a heartbeat of this replica's primary. Its delay only makes the result earlier. */
-public void recordPrimaryTime(long journalTimeNs, long monotonicNs) {
-hasPrimaryTime = true;
-primaryTimeBaseNs = journalTimeNs - monotonicNs;
-}
+    public void recordPrimaryTime(long journalTimeNs, long monotonicNs) {
+        hasPrimaryTime = true;
+        primaryTimeBaseNs = journalTimeNs - monotonicNs;
+    }
 
-/** Returns the epoch of the journal's last batch if this process has appended it; otherwise 0. */
+    /** Returns the epoch of the journal's last batch if this process has appended it; otherwise 0. */
     public long getAppendedEpoch() {
         return hasReceiveTime ? appendedEpoch : 0;
     }
@@ -117,7 +119,7 @@ primaryTimeBaseNs = journalTimeNs - monotonicNs;
 
     private void onEntriesRemoved() {
         hasReceiveTime = false;
-hasPrimaryTime = false;
+        hasPrimaryTime = false;
         durableState.poll();
         removalListener.run();
     }

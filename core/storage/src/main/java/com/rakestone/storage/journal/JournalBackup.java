@@ -13,26 +13,36 @@ public final class JournalBackup implements JournalVisitor {
     private long firstIndex;
     private long firstEpoch;
     private long lastIndex;
+    private long entryCount;
 
     private JournalBackup(ArchiveWriter writer, long endIndex) {
         this.writer = writer;
         this.endIndex = endIndex;
     }
 
-    /** Archives the entries of a replica's segments, through the committed {@code lastIndex}, to {@code target}. */
-    public static void archiveSegments(Disk disk, Disk archiveDisk, long lastIndex, Disk target) {
-        long fromIndex = SegmentRange.listRanges(SegmentListing.read(disk).started()).stream()
-                .mapToLong(SegmentRange::getFirstIndex)
-                .reduce(lastIndex, Math::min);
-        archiveRange(disk, archiveDisk, fromIndex, lastIndex, target);
+    /**
+     * Archives the entries of a replica's segments, through the committed {@code lastIndex}, to {@code target}. Returns
+     * false if damage has left any of them out.
+     */
+    public static boolean archiveSegments(Disk disk, Disk archiveDisk, long lastIndex, Disk target) {
+        SegmentListing listing = SegmentListing.read(disk);
+        List<SegmentRange> ranges = SegmentRange.listRanges(listing.started());
+        long fromIndex = ranges.stream().mapToLong(SegmentRange::getFirstIndex).reduce(lastIndex, Math::min);
+        // The entries that an installed snapshot skipped are in no range.
+        long expectedCount = ranges.stream()
+                .mapToLong(range -> Math.max(0, Math.min(range.lastIndex(), lastIndex) - range.getFirstIndex() + 1))
+                .sum();
+        return archiveRange(disk, archiveDisk, fromIndex, lastIndex, target) >= expectedCount
+                && listing.damagedNumbers().stream().noneMatch(number -> number < listing.getLastStartedNumber());
     }
 
-    /** Archives the batches from the one that contains {@code fromIndex}. A gap starts another archive. */
-    public static void archiveRange(Disk disk, Disk archiveDisk, long fromIndex, long lastIndex, Disk target) {
+    /** Archives the batches from the one that contains {@code fromIndex}. A gap starts another archive. Returns the entry count. */
+    public static long archiveRange(Disk disk, Disk archiveDisk, long fromIndex, long lastIndex, Disk target) {
         try (ArchiveWriter writer = new ArchiveWriter(target)) {
             JournalBackup backup = new JournalBackup(writer, lastIndex);
             OfflineJournalReader.read(disk, archiveDisk, fromIndex, backup);
             backup.finishArchive();
+            return backup.entryCount;
         }
     }
 
@@ -57,6 +67,7 @@ public final class JournalBackup implements JournalVisitor {
         }
         writer.append(batch);
         lastIndex = batch.getLastIndex();
+        entryCount += batch.getEntryCount();
         return true;
     }
 

@@ -63,13 +63,19 @@ public final class BackupCommand extends ChangeCommand {
                         Outcome.UNKNOWN,
                         dataDirectory + " has no snapshot at index " + result.journalIndex()
                                 + " yet; check the replica's status, or raise --timeout"));
-        Backup.writeBackup(
+        Backup backup = Backup.writeBackup(
                 FileSystemDisk.create(outputDirectory),
                 Backup.ReplicaDisks.create(configuration.get(), group.id(), replicaId),
                 snapshot,
                 configuration.get().clusterId(),
                 group.id(),
                 EventStoreOptions.defaults());
+        if (backup.hasJournalGap()) {
+            throw new AdminException(
+                    Outcome.REFUSED,
+                    "the journal in " + dataDirectory + " is damaged, so the backup in " + outputDirectory
+                            + " can restore the state but lacks part of the audit trail; back up another replica, and see 'rakestone journal verify'");
+        }
         report.addValue("journal_index", snapshot.position().index());
         report.addValue("bytes", snapshot.getContentLength());
         return ExitCodes.DONE;
